@@ -39,6 +39,11 @@ class Hello(Message, frozen=True, tag=1):
     """The first batch whose answer the sender lacks. The first Ack repeats late answers from here on."""
     unreachable: str = ""
     """An address that the sender tried in vain. If the owner is there, this server relays the connection."""
+    courier: bool = False
+    """The sender has a spool of this stream, but no proof that the stream's own process is dead.
+
+    It may only pass on batches that were already cut. It gets no grant, may not Close, is no sign of life,
+    and does not displace the stream's own connection."""
 
 
 class Ping(Message, frozen=True, tag=2):
@@ -53,6 +58,8 @@ class Send(Message, frozen=True, tag=3):
     """Fleet time minus the batch's clock, for a batch that was cut before its node knew fleet time."""
     after_gap: bool = False
     """Batches before this one that the server lacks are lost for good. Their span is shown as missing."""
+    follows: int | None = None
+    """The CRC-32 of the batch before this one. If the server stored another, it refuses with `forked`."""
 
 
 class Renew(Message, frozen=True, tag=4):
@@ -92,6 +99,8 @@ class Ack(Message, frozen=True, tag=18):
     credit_bytes: int
     """Send only while the unanswered batches add up to less than this. The last may overshoot."""
     late: tuple[LateAnswer, ...] = ()
+    checksum: int | None = None
+    """The CRC-32 of the batch before `next_seq`. A sender that cut another one is not being answered."""
 
 
 class GrantedRun(msgspec.Struct, frozen=True, array_like=True):
@@ -138,8 +147,9 @@ class Redirect(Message, frozen=True, tag=21):
 
 
 class Refuse(Message, frozen=True, tag=22):
-    code: Literal["unavailable", "denied", "protocol", "limit", "bad_batch"]
-    """After `bad_batch`, drop batch `seq` and go on with `after_gap`. After the rest, keep all and retry."""
+    code: Literal["unavailable", "denied", "protocol", "limit", "bad_batch", "forked"]
+    """After `bad_batch`, drop batch `seq` and go on with `after_gap`. After `forked`, another process has
+    continued this stream, so go on under a new id. After the rest, keep all and retry."""
     message: str
     seq: int | None = None
 
