@@ -10,12 +10,12 @@ from calibration import latency
 from calibration.layout import Floats, Ints
 from calibration.world import Run
 from switchback.analysis import planning
+from switchback.analysis.decision import analyze
 from switchback.analysis.panel import Panel
 from switchback.analysis.quantiles import merge_blocks
 from switchback.analysis.report import Results
 from switchback.analysis.results import results
 from switchback.analysis.table import Schedule, Series, Table
-from switchback.analysis.verdict import analyze
 from switchback.ledger.seal import Seal
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES

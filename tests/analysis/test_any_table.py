@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 
 from switchback.analysis import pilot, planning
+from switchback.analysis.decision import analyze
 from switchback.analysis.quantiles import merge_blocks
 from switchback.analysis.recognise import recognise
 from switchback.analysis.table import NO_ARM, Schedule, Series, Table
-from switchback.analysis.verdict import analyze
 from switchback.errors import InputError
 from switchback.schedule.experiment import Metric
 from tests.analysis.worlds import HOUR_US, experiment

@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from switchback.analysis.decision import analyze
 from switchback.analysis.report import Results
 from switchback.analysis.table import Table
-from switchback.analysis.verdict import analyze
 from tests.analysis.test_estimate import with_values
 from tests.analysis.worlds import World, experiment, keeping
 

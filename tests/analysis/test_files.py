@@ -13,8 +13,8 @@ import pytest
 from click.testing import CliRunner, Result
 
 from switchback.analysis import planning
+from switchback.analysis.decision import analyze
 from switchback.analysis.table import Table
-from switchback.analysis.verdict import analyze
 from switchback.cli.main import main
 from tests.analysis.worlds import HOUR_US, World, experiment, keeping
 

@@ -2,11 +2,11 @@
 
 import msgspec
 
+from switchback.analysis.decision import analyze
 from switchback.analysis.intervals import MIN_PAIRS
 from switchback.analysis.measure import TOLERANCE, Measure
 from switchback.analysis.report import MetricResult
 from switchback.analysis.table import Table, ratio
-from switchback.analysis.verdict import analyze
 from switchback.errors import InputError
 
 MAX_BLOCK_GROWTH = 3

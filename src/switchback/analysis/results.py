@@ -11,12 +11,12 @@ be seen. Someone who moves it afterwards may be reacting to them, so every other
 import msgspec
 import numpy as np
 
+from switchback.analysis.decision import analyze
 from switchback.analysis.intervals import MIN_PAIRS
 from switchback.analysis.panel import Panel
 from switchback.analysis.pilot import Pilot, from_table
 from switchback.analysis.report import Results, SealsUsed
 from switchback.analysis.table import NO_ARM, Round, Schedule, Stage, Table
-from switchback.analysis.verdict import analyze
 from switchback.schedule.durations import format_duration
 from switchback.schedule.plan import WASHOUT_SLICES
 from switchback.schedule.versions import History, Version

@@ -6,7 +6,7 @@ from typing import Literal
 
 import click
 
-from switchback.analysis.verdict import analyze
+from switchback.analysis.decision import analyze
 from switchback.cli.output import json_option
 from switchback.cli.results import detail_option, show
 from switchback.cli.tables import read_grid

@@ -1,0 +1,72 @@
+"""One statistic's interval and checks, turned into its verdict and the reasons for it."""
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from switchback.analysis.intervals import MIN_PAIRS, Look
+from switchback.analysis.measure import Measure
+from switchback.analysis.quantiles import held_units, quantile_effect
+from switchback.analysis.report import Check, Interval, MetricResult, Verdict
+
+
+@dataclass(frozen=True)
+class Trust:
+    """What a metric's mean says about all its statistics."""
+
+    checks: tuple[Check, ...]
+    from_holds: bool = False
+
+
+def decide(interval: Interval, row: MetricResult) -> Verdict:
+    low, high = interval.low, interval.high
+    if low is None or high is None:
+        return "undecided"
+    if row.margin is not None and -row.margin < low and high < row.margin:
+        return "no_difference"
+    if low > 0 or high < 0:
+        return "better" if (low > 0) == (row.better == "higher") else "worse"
+    return "undecided"
+
+
+def concluded(row: MetricResult, trust: Trust) -> MetricResult:
+    verdict = decide(Interval(row.effect, row.low, row.high), row)
+    failed = [check for check in trust.checks if check.status == "failed"]
+    doubts = failed or [check for check in trust.checks if check.status == "suspect"]
+    reasons = [*row.reasons, *(check.finding for check in doubts)]
+    if doubts:
+        verdict = "withheld" if failed else "undecided"
+    elif row.effect is not None and row.low is None:
+        reasons.append(
+            "Every pair so far ran its arms in the same order, so a trend would look like an effect."
+        )
+    elif row.effect is not None and verdict == "undecided":
+        margin = "no margin is set" if row.margin is None else f"is not inside the margin of {row.margin:g}"
+        reasons.append(f"The interval includes zero, and {margin}.")
+    elif verdict == "no_difference":
+        reasons.append(f"The whole interval is inside the margin of {row.margin:g}.")
+    elif row.effect is not None:
+        side = "above" if row.effect > 0 else "below"
+        reasons.append(f"The whole interval is {side} zero, and {row.better} is better.")
+    steps = dict.fromkeys((*(check.next_step for check in doubts), *row.next_steps))
+    return replace(row, verdict=verdict, reasons=tuple(reasons), next_steps=tuple(steps))
+
+
+def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, trust: Trust) -> MetricResult:
+    """A quantile has no slices of its own, so it stands or falls with its metric's mean."""
+    row = replace(
+        row, statistic=f"p{100 * q:.10g}", basis="long_holds" if trust.from_holds else "short_blocks"
+    )
+    histograms, found = measure.series.histograms, None
+    if histograms and measure.enough:
+        units = held_units(histograms, measure.table.schedule) if trust.from_holds else histograms.short
+        found = quantile_effect(histograms.keys, units, q)
+    if found:
+        control, effect, relative = found
+        interval = look.interval(effect)
+        row = replace(row, control=control, effect=interval.effect, low=interval.low, high=interval.high)
+        row = replace(row, relative=look.interval(relative))
+    else:
+        unit = "rounds of long holds" if trust.from_holds else "pairs of blocks"
+        row = replace(row, reasons=(f"A quantile needs histograms from {MIN_PAIRS} {unit}.",))
+    return concluded(row, trust)
