@@ -3,17 +3,23 @@
 Valkey's replies carry no stamp, so its agent vouches for spans of time instead, and whatever nobody vouched
 for is in doubt. Doubt is thus the default: an agent that is dead, cut off or stopped need say nothing. For
 the same reason a cache is known by its name, outlives its agents' streams, and leaves only when retired.
+
+A replay must give the seals that were published. So what is forgotten about a cache depends on whether its
+reports have a state, which those of the first releases lack.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import msgspec
 
 from switchback.ledger.seal import Doubt
 from switchback.schedule.plan import BlockPlan
 from switchback.spans import Span, union
-from switchback.wire.vouch import CacheReport
+from switchback.wire.vouch import CacheReport, CacheState, Trouble
 
+MAX_CACHES = 2048
+"""In one cluster. Past this, retired caches are forgotten, and then the longest silent share one name."""
+OTHERS = "(other caches)"
 _MAX_SPANS = 256
 """For one cache in one block. Later vouches are ignored, which can only exclude more."""
 _MAX_UNAFFECTED = 4096
@@ -23,6 +29,24 @@ class _Cache(msgspec.Struct, array_like=True):
     since_us: int
     retired_us: int | None = None
     unaffected: list[tuple[str, int]] = []
+    state: CacheState | None = None
+
+    @property
+    def heard_us(self) -> int:
+        return self.state.at_us if self.state else self.since_us
+
+    @property
+    def left_on_treatment(self) -> bool:
+        return self.state is not None and self.state.trouble == "left_on_treatment"
+
+
+class CacheTrouble(msgspec.Struct, frozen=True):
+    cluster: str
+    cache: str
+    trouble: Trouble
+    has_agent: bool
+    detail: str
+    """In the words of its agent."""
 
 
 class Caches(msgspec.Struct, array_like=True):
@@ -31,32 +55,66 @@ class Caches(msgspec.Struct, array_like=True):
     """By open block, then by cache. Ascending and disjoint."""
 
     def enrol(self, name: str, born_us: int) -> None:
+        while name not in self.known and len(self.known) >= MAX_CACHES:
+            self._make_room()
         cache = self.known.setdefault(name, _Cache(born_us))
         if cache.retired_us is not None and born_us > cache.retired_us:
             cache.retired_us = None
 
     def take(self, name: str, report: CacheReport, plans: Iterable[BlockPlan], at_us: int) -> None:
+        plans, state = list(plans), report.state
+        if state and state.trouble != "down" and report.retired_us is None:
+            self.enrol(name, min(state.at_us, at_us))
         if (cache := self.known.get(name)) is None:
             return
         if report.serving_since_us is not None:
             cache.since_us = min(cache.since_us, report.serving_since_us)
         if report.retired_us is not None and cache.retired_us is None:
             cache.retired_us = min(report.retired_us, at_us)
+        if state:
+            if cache.state is None or state.at_us >= cache.state.at_us:
+                cache.state = msgspec.structs.replace(state, at_us=min(state.at_us, at_us))
+            unsealed = {(plan.experiment, plan.version) for plan in plans}
+            cache.unaffected = [each for each in cache.unaffected if each in unsealed]
         if report.unaffected:
             cache.unaffected = list(dict.fromkeys([*cache.unaffected, *report.unaffected]))[-_MAX_UNAFFECTED:]
         if cache.retired_us is not None and any(v.to_us > cache.retired_us for v in report.vouches):
             cache.retired_us = None
         for plan in plans:
-            for vouch in report.vouches:
-                from_us, to_us = max(vouch.from_us, plan.start_us), min(vouch.to_us, plan.end_us, at_us)
-                same = (vouch.experiment, vouch.version, vouch.arm) == (
-                    plan.experiment,
-                    plan.version,
-                    plan.arm,
-                )
-                if same and from_us < to_us:
-                    by_cache = self.vouched.setdefault(_key(plan), {})
-                    by_cache[name] = list(union(by_cache.get(name, ()), [(from_us, to_us)])[:_MAX_SPANS])
+            arm = plan.experiment, plan.version, plan.arm
+            sure = [(v.from_us, v.to_us) for v in report.vouches if (v.experiment, v.version, v.arm) == arm]
+            until_us = min(plan.end_us, at_us)
+            if spans := union((max(a, plan.start_us), min(b, until_us)) for a, b in (*sure, *report.idle)):
+                by_cache = self.vouched.setdefault(_key(plan), {})
+                by_cache[name] = list(union(by_cache.get(name, ()), spans)[:_MAX_SPANS])
+        if state and report.retired_us is not None:
+            self._forget_retired(min((plan.start_us for plan in plans), default=at_us))
+
+    def state_of(self, name: str) -> CacheState | None:
+        """None if no cache has the name."""
+        cache = self.known.get(name)
+        return None if cache is None else cache.state or CacheState(0)
+
+    def troubles(
+        self, cluster: str, agents: Collection[str], plans: Sequence[BlockPlan], at_us: int
+    ) -> list[CacheTrouble]:
+        """`agents` names the caches whose agents are connected, and `plans` are the open blocks."""
+        running = [(plan.experiment, plan.version) for plan in plans if plan.end_us > at_us]
+        found = []
+        for name, cache in sorted(self.known.items()):
+            state, has_agent = cache.state or CacheState(0), name in agents
+            if cache.left_on_treatment or has_agent:
+                trouble, detail = state.trouble, state.detail
+            elif cache.retired_us is not None:
+                continue
+            elif state.debt:
+                trouble, detail = "left_on_treatment", ""
+            else:
+                needed = any(each not in cache.unaffected for each in running)
+                trouble, detail = "unconfirmed" if needed else "no_agent", ""
+            if trouble:
+                found.append(CacheTrouble(cluster, name, trouble, has_agent, detail))
+        return found
 
     def doubts(self, plan: BlockPlan) -> tuple[Doubt, ...]:
         """By cache, then in order of time."""
@@ -64,6 +122,28 @@ class Caches(msgspec.Struct, array_like=True):
 
     def forget(self, plan: BlockPlan) -> None:
         self.vouched.pop(_key(plan), None)
+
+    def _forget_retired(self, before_us: int) -> None:
+        for name, cache in list(self.known.items()):
+            over = cache.retired_us is not None and cache.retired_us <= before_us
+            if over and cache.state and not cache.left_on_treatment:
+                self._drop(name)
+
+    def _make_room(self) -> None:
+        """A cache that may still serve passes its doubt on to `OTHERS`, which nobody vouches for."""
+        name = min(
+            self.known.keys() - {OTHERS},
+            key=lambda each: (self.known[each].retired_us is None, self.known[each].heard_us, each),
+        )
+        cache = self._drop(name)
+        if cache.retired_us is None:
+            others = self.known.setdefault(OTHERS, _Cache(cache.since_us))
+            others.since_us, others.retired_us = min(others.since_us, cache.since_us), None
+
+    def _drop(self, name: str) -> _Cache:
+        for by_cache in self.vouched.values():
+            by_cache.pop(name, None)
+        return self.known.pop(name)
 
     def _doubts(self, plan: BlockPlan) -> Iterator[Doubt]:
         vouched = self.vouched.get(_key(plan), {})

@@ -1,12 +1,17 @@
 """What an agent says, in its batches, about a cache that cannot stamp its own replies."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
 from switchback.wire.limits import MAX_GROUPS, Count, Instant, Label
 from switchback.wire.stamp import Arm
+
+MAX_DEBT_BYTES = 8 << 10
+MAX_DETAIL_CHARACTERS = 400
+Trouble = Literal["left_on_treatment", "differs_from_control", "unconfirmed", "no_agent", "down"]
+"""The worst comes first. The last two exclude nothing now."""
 
 
 class Vouch(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -19,6 +24,16 @@ class Vouch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     to_us: Instant
 
 
+class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How the cache stood at `at_us`. The ledger keeps the latest."""
+
+    at_us: Instant
+    trouble: Trouble | None = None
+    detail: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
+    debt: Annotated[bytes, Meta(max_length=MAX_DEBT_BYTES)] = b""
+    """What the cache's next agent needs in order to restore control. Empty if no treatment can be on it."""
+
+
 class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The cache is the one with the stream's node name. The batch's watermark covers vouches too."""
 
@@ -29,3 +44,6 @@ class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The cache may have served from then on. It can be long before its first agent began."""
     retired_us: Instant | None = None
     """The cache serves nothing from then on."""
+    idle: Annotated[tuple[tuple[Instant, Instant], ...], Meta(max_length=MAX_GROUPS)] = ()
+    """Half-open spans in which the cache served nothing. They need no vouch."""
+    state: CacheState | None = None
