@@ -194,8 +194,8 @@ async def test_repeats_change_nothing_and_names_are_never_reused(world, catalog)
     world.now_us = T0 + 50 * S
     assert not (await catalog.create(experiment())).changed
     assert not (await catalog.edit(experiment())).changed
-    assert (await catalog.edit(experiment(control={"policy": 1}))).changed
-    assert (await catalog.edit(experiment(control={"policy": True}))).changed
+    assert (await catalog.edit(experiment(control={"policy": 1}, treatment={"policy": 1}))).changed
+    assert (await catalog.edit(experiment(control={"policy": True}, treatment={"policy": True}))).changed
     await catalog.halt("eviction")
     world.now_us = T0 + 5000 * S
     with pytest.raises(InputError, match="never reused"):
@@ -253,7 +253,7 @@ async def test_a_halt_long_before_the_start_leaves_no_block(world):
 
 async def test_one_setting_has_one_driver_at_a_time(world, catalog):
     with pytest.raises(InputError, match="eviction drives the setting 'policy' on b"):
-        await catalog.create(experiment(name="rival", weights={"b": 1.0, "c": 1.0}, control={}))
+        await catalog.create(experiment(name="rival", weights={"b": 1.0, "c": 1.0}))
     await catalog.create(experiment(name="elsewhere", weights={"c": 1.0}))
     await catalog.create(experiment(name="afterwards", start_us=T0 + 1000 * S))
     await catalog.create(experiment(name="another", control={"size": 1}, treatment={"size": 2}))
@@ -410,7 +410,7 @@ async def test_racing_edits_never_change_a_granted_block(seed):
 
 
 async def test_a_history_survives_a_restart_on_sqlite(world, tmp_path):
-    wanted = experiment(treatment={"policy": "lfu", "é": [1, 1.0, True, {"deep": -(2**63)}]})
+    wanted = experiment(control={"é": []}, treatment={"é": [1, 1.0, True, {"deep": -(2**63)}]})
     meta = SqliteMeta(tmp_path / "meta.db")
     await Catalog(meta, world.now).create(wanted)
     await meta.close()

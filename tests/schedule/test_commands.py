@@ -150,3 +150,25 @@ def test_quick_commands_import_nothing_heavy(file):
 
     for arguments in (["--version"], ["--help"], ["create", "--check", file], ["credentials", "--help"]):
         assert imports(*arguments) & {"click", "numpy", "aiohttp", "rich"} == {"click"}
+
+
+def test_a_file_that_names_no_coin_keeps_the_stored_one(run, file):
+    file.write_text('coin = "fleet"\n' + TEXT)
+    run("create", file)
+    file.write_text(TEXT)
+    assert "Nothing changed" in run("create", file).stdout and "Nothing changed" in run("edit", file).stdout
+    file.write_text('coin = "matched"\n' + TEXT)
+    assert "Version 2" in run("edit", file).stdout
+
+
+def test_a_webhook_changes_at_once_and_is_never_shown(world, run, file):
+    def stored():
+        return json.loads(world.store.entries["experiments/eviction"].value)["webhook"]
+
+    file.write_text('webhook = "http://127.0.0.1:1/secret"\n' + TEXT)
+    run("create", file)
+    assert stored().endswith("/secret")
+    assert "secret" not in run("schedule", "eviction", "--json").stdout
+    assert "secret" not in str(Client().get("/v1/histories", type=list))
+    file.write_text(TEXT)
+    assert "is removed" in run("edit", file).stdout and not stored()

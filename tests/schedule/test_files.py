@@ -20,7 +20,7 @@ MINUTE = 60 * S
 
 
 def parse(text):
-    return parse_experiment(text.encode(), "my.toml")
+    return parse_experiment(text.encode(), "my.toml")[:2]
 
 
 def changed(old, new):
@@ -85,9 +85,34 @@ def test_a_part_of_a_pair_is_left_out_and_the_user_is_told():
     assert "1h20m" in note and "2027-02-01T01:20:00Z" in note and "use 2h" in note
 
 
-def test_a_setting_in_one_arm_gets_a_note():
-    _, (note,) = parse(changed('"allkeys-lfu"', '"allkeys-lfu", decay = 1'))
-    assert "'decay'" in note
+def test_fields_for_the_verdict_and_for_halting():
+    text = (
+        'settles_within = "2m"\nauto_halt = false\nwebhook = "https://example.com/secret"\n'
+        + changed('"latency_ms"', '"latency_ms.p99.9"').replace('"higher"', '"higher", halt_below = 0.5')
+        + 'cost = { better = "lower", numerator = "usd", denominator = "hit", margin = "2.5 %", unit = "$" }'
+    )
+    file = parse_experiment(text.encode(), "my.toml")
+    read = file.experiment
+    assert (read.settles_within_us, read.auto_halt) == (2 * MINUTE, False)
+    assert file.webhook == "https://example.com/secret" and b"secret" not in read.canonical()
+    assert (read.primary_metric, read.primary_quantile) == ("latency_ms", 0.999)
+    assert read.metrics["latency_ms"].quantiles == (0.5, 0.99, 0.999)
+    assert read.metrics["hit"] == Metric("higher", halt_below=0.5)
+    assert read.metrics["cost"] == Metric("lower", margin_percent=2.5, unit="$", ratio=("usd", "hit"))
+    assert read.metrics["cost"].margin_at(-200) == 5
+    assert read.recorded_metrics == ("hit", "latency_ms", "usd")
+    assert decode_history(History.begin(read).encode()).experiment == read
+
+
+def test_a_metric_may_be_named_like_a_quantile():
+    read, _ = parse(changed('"latency_ms"', '"db.p99"') + '"db.p99" = { better = "lower" }')
+    assert (read.primary_metric, read.primary_quantile) == ("db.p99", None)
+
+
+def test_a_file_keeps_the_digest_that_earlier_releases_gave_it():
+    assert History.begin(parse('coin = "matched"\n' + TEXT)[0]).versions[0].digest == (
+        "a1779e0d41f5a9e8b86dc9d27841e27484867ac809307f63859e4322054f5635"
+    )
 
 
 @pytest.mark.parametrize(
@@ -136,6 +161,20 @@ def test_a_setting_in_one_arm_gets_a_note():
         ('better = "higher"', "", "metrics.hit.better", "missing"),
         ('"higher"', '"up"', "metrics.hit.better", '"lower" or "higher"'),
         ('"higher"', '"higher", margin = -1', "metrics.hit.margin", "above 0"),
+        ('"higher"', '"higher", margin = "0%"', "metrics.hit.margin", "above 0"),
+        ('"higher"', '"higher", margin = "two"', "metrics.hit.margin", '"2%"'),
+        ('"higher"', '"higher", halt_above = nan', "metrics.hit.halt_above", "finite"),
+        ('"higher"', '"higher", halt_above = "5%"', "metrics.hit.halt_above", "halt_above = 0.05"),
+        ('"higher"', '"higher", halt_above = 1, halt_below = 2', "metrics.hit.halt_below", "within both"),
+        ('"higher"', '"higher", unit = "a\\nb"', "metrics.hit.unit", "one line"),
+        ('"higher"', '"higher", numerator = "a"', "metrics.hit.denominator", "needs it too"),
+        ('"higher"', '"higher", numerator = "hit", denominator = "a"', "metrics.hit.numerator", "is a ratio"),
+        ('"lower"', '"lower", numerator = "a", denominator = "b"', "metrics.latency_ms.quantiles", "ratio"),
+        ('"latency_ms"', '"latency_ms.p999"', "primary", "p99.9"),
+        ('"latency_ms"', '"latency.p99"', "primary", "Did you mean `latency_ms`?"),
+        ("seed", 'auto_halt = "no"\nseed', "auto_halt", "true or false"),
+        ("seed", "settles_within = 2\nseed", "settles_within", "with a unit"),
+        ("seed", 'webhook = "example.com"\nseed', "webhook", "https://"),
         ("0.99", "99", "metrics.latency_ms.quantiles", "0.99 for the p99"),
         ("hit =", "db.ms =", "metrics.db", "Quote a name"),
         ("hit =", 'lease = "5m"\nhit =', "lease", "Move it above"),

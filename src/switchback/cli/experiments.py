@@ -11,10 +11,11 @@ from switchback.cli.client import Client, segment
 from switchback.cli.options import clusters_option
 from switchback.cli.output import clean, json_option, note, print_json, print_table, say
 from switchback.errors import InputError, NotFoundError
+from switchback.schedule import rules
 from switchback.schedule.changes import Change
 from switchback.schedule.durations import format_duration, format_instant, format_second
 from switchback.schedule.experiment import Experiment
-from switchback.schedule.files import MAX_FILE_BYTES, parse_experiment
+from switchback.schedule.files import MAX_FILE_BYTES, ExperimentFile, parse_experiment
 from switchback.schedule.versions import Version
 from switchback.schedule.views import Listing, ScheduleView, Summary
 
@@ -32,14 +33,19 @@ file_argument = click.argument("file", type=click.File("rb"))
 @json_option
 def create(file: BinaryIO, check: bool, as_json: bool) -> None:
     """Create an experiment from a TOML file, or from standard input with -."""
-    experiment = _read(file)
+    read = _read(file)
+    experiment = read.experiment
     if check:
+        try:
+            experiment = rules.with_like_arms(experiment)
+        except InputError as error:
+            raise InputError(f"{file.name}: {error}") from error
         if as_json:
             print_json(experiment)
         else:
             say(f"{experiment.name} is valid: {_describe(experiment)}")
         return
-    change = _submit("/v1/experiments", experiment, file)
+    change = _submit("/v1/experiments", read, file)
     if as_json:
         print_json(change)
     elif change.changed:
@@ -53,11 +59,13 @@ def create(file: BinaryIO, check: bool, as_json: bool) -> None:
 @json_option
 def edit(file: BinaryIO, as_json: bool) -> None:
     """Give an experiment a new version, from its first block that is not frozen. FILE is the whole file."""
-    experiment = _read(file)
-    change = _submit(f"/v1/experiments/{segment(experiment.name)}/edit", experiment, file)
+    read = _read(file)
+    change = _submit(f"/v1/experiments/{segment(read.experiment.name)}/edit", read, file)
     when = f"block {change.first_block}, at {format_instant(change.effective_us)}"
     if as_json:
         print_json(change)
+    elif change.webhook_changed and not change.changed:
+        say(f"The webhook of {change.name} is {'set' if read.webhook else 'removed'}, from now on.")
     elif not change.changed:
         say(f"Nothing changed: version {change.version} of {change.name} already says this, from {when}.")
     elif change.first_block == change.blocks:
@@ -143,8 +151,9 @@ def schedule(
     _print_arms(view, list(view.arms)[: None if everything or clusters else DEFAULT_ROWS])
 
 
-def _read(file: BinaryIO) -> Experiment:
-    experiment, notes = parse_experiment(file.read(MAX_FILE_BYTES + 1), file.name)
+def _read(file: BinaryIO) -> ExperimentFile:
+    read = parse_experiment(file.read(MAX_FILE_BYTES + 1), file.name)
+    experiment, notes = read.experiment, read.notes
     if experiment.blocks < 2 * MIN_PAIRS:
         notes.append(
             f"Results need {MIN_PAIRS} pairs of blocks, and this has {experiment.blocks // 2}. Make "
@@ -152,13 +161,17 @@ def _read(file: BinaryIO) -> Experiment:
         )
     for text in notes:
         note(clean(f"Note: {file.name}: {text}"))
-    return experiment
+    return read
 
 
-def _submit(path: str, experiment: Experiment, file: BinaryIO) -> Change:
+def _submit(path: str, read: ExperimentFile, file: BinaryIO) -> Change:
     client = Client()
+    fields = msgspec.to_builtins(read.experiment)
+    if not read.names_coin:
+        del fields["coin"]
+    body = {"experiment": fields, "request": secrets.token_hex(16), "webhook": read.webhook}
     try:
-        return client.post(path, {"experiment": experiment, "request": secrets.token_hex(16)}, type=Change)
+        return client.post(path, body, type=Change)
     except NotFoundError as error:
         raise NotFoundError(f"{file.name}: {error} To make a new one, use `switchback create`.") from error
     except InputError as error:
@@ -217,7 +230,11 @@ def _version_row(view: ScheduleView, version: Version) -> tuple[object, ...]:
             for experiment in (view.versions[version.number - 2].experiment, version.experiment)
         )
         changed = sorted(
-            {_FILE_FIELDS.get(key, key.removesuffix("_us")) for key in new if new[key] != old[key]}
+            {
+                _FILE_FIELDS.get(key, key.removesuffix("_us"))
+                for key in new | old
+                if new.get(key) != old.get(key)
+            }
         )
     written = format_second(version.created_us)
     return (

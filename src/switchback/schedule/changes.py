@@ -15,8 +15,8 @@ from switchback.errors import InputError
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.experiment import MINUTE_US, Experiment
 from switchback.schedule.grants import frozen, lease_us
-from switchback.schedule.rules import refuse
-from switchback.schedule.versions import History, Loss, Version
+from switchback.schedule.rules import refuse, with_like_arms
+from switchback.schedule.versions import History, Loss, Trip, Version
 from switchback.wire.limits import MAX_EXPERIMENTS
 
 START_MARGIN_US = SECOND_US // 2
@@ -37,6 +37,7 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     effective_us: int
     blocks: int
     end_us: int
+    webhook_changed: bool = False
 
     @classmethod
     def of(cls, version: Version, changed: bool) -> "Change":
@@ -89,14 +90,14 @@ def edit(
     return _admitted(histories, history.extended(experiment, now_us, author, request), now_us)
 
 
-def halt(history: History, now_us: int, author: str) -> History:
+def halt(history: History, now_us: int, author: str, trip: Trip | None = None) -> History:
     if history.halted_us is not None:
         return history
     if history.state(now_us) == "finished":
         raise InputError(
             f"{history.name} finished at {format_instant(history.end_us)}, so there is nothing to halt."
         )
-    return msgspec.structs.replace(history, halted_us=now_us, halted_by=author)
+    return msgspec.structs.replace(history, halted_us=now_us, halted_by=author, trip=trip)
 
 
 def end_by_restore(history: History, first_unsealed: Mapping[str, int], now_us: int) -> History:
@@ -126,6 +127,17 @@ def end_by_restore(history: History, first_unsealed: Mapping[str, int], now_us: 
     )
     starts_us = map(history.experiment.start_of, first_blocks.values())
     return msgspec.structs.replace(ended, halted_us=min([ended.halted_us, *starts_us]), loss=loss)
+
+
+def _with_usable_arms(experiment: Experiment, stored: History | None) -> Experiment:
+    """Arms that are already stored stay as they are."""
+
+    def arms(of: Experiment) -> bytes:
+        return msgspec.json.encode((of.control, of.treatment), order="sorted")
+
+    return (
+        experiment if stored and arms(stored.experiment) == arms(experiment) else with_like_arms(experiment)
+    )
 
 
 def _retried(history: History, experiment: Experiment, request: str) -> Change | None:

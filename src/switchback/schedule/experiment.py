@@ -1,6 +1,13 @@
-"""What an experiment file says, in microseconds. `schedule.files` reads it; `schedule.rules` checks it."""
+"""What an experiment file says, in microseconds. `schedule.files` reads it; `schedule.rules` checks it.
 
-from typing import Any, Literal
+A version's digest covers its experiment's JSON, which must therefore never change. So a field is left out of
+the JSON while it has its default, except for those of the first release, which were always written.
+"""
+
+import copy
+import re
+from decimal import Decimal
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -11,16 +18,42 @@ from switchback.schedule.plan import slice_edges_us
 MINUTE_US = 60 * SECOND_US
 DEFAULT_LEASE_US = 15 * MINUTE_US
 DEFAULT_MISSING_AFTER_US = 30 * MINUTE_US
+DEFAULT_COIN: Coin = "matched"
+"""Of a new experiment. One that exists keeps its own, unless an edit names another."""
+
+T = TypeVar("T")
 
 
-class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+def _always_written(default: T) -> T:
+    """A default that `omit_defaults` does not omit, since it cannot see into a factory."""
+    return msgspec.field(default_factory=lambda: copy.copy(default))
+
+
+class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     better: Literal["lower", "higher"]
-    quantiles: tuple[float, ...] = ()
-    margin: float | None = None
+    quantiles: tuple[float, ...] = _always_written(())
+    margin: float | None = _always_written(None)
     """The smallest effect that matters, in the metric's units."""
+    margin_percent: float | None = None
+    """The same as a percentage of control's value. A metric has at most one of the two."""
+    unit: str = ""
+    ratio: tuple[str, str] | None = None
+    """If set, nodes do not record this metric. It is the sum of the first name over the sum of the second."""
+    halt_above: float | None = None
+    halt_below: float | None = None
+
+    def margin_at(self, control: float) -> float | None:
+        """The margin in the metric's units, however it was given, where control has this value."""
+        return self.margin if self.margin_percent is None else abs(control) * self.margin_percent / 100
 
 
-class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+def split_quantile(name: str) -> tuple[str, float | None]:
+    """`latency_ms.p99` is the metric `latency_ms` and the quantile 0.99."""
+    match = re.fullmatch(r"(.+)\.[pP]([0-9]{1,9}(?:\.[0-9]{1,9})?)", name)
+    return (match[1], float(Decimal(match[2]) / 100)) if match else (name, None)
+
+
+class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """Block b is [start_us + b * block_us, start_us + (b + 1) * block_us). Pair g is blocks 2g and 2g + 1."""
 
     name: str
@@ -33,14 +66,35 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Even."""
     seed: int
     primary: str
+    """As the file has it: a metric's name, or that and a quantile, such as `latency_ms.p99`."""
     metrics: dict[str, Metric]
-    control: dict[str, Any] = {}
-    treatment: dict[str, Any] = {}
-    lease_us: int = DEFAULT_LEASE_US
-    missing_after_us: int = DEFAULT_MISSING_AFTER_US
-    coin: Coin = "matched"
-    hold_us: int | None = None
+    control: dict[str, Any] = _always_written({})
+    treatment: dict[str, Any] = _always_written({})
+    lease_us: int = _always_written(DEFAULT_LEASE_US)
+    missing_after_us: int = _always_written(DEFAULT_MISSING_AFTER_US)
+    coin: Coin = _always_written(DEFAULT_COIN)
+    hold_us: int | None = _always_written(None)
     """The length of a long hold. None for the default rule, and 0 for no long holds."""
+    settles_within_us: int | None = None
+    """The user's word that a flip has had all its effect after this long."""
+    auto_halt: bool = True
+    """Whether a metric that is twice as bad halts the experiment. Limits halt it either way."""
+
+    @property
+    def primary_metric(self) -> str:
+        """A key of `metrics`."""
+        return self.primary if self.primary in self.metrics else split_quantile(self.primary)[0]
+
+    @property
+    def primary_quantile(self) -> float | None:
+        """One of the primary metric's `quantiles`, or None if its mean or ratio decides."""
+        return None if self.primary in self.metrics else split_quantile(self.primary)[1]
+
+    @property
+    def recorded_metrics(self) -> tuple[str, ...]:
+        """What nodes record and seals hold, sorted. A ratio's two parts stand in its place."""
+        parts = (metric.ratio or (name,) for name, metric in self.metrics.items())
+        return tuple(sorted({name for names in parts for name in names}))
 
     @property
     def design(self) -> Design:

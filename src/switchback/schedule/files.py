@@ -5,18 +5,22 @@ import tomllib
 from collections import Counter
 from collections.abc import Collection
 from datetime import date, datetime, time
-from typing import Any, TypeVar, get_args
+from typing import Any, NamedTuple, TypeVar, get_args
+
+import msgspec
 
 from switchback.errors import InputError
 from switchback.schedule import rules
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import format_duration, format_instant, instant_us, parse_duration_us
 from switchback.schedule.experiment import (
+    DEFAULT_COIN,
     DEFAULT_LEASE_US,
     DEFAULT_MISSING_AFTER_US,
     MINUTE_US,
     Experiment,
     Metric,
+    split_quantile,
 )
 from switchback.schedule.rules import refuse, suggestion
 
@@ -36,6 +40,9 @@ EXAMPLES = {
     "missing_after": 'missing_after = "30m"',
     "coin": 'coin = "matched"',
     "hold": 'hold = "12h"',
+    "settles_within": 'settles_within = "2m"',
+    "auto_halt": "auto_halt = false",
+    "webhook": 'webhook = "https://alerts.example.com/switchback"',
     "arms": '[arms], then control = { policy = "allkeys-lru" } and treatment = { policy = "allkeys-lfu" }',
     "metrics": '[metrics], then latency_ms = { better = "lower" }',
 }
@@ -44,7 +51,12 @@ REQUIRED = ("name", "clusters", "start", "duration", "seed", "primary", "metrics
 METRIC_EXAMPLES = {
     "better": 'better = "lower"',
     "quantiles": "quantiles = [0.5, 0.99]",
-    "margin": "margin = 0.1",
+    "margin": 'margin = 0.1, or margin = "2%"',
+    "unit": 'unit = "ms"',
+    "numerator": 'numerator = "cost"',
+    "denominator": 'denominator = "bookings"',
+    "halt_above": "halt_above = 0.05",
+    "halt_below": "halt_below = 0.8",
 }
 _KINDS = {
     str: "text",
@@ -61,15 +73,27 @@ _KINDS = {
 T = TypeVar("T")
 
 
-def parse_experiment(content: bytes, source: str) -> tuple[Experiment, list[str]]:
-    """The experiment, and notes for the user on what may surprise them. `source` names the file."""
+class ExperimentFile(NamedTuple):
+    experiment: Experiment
+    notes: list[str]
+    """For the user, on what may surprise them."""
+    webhook: str
+    names_coin: bool
+
+
+def parse_experiment(content: bytes, source: str) -> ExperimentFile:
+    """`source` names the file."""
     try:
         fields = _load(content)
         experiment = _experiment(fields)
         rules.check(experiment)
+        if webhook := _typed("webhook", fields.get("webhook", ""), str):
+            rules.check_webhook(webhook)
     except InputError as error:
         raise InputError(f"{source}: {error}") from error
-    return experiment, _notes(experiment, _duration_us(fields, "duration"))
+    return ExperimentFile(
+        experiment, _notes(experiment, _duration_us(fields, "duration")), webhook, "coin" in fields
+    )
 
 
 def _load(content: bytes) -> dict[str, Any]:
@@ -108,7 +132,9 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
             f"({format_duration(2 * block_us)}). Lengthen `duration` or shorten `block`.",
         )
     control, treatment = _arms(_typed("arms", fields.get("arms", {}), dict))
-    metrics = _typed("metrics", fields["metrics"], dict)
+    primary = _typed("primary", fields["primary"], str)
+    tables = _typed("metrics", fields["metrics"], dict)
+    metrics = {name: _metric(f"metrics.{name}", table) for name, table in tables.items()}
     return Experiment(
         name=_typed("name", fields["name"], str),
         weights=_weights(fields["clusters"]),
@@ -117,15 +143,25 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
         washout_us=_duration_us(fields, "washout", block_us // 2),
         blocks=duration_us // (2 * block_us) * 2,
         seed=_typed("seed", fields["seed"], int),
-        primary=_typed("primary", fields["primary"], str),
-        metrics={name: _metric(f"metrics.{name}", metric) for name, metric in metrics.items()},
+        primary=primary,
+        metrics=_with_primary_quantile(metrics, primary),
         control=control,
         treatment=treatment,
         lease_us=_duration_us(fields, "lease", DEFAULT_LEASE_US),
         missing_after_us=_duration_us(fields, "missing_after", DEFAULT_MISSING_AFTER_US),
-        coin=_choice("coin", fields.get("coin", "matched"), get_args(Coin)),
+        coin=_choice("coin", fields.get("coin", DEFAULT_COIN), get_args(Coin)),
         hold_us=_hold_us(fields),
+        settles_within_us=_duration_us(fields, "settles_within") if "settles_within" in fields else None,
+        auto_halt=_typed("auto_halt", fields.get("auto_halt", True), bool),
     )
+
+
+def _with_primary_quantile(metrics: dict[str, Metric], primary: str) -> dict[str, Metric]:
+    name, quantile = split_quantile(primary)
+    if primary in metrics or name not in metrics or metrics[name].ratio or not 0 < (quantile or 0) < 1:
+        return metrics
+    quantiles = tuple(sorted({*metrics[name].quantiles, quantile or 0}))
+    return metrics | {name: msgspec.structs.replace(metrics[name], quantiles=quantiles)}
 
 
 def _notes(experiment: Experiment, duration_us: int) -> list[str]:
@@ -135,11 +171,6 @@ def _notes(experiment: Experiment, duration_us: int) -> list[str]:
             f"`duration` is not a whole number of pairs of blocks, so the experiment runs for "
             f"{format_duration(runs_us)} and ends at {format_instant(experiment.end_us)}. "
             f"For one more pair, use {format_duration(runs_us + 2 * experiment.block_us)}."
-        )
-    if lone := experiment.control.keys() ^ experiment.treatment.keys():
-        notes.append(
-            f"Only one arm sets {min(lone)!r}. A node that applies just the settings it is given will "
-            "keep that value through the other arm."
         )
     return notes
 
@@ -262,9 +293,24 @@ def _metric(field: str, value: Any) -> Metric:
         raise refuse(f"{field}.better", 'it is missing. Add better = "lower" or better = "higher".')
     example = METRIC_EXAMPLES["quantiles"]
     quantiles = _typed(f"{field}.quantiles", table.get("quantiles", []), list, example)
-    margin = table.get("margin")
+    percent = re.fullmatch(r"\s*(-?[0-9]*\.?[0-9]+)\s*%\s*", str(table.get("margin")))
+
+    def number(key: str) -> float | None:
+        return _number(f"{field}.{key}", table[key], METRIC_EXAMPLES[key]) if key in table else None
+
+    def text(key: str) -> str:
+        return _typed(f"{field}.{key}", table.get(key, ""), str, METRIC_EXAMPLES[key])
+
+    absent = [key for key in ("numerator", "denominator") if key not in table]
+    if len(absent) == 1:
+        raise refuse(f"{field}.{absent[0]}", f"a ratio needs it too. Add it: {METRIC_EXAMPLES[absent[0]]}")
     return Metric(
         better=_choice(f"{field}.better", table["better"], ("lower", "higher")),
         quantiles=tuple(sorted({_number(f"{field}.quantiles", q, example) for q in quantiles})),
-        margin=None if margin is None else _number(f"{field}.margin", margin, METRIC_EXAMPLES["margin"]),
+        margin=None if percent else number("margin"),
+        margin_percent=float(percent[1]) if percent else None,
+        unit=text("unit"),
+        ratio=None if absent else (text("numerator"), text("denominator")),
+        halt_above=number("halt_above"),
+        halt_below=number("halt_below"),
     )

@@ -120,7 +120,7 @@ class Schedule:
                         washout_us=experiment.washout_us,
                         guard_us=experiment.guard_us,
                         missing_after_us=experiment.missing_after_us,
-                        metrics=tuple(sorted(experiment.metrics)),
+                        metrics=experiment.recorded_metrics,
                     )
                 )
         return plans

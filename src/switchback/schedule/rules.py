@@ -5,6 +5,7 @@ import math
 import re
 from collections.abc import Iterable
 from typing import Any
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -26,6 +27,9 @@ MIN_KEPT_US = KEPT_SLICES * UNITS_US["ms"]
 BLOCK_RANGE_US = (500 * UNITS_US["ms"], 30 * UNITS_US["d"])
 LEASE_RANGE_US = (UNITS_US["s"], UNITS_US["d"])
 MISSING_AFTER_RANGE_US = (UNITS_US["s"], 30 * UNITS_US["d"])
+SETTLES_WITHIN_RANGE_US = (0, 30 * UNITS_US["d"])
+MAX_UNIT_CHARACTERS = 32
+MAX_WEBHOOK_CHARACTERS = 2000
 MAX_DURATION_US = 730 * UNITS_US["d"]
 _INT64 = range(-(1 << 63), 1 << 63)
 
@@ -75,13 +79,73 @@ def check(experiment: Experiment) -> None:
         raise refuse("metrics", f"there are {len(experiment.metrics)}. List from 1 to {MAX_METRICS}.")
     for name, metric in experiment.metrics.items():
         _check_metric(name, metric)
-    if experiment.primary not in experiment.metrics:
+        _check_ratio(name, experiment.metrics)
+    if (recorded := len(experiment.recorded_metrics)) > MAX_METRICS:
+        raise refuse(
+            "metrics", f"with the parts of the ratios there are {recorded}. Use up to {MAX_METRICS}."
+        )
+    _check_primary(experiment)
+    _ = experiment.design.hold_blocks  # Raises for a `hold` that does not fit.
+
+
+def with_like_arms(experiment: Experiment) -> Experiment:
+    """With each setting of one type in both arms, since a typed flag can be read in only one way.
+
+    Apart from `check`, because a stored experiment that breaks this rule can still be edited.
+    """
+    control, treatment = dict(experiment.control), dict(experiment.treatment)
+    for setting in sorted(control | treatment):
+        if setting not in control or setting not in treatment:
+            named, other = ("control", "treatment") if setting in control else ("treatment", "control")
+            raise refuse(
+                f"arms.{other}",
+                f"only {named} names the setting {setting[:160]!r}, so nothing would put it back when "
+                f"{other} begins, and a flag would have no value there. Give it a value in both arms.",
+            )
+        types = {type(control[setting]), type(treatment[setting])}
+        if types == {int, float}:
+            control[setting], treatment[setting] = float(control[setting]), float(treatment[setting])
+        elif len(types) > 1:
+            raise refuse(
+                f"arms.treatment.{setting}",
+                "its type differs from control's, so reading it as a flag would fail in one arm. "
+                "Use one type in both arms, such as text in quotes.",
+            )
+    return msgspec.structs.replace(experiment, control=control, treatment=treatment)
+
+
+def check_webhook(url: str) -> None:
+    """The error does not repeat the address, which may be a secret."""
+    try:
+        parts = urlsplit(url)
+        usable = parts.scheme in ("http", "https") and bool(parts.hostname) and parts.port != 0
+    except ValueError:
+        usable = False
+    if not usable or len(url) > MAX_WEBHOOK_CHARACTERS or not url.isprintable() or " " in url:
+        raise refuse(
+            "webhook",
+            f"use an http:// or https:// address with no spaces, up to {MAX_WEBHOOK_CHARACTERS} long.",
+        )
+
+
+def _check_primary(experiment: Experiment) -> None:
+    if experiment.primary_metric not in experiment.metrics:
         raise refuse(
             "primary",
-            f"{experiment.primary[:160]!r} is not under [metrics]. Add it there, or name one that is."
-            + suggestion(experiment.primary, experiment.metrics),
+            f"{experiment.primary_metric[:160]!r} is not under [metrics]. Add it there, or name one that is."
+            + suggestion(experiment.primary_metric, experiment.metrics),
         )
-    _ = experiment.design.hold_blocks  # Raises for a `hold` that does not fit.
+    if (quantile := experiment.primary_quantile) is None:
+        return
+    metric = experiment.metrics[experiment.primary_metric]
+    if metric.ratio:
+        raise refuse(
+            "primary", f"{experiment.primary_metric} is a ratio of two sums, which has no quantiles."
+        )
+    if not 0 < quantile < 1:
+        raise refuse("primary", "use a percentile between p0 and p100, such as p50, p99 or p99.9.")
+    if quantile not in metric.quantiles:
+        raise refuse("primary", f"add {quantile} to the `quantiles` of {experiment.primary_metric}.")
 
 
 def _check_clusters(weights: dict[str, float]) -> None:
@@ -99,6 +163,7 @@ def _check_times(experiment: Experiment) -> None:
     check_range("block", experiment.block_us, BLOCK_RANGE_US)
     check_range("lease", experiment.lease_us, LEASE_RANGE_US)
     check_range("missing_after", experiment.missing_after_us, MISSING_AFTER_RANGE_US)
+    check_range("settles_within", experiment.settles_within_us or 0, SETTLES_WITHIN_RANGE_US)
     if not 0 <= experiment.washout_us <= experiment.block_us - experiment.guard_us - MIN_KEPT_US:
         raise refuse(
             "washout",
@@ -131,8 +196,39 @@ def _check_metric(name: str, metric: Metric) -> None:
             raise refuse(
                 f"metrics.{name}.quantiles", f"{quantile:g} is not between 0 and 1. Write 0.99 for the p99."
             )
-    if metric.margin is not None and not 0 < metric.margin < math.inf:
-        raise refuse(f"metrics.{name}.margin", "use a finite number above 0, in the metric's units.")
+    margins = [margin for margin in (metric.margin, metric.margin_percent) if margin is not None]
+    if len(margins) > 1 or not all(0 < margin < math.inf for margin in margins):
+        raise refuse(
+            f"metrics.{name}.margin",
+            'use one finite number above 0, in the metric\'s units or as a percentage such as "2%".',
+        )
+    if len(metric.unit) > MAX_UNIT_CHARACTERS or not metric.unit.isprintable():
+        raise refuse(f"metrics.{name}.unit", f"use up to {MAX_UNIT_CHARACTERS} characters, on one line.")
+    for field, limit in (("halt_above", metric.halt_above), ("halt_below", metric.halt_below)):
+        if limit is not None and not math.isfinite(limit):
+            raise refuse(f"metrics.{name}.{field}", "use a finite number, in the metric's units.")
+    if (
+        metric.halt_above is not None
+        and metric.halt_below is not None
+        and metric.halt_below >= metric.halt_above
+    ):
+        raise refuse(
+            f"metrics.{name}.halt_below", "it is not below `halt_above`, so no value is within both limits."
+        )
+
+
+def _check_ratio(name: str, metrics: dict[str, Metric]) -> None:
+    if not (ratio := metrics[name].ratio):
+        return
+    if metrics[name].quantiles:
+        raise refuse(f"metrics.{name}.quantiles", "a ratio of two sums has no quantiles. Remove them.")
+    if ratio[0] == ratio[1]:
+        raise refuse(f"metrics.{name}.denominator", "it is the numerator too. Name two different metrics.")
+    for field, part in zip(("numerator", "denominator"), ratio, strict=True):
+        if not 0 < len(part) <= MAX_LABEL_CHARACTERS:
+            raise refuse(f"metrics.{name}.{field}", f"use a name of 1 to {MAX_LABEL_CHARACTERS} characters.")
+        if part in metrics and metrics[part].ratio:
+            raise refuse(f"metrics.{name}.{field}", f"{part!r} is a ratio. Name a metric that nodes record.")
 
 
 def _check_setting(field: str, value: Any, depth: int) -> None:

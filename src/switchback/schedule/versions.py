@@ -54,6 +54,18 @@ class Loss(msgspec.Struct, frozen=True, kw_only=True):
     """Of a halt that the backup already had."""
 
 
+class Trip(msgspec.Struct, frozen=True, kw_only=True):
+    """Why an experiment halted by itself. That rests on unsealed blocks, so it holds no number."""
+
+    metric: str
+    rule: Literal["halt_above", "halt_below", "twice_as_bad"]
+
+    def __str__(self) -> str:
+        if self.rule == "twice_as_bad":
+            return f"{self.metric} was at least twice as bad under treatment"
+        return f"{self.metric} broke its `{self.rule}` limit under treatment"
+
+
 class History(msgspec.Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     versions: tuple[Version, ...]
@@ -63,6 +75,10 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     halted_by: str = ""
     loss: Loss | None = None
     """With this, the halt is dated no later than the start of the first lost block."""
+    trip: Trip | None = None
+    """Set if the halt was automatic."""
+    webhook: str = ""
+    """Often a secret, so it is in no version, and the API leaves it out."""
 
     @classmethod
     def begin(cls, experiment: Experiment, now_us: int = 0, author: str = "", request: str = "") -> "History":

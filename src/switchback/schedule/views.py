@@ -7,7 +7,7 @@ import msgspec
 from switchback.errors import InputError, NotFoundError
 from switchback.schedule.grants import Schedule
 from switchback.schedule.rules import suggestion
-from switchback.schedule.versions import History, Loss, State, Version
+from switchback.schedule.versions import History, Loss, State, Trip, Version
 
 MAX_CELLS = 4_000_000
 """Clusters times blocks, in one answer."""
@@ -34,6 +34,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """After a halt, when even cut-off nodes are on control."""
     loss: Loss | None = None
     """If a restore ended it."""
+    trip: Trip | None = None
+    """If it halted by itself."""
 
     @classmethod
     def of(cls, history: History, now_us: int) -> "Summary":
@@ -54,6 +56,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             halted_us=history.halted_us,
             leases_end_us=history.leases_end_us,
             loss=history.loss,
+            trip=history.trip,
         )
 
 

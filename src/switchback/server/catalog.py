@@ -152,22 +152,32 @@ class Catalog:
             first = first_credentials(self._first_tokens, asked.middle_us if asked else 0)
             await self._transact(_credential_puts(first))
 
-    async def create(self, experiment: Experiment, author: str = "", request: str = "") -> Change:
+    async def create(
+        self, experiment: Experiment, author: str = "", request: str = "", webhook: str = ""
+    ) -> Change:
         rules.check(experiment)
 
         def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
             self._check_usable(experiment.name)
             history, change = changes.create(self.histories, experiment, now_us, author, request)
+            if experiment.name not in self.histories:
+                history = msgspec.structs.replace(history, webhook=webhook)
             return self._history_put(history), change
 
         return await self._write(decide)
 
-    async def edit(self, experiment: Experiment, author: str = "", request: str = "") -> Change:
+    async def edit(
+        self, experiment: Experiment, author: str = "", request: str = "", webhook: str | None = None
+    ) -> Change:
+        """A `webhook` takes effect at once. With None, it stays as it is."""
         rules.check(experiment)
 
         def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
             self.history(experiment.name)
             history, change = changes.edit(self.histories, experiment, now_us, author, request)
+            if webhook is not None and webhook != history.webhook:
+                history = msgspec.structs.replace(history, webhook=webhook)
+                change = msgspec.structs.replace(change, webhook_changed=True)
             return self._history_put(history), change
 
         return await self._write(decide)

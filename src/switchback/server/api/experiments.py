@@ -7,8 +7,10 @@ import msgspec
 from aiohttp import web
 
 from switchback.errors import InputError
+from switchback.schedule import rules
+from switchback.schedule.assignment import Coin
 from switchback.schedule.changes import Change
-from switchback.schedule.experiment import Experiment
+from switchback.schedule.experiment import DEFAULT_COIN, Experiment
 from switchback.schedule.versions import History
 from switchback.schedule.views import Listing, ScheduleView, Summary, schedule_view
 from switchback.server.api.base import caller
@@ -16,12 +18,19 @@ from switchback.server.api.routes import get, post
 from switchback.server.catalog import Catalog
 
 
+class SubmittedExperiment(Experiment, frozen=True, kw_only=True):
+    coin: Coin | None = None  # type: ignore[assignment]
+    """With none, an experiment that exists keeps its own, whatever the default is for a new one."""
+
+
 class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    experiment: Experiment
+    experiment: SubmittedExperiment
     request: Annotated[str, msgspec.Meta(min_length=1, max_length=64)] = msgspec.field(
         default_factory=lambda: secrets.token_hex(16)
     )
     """The same on every try of one request."""
+    webhook: str | None = None
+    """Where to post the experiment's events. An edit removes it with "", and keeps it with null."""
 
 
 class _Window(msgspec.Struct, frozen=True):
@@ -34,6 +43,14 @@ def routes(catalog: Catalog) -> list[web.RouteDef]:
     def now_us() -> int:
         return catalog.known_now().middle_us
 
+    def submitted(body: Submission) -> Experiment:
+        if body.webhook:
+            rules.check_webhook(body.webhook)
+        stored = catalog.histories.get(body.experiment.name)
+        fields = msgspec.structs.asdict(body.experiment)
+        fields["coin"] = fields["coin"] or (stored.experiment.coin if stored else DEFAULT_COIN)
+        return Experiment(**fields)
+
     async def listing(request: web.Request) -> Listing:
         """Every experiment."""
         summaries = [Summary.of(history, now_us()) for history in catalog.histories.values()]
@@ -41,7 +58,7 @@ def routes(catalog: Catalog) -> list[web.RouteDef]:
 
     async def histories(request: web.Request) -> list[History]:
         """Every experiment's versions, as stored."""
-        return list(catalog.histories.values())
+        return [msgspec.structs.replace(history, webhook="") for history in catalog.histories.values()]
 
     async def show(request: web.Request) -> Summary:
         """One experiment."""
@@ -54,7 +71,8 @@ def routes(catalog: Catalog) -> list[web.RouteDef]:
 
     async def create(request: web.Request, body: Submission) -> Change:
         """Create an experiment."""
-        return await catalog.create(body.experiment, caller(request).id, body.request)
+        experiment = submitted(body)
+        return await catalog.create(experiment, caller(request).id, body.request, body.webhook or "")
 
     async def edit(request: web.Request, body: Submission) -> Change:
         """Change the blocks that no grant covers yet."""
@@ -62,7 +80,7 @@ def routes(catalog: Catalog) -> list[web.RouteDef]:
             raise InputError(
                 "The experiment's `name` differs from the one in the path. A name cannot change."
             )
-        return await catalog.edit(body.experiment, caller(request).id, body.request)
+        return await catalog.edit(submitted(body), caller(request).id, body.request, body.webhook)
 
     async def halt(request: web.Request) -> Summary:
         """Put every node on control, for good."""
