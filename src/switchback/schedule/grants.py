@@ -96,7 +96,9 @@ class Schedule:
             runs=self._runs[cluster],
         )
 
-    def plans(self, cluster: str, first_block: int, now_us: int) -> list[BlockPlan] | None:
+    def plans(
+        self, cluster: str, first_block: int, now_us: int, limit: int | None = None
+    ) -> list[BlockPlan] | None:
         """The cluster's blocks from `first_block` that have begun. None if one of them is not frozen."""
         grid = self._grid
         end = min(grid.block_at(now_us) + 1, self.end_blocks.get(cluster, 0))
@@ -105,10 +107,12 @@ class Schedule:
         runs = self.runs(cluster, first_block, end)
         if runs and runs[-1].first_block + len(runs[-1].arms) > self.history.horizon:
             return None
-        plans = []
+        plans: list[BlockPlan] = []
         for run in runs:
             experiment = self.history.versions[run.version - 1].experiment
             for block, arm in enumerate(run.arms, run.first_block):
+                if len(plans) == limit:
+                    return plans
                 plans.append(
                     BlockPlan(
                         experiment=grid.name,

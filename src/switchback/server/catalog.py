@@ -120,18 +120,20 @@ class Catalog:
             self._grants[cluster] = tuple(sorted(grants, key=lambda grant: grant.name))
         return self._grants[cluster]
 
-    def plans(self, cluster: str, opened: Mapping[str, int], now_us: int) -> list[BlockPlan] | None:
-        """The blocks after `opened` that have begun, in order. None if one of them is not frozen yet."""
+    def plans(
+        self, cluster: str, opened: Mapping[str, int], now_us: int, limit: int | None = None
+    ) -> list[BlockPlan] | None:
+        """The first `limit` blocks after `opened` that have begun. None if any of those begun is not frozen."""
         if self._catalog_revision < 0:
             return None
         plans: list[BlockPlan] = []
         for name, schedule in self._by_cluster.get(cluster, {}).items():
             if (first_block := opened.get(name, -1) + 1) < schedule.blocks:
-                due = schedule.plans(cluster, first_block, now_us)
+                due = schedule.plans(cluster, first_block, now_us, limit)
                 if due is None:
                     return None
                 plans += due
-        return sorted(plans, key=lambda plan: (plan.start_us, plan.experiment))
+        return sorted(plans, key=lambda plan: (plan.start_us, plan.experiment))[:limit]
 
     async def refresh(self, carpool: Carpool | None = None) -> None:
         """Read, then move the horizons that need it. Of servers that race to do so, any one may win."""

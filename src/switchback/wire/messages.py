@@ -18,6 +18,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from switchback.wire.limits import Count, Instant, Label, Name, StreamId
+from switchback.wire.vouch import CacheState
 
 PROTOCOL = 1
 
@@ -60,6 +61,10 @@ class Send(Message, frozen=True, tag=3):
     """Batches before this one that the server lacks are lost for good. Their span is shown as missing."""
     follows: int | None = None
     """The CRC-32 of the batch before this one. If the server stored another, it refuses with `forked`."""
+    clock_in_doubt: bool = False
+    """The sender could not show that the batch's clock was right. Its confirmed measurements are excluded."""
+    deadline_us: Instant | None = None
+    """If it arrives after this, the server refuses with `unavailable`, and the sender checks its clock."""
 
 
 class Renew(Message, frozen=True, tag=4):
@@ -101,6 +106,8 @@ class Ack(Message, frozen=True, tag=18):
     late: tuple[LateAnswer, ...] = ()
     checksum: int | None = None
     """The CRC-32 of the batch before `next_seq`. A sender that cut another one is not being answered."""
+    unbroken_from: int = 0
+    """Every batch from this one to `next_seq` is stored. A sender skipped the one before."""
 
 
 class GrantedRun(msgspec.Struct, frozen=True, array_like=True):
@@ -136,6 +143,8 @@ class Grant(Message, frozen=True, tag=19):
     stream: str
     revision: int
     experiments: tuple[ExperimentGrant, ...]
+    cache: CacheState | None = None
+    """What the ledger holds on the cache that has this stream's node name, if there is one."""
 
 
 class Closed(Message, frozen=True, tag=20):
@@ -152,6 +161,9 @@ class Refuse(Message, frozen=True, tag=22):
     continued this stream, so go on under a new id. After the rest, keep all and retry."""
     message: str
     seq: int | None = None
+    halted: tuple[str, ...] = ()
+    """The cluster's halted experiments. A server with no quorum gives no grants, and tells of halts here.
+    A halt is final, so it outranks every grant, earlier or later."""
 
 
 NodeMessage = Hello | Ping | Send | Renew | Close
