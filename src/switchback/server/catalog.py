@@ -123,7 +123,7 @@ class Catalog:
     def plans(
         self, cluster: str, opened: Mapping[str, int], now_us: int, limit: int | None = None
     ) -> list[BlockPlan] | None:
-        """The first `limit` blocks after `opened` that have begun. None if any of those begun is not frozen."""
+        """The first `limit` blocks after `opened` that have begun. None if one is not frozen yet."""
         if self._catalog_revision < 0:
             return None
         plans: list[BlockPlan] = []
