@@ -45,11 +45,11 @@ def application(routes: Iterable[web.RouteDef], token: str | None, statuses: Cou
         if "Origin" in request.headers:
             return failure(403, "The agent serves processes of its cluster, and not web pages.")
         try:
-            if (request.content_length or 0) > MAX_BODY_BYTES:
-                raise web.HTTPRequestEntityTooLarge(MAX_BODY_BYTES, request.content_length or 0)
             return await handler(request)
         except web.HTTPRequestEntityTooLarge:
             return failure(413, f"A body may have {MAX_BODY_BYTES:,} bytes. Send smaller batches.")
+        except web.HTTPRequestTimeout as error:
+            return failure(408, f"{error.text} Send it again.")
         except web.HTTPError as error:
             response = failure(error.status, f"{error.reason}. GET /openapi.json lists the routes.")
             response.headers.extend(("Allow", methods) for methods in error.headers.getall("Allow", ()))
@@ -66,7 +66,7 @@ def application(routes: Iterable[web.RouteDef], token: str | None, statuses: Cou
             statuses[response.status] += 1
         return response
 
-    app = web.Application(middlewares=[guard], client_max_size=MAX_BODY_BYTES)
+    app = web.Application(middlewares=[guard])
     app.add_routes(routes)
     return app
 

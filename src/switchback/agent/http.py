@@ -7,7 +7,7 @@ import msgspec
 from aiohttp import web
 from blake3 import blake3
 
-from switchback.agent.answers import answer, failure
+from switchback.agent.answers import MAX_BODY_BYTES, answer, failure
 from switchback.agent.flags import find_flag
 from switchback.agent.measurements import RecordCall, Sorted, parse, sort_out
 from switchback.agent.shipper import Shipper
@@ -16,6 +16,7 @@ from switchback.agent.tickets import Notary, Ticket
 from switchback.clock import Clock
 from switchback.errors import UnavailableError
 from switchback.node.stamper import Knowledge, Settings, due
+from switchback.service.bodies import read_body
 from switchback.service.openapi import Operation, described
 from switchback.wire.stamp import Stamp
 
@@ -100,7 +101,7 @@ class Port:
 
     async def _evaluate(self, request: web.Request, key: str | None) -> web.Response:
         try:
-            msgspec.json.decode(await request.read() or b"{}", type=Evaluation)
+            msgspec.json.decode(await read_body(request, MAX_BODY_BYTES) or b"{}", type=Evaluation)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             code = "INVALID_CONTEXT" if isinstance(error, msgspec.ValidationError) else "PARSE_ERROR"
             return failure(400, f'{error}. Send {{"context": {{}}}}.', code, key)
@@ -120,7 +121,7 @@ class Port:
         return failure(404, why, "FLAG_NOT_FOUND", key)
 
     async def _record(self, request: web.Request) -> web.Response:
-        body = await request.read()
+        body = await read_body(request, MAX_BODY_BYTES)
         call = parse(body)
         if (now := self._stream.now()) is None:
             raise UnavailableError("The agent has not reached a Switchback server yet. Try again.")

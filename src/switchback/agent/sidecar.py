@@ -6,7 +6,7 @@ import hashlib
 import logging
 import os
 import signal
-from collections.abc import AsyncIterator
+import socket
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -34,6 +34,8 @@ from switchback.node.cutlog import Origin
 from switchback.node.folder import DiskFolder, Folder, MemoryFolder, make_private
 from switchback.node.nursery import adopt_orphans, boot_id, new_folder, nursery_path
 from switchback.node.surroundings import Surroundings
+from switchback.service.listener import bind, serving
+from switchback.wire.addresses import address_of
 from switchback.wire.vouch import CacheReport
 
 CLOSE_TIMEOUT_S = 5.0
@@ -140,8 +142,8 @@ async def _serve(options: Options, home: Home, watchdog: Watchdog | None) -> Non
     shipper = Shipper(stream, folder.path, witness, receipts)
     port, monitor = Port(stream, shipper, Notary(home.key()), surroundings.clock), Monitor(stream, witness)
     sites = (
-        (options.listen, port.routes(), "--listen", "Listening on http://%s:%d for apps."),
-        (options.monitor, list[web.RouteDef](), "--monitor", "Serving http://%s:%d for health and metrics."),
+        (options.listen, port.routes(), "--listen", "Listening on http://%s for apps."),
+        (options.monitor, list[web.RouteDef](), "--monitor", "Serving http://%s for health and metrics."),
     )
 
     async with contextlib.AsyncExitStack() as listening:
@@ -149,9 +151,9 @@ async def _serve(options: Options, home: Home, watchdog: Watchdog | None) -> Non
             for address, routes, option, announcement in sites:
                 if address:
                     app = application(monitor.beside(routes), options.token, monitor.statuses)
-                    log.info(
-                        announcement, *await listening.enter_async_context(_listen(app, *address, option))
-                    )
+                    listener = _bind(*address, option)
+                    await listening.enter_async_context(serving(app, listener))
+                    log.info(announcement, address_of(*listener.getsockname()[:2]))
         except InputError:
             folder.destroy()
             raise
@@ -196,17 +198,8 @@ async def _watch(stream: AgentStream) -> None:
         said = problem
 
 
-@contextlib.asynccontextmanager
-async def _listen(
-    app: web.Application, host: str, number: int, option: str
-) -> AsyncIterator[tuple[str, int]]:
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=2)
-    await runner.setup()
+def _bind(host: str, port: int, option: str) -> socket.socket:
     try:
-        try:
-            await web.TCPSite(runner, host, number).start()
-        except OSError as error:
-            raise InputError(f"Cannot listen on {host}:{number}: {error}. Change {option}.") from error
-        yield runner.addresses[0][:2]
-    finally:
-        await runner.cleanup()
+        return bind(host, port)
+    except OSError as error:
+        raise InputError(f"Cannot listen on {address_of(host, port)}: {error}. Change {option}.") from error

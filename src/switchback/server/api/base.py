@@ -19,11 +19,11 @@ from aiohttp.typedefs import Handler
 from switchback.errors import FormatError, InputError, NotFoundError, SwitchbackError, UnavailableError
 from switchback.server.access import Credential, token_hash
 from switchback.server.catalog import Catalog
+from switchback.service.bodies import read_body
 from switchback.service.http import json_response
 
 MAX_BODY_BYTES = 1 << 20
 MAX_PEER_BODY_BYTES = 256 << 20
-BODY_TIMEOUT_S = 10
 STATUSES = ((NotFoundError, 404), (InputError, 400), (UnavailableError, 503), (FormatError, 500))
 
 log = logging.getLogger(__name__)
@@ -72,21 +72,8 @@ def is_public(handler: object) -> bool:
 
 
 async def read_json(request: web.Request, type: type[T]) -> T:
-    too_large = web.HTTPRequestEntityTooLarge(
-        MAX_BODY_BYTES, 0, text=f"The request's body is over the limit of {MAX_BODY_BYTES:,} bytes."
-    )
-    if (request.content_length or 0) > MAX_BODY_BYTES:
-        raise too_large
-    body = bytearray()
     try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
-            async for chunk in request.content.iter_any():
-                body += chunk
-                if len(body) > MAX_BODY_BYTES:
-                    raise too_large
-        return msgspec.json.decode(body or b"{}", type=type)
-    except TimeoutError as error:
-        raise web.HTTPRequestTimeout(text=f"The request's body took over {BODY_TIMEOUT_S} s.") from error
+        return msgspec.json.decode(await read_body(request, MAX_BODY_BYTES) or b"{}", type=type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, web.RequestPayloadError) as error:
         raise InputError(f"The request's body is not valid: {error}") from error
 
