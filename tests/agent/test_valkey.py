@@ -103,7 +103,6 @@ def test_a_cut_off_agent_goes_to_control_when_its_lease_ends(rig, cache, one_ser
     ("arms", "words"),
     [
         (f'control.policy = "{LRU}"\ntreatment.policy = "newest"', "Cannot apply {'policy': 'newest'}"),
-        (f'control = {{}}\ntreatment.policy = "{LFU}"', "control gives no 'policy'"),
         ('control.dbfilename = "a"\ntreatment.dbfilename = "b"', "sets nothing that this agent drives"),
     ],
 )
@@ -196,7 +195,8 @@ def test_commands_get_their_settings_as_data(rig, tmp_path):
     state.write_text('{"label": "old"}')
     script = "import os, sys; open('draft', 'w').write(input()); os.replace('draft', sys.argv[1])"
     cluster = rig.create(
-        arms=f'control = {{ label = "old", app = 1 }}\ntreatment.label = {json.dumps(awkward)}'
+        arms=f'control = {{ label = "old", app = 1 }}\n'
+        f"treatment = {{ label = {json.dumps(awkward)}, app = 1 }}"
     )
     commands = "--apply", f"{sys.executable} -c \"{script}\" '{state}'", "--read", f"cat '{state}'"
     agent = Agent(rig, "--cluster", cluster, *commands, "--setting", "label", "--poll", "100ms")

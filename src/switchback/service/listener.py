@@ -99,7 +99,12 @@ class _Callers:
 class _Caller(web.RequestHandler):
     def __init__(self, callers: _Callers, connection: socket.socket) -> None:
         loop = asyncio.get_running_loop()
-        super().__init__(callers.server, loop=loop, access_log=None, keepalive_timeout=IDLE_TIMEOUT_S)
+        super().__init__(
+            callers.server,
+            loop=loop,
+            access_log=None,  # type: ignore[arg-type]
+            keepalive_timeout=IDLE_TIMEOUT_S,
+        )
         self.request: web.Request | None = None
         self._connected = callers.connected
         self._connected[self] = None

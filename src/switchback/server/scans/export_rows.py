@@ -88,7 +88,9 @@ class RawRows:
         self._plans = plans
         self._doubt_edges_us = doubt_edges_us
         self._hold_back_us = hold_back_us
-        self._declared = sorted({name for version in history.versions for name in version.experiment.metrics})
+        self._declared = sorted(
+            {name for version in history.versions for name in version.experiment.recorded_metrics}
+        )
         self._pieces: list[Piece] = []
         self._labels: list[_Labels] = []
         self._cells = 0
