@@ -20,6 +20,21 @@ A transaction with no operations looks like a cheap way to ask for the revision.
 so a cut-off server could renew leases from it. The client adds a read of a key that never exists. Without that, the test
 that takes the quorum away gets an answer.
 
+## Why SQLite is not in WAL mode
+
+A server and its workers all write the one file. Up to SQLite 3.51.2, a checkpoint in one connection that races a commit in another can lose
+that commit (the WAL-reset bug). We never saw it happen, but Debian 12 has 3.40, and Python uses the system's library.
+
+| Option | A commit of 40 keys: median, and CPU | Verdict |
+|---|---|---|
+| WAL, as before | 0.5-0.6 ms, 0.4-0.5 ms | Exposed |
+| WAL under a file lock of our own | Not built | Safe only if we have understood the bug, and only while no other program opens the file |
+| Rollback journal, `DELETE` or `TRUNCATE` | 1.7-2.1 ms, 0.8-1.0 ms | Needs new blocks for every commit, which a full disk lacks |
+| Rollback journal, `PERSIST` | 1.4-1.6 ms, 0.8 ms | Chosen |
+
+Those are two runs of 400 commits each, on a shared machine. A server commits a few times a second, so the price is about 0.2% of a core, and
+two more syncs a commit. The read index and the agent's receipts stay in WAL mode: each has one connection, and the bug takes two.
+
 ## Failover
 
 Seconds from the signal to the next committed write, on three members of etcd 3.4.23 with a 1 s election timeout, retrying after 0.1 s. One run each.

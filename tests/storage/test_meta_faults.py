@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import signal
 import socket
 import sqlite3
@@ -70,6 +71,18 @@ async def test_sqlite_that_is_full_refuses_the_whole_transaction_and_recovers(tm
         assert await meta.transact(read=["a"]) == (True, 1, {})
         meta._database.execute("PRAGMA max_page_count = 1000")
         assert (await once_available(lambda: meta.transact(put={"b": bytes(100_000)}))).succeeded
+
+
+async def test_sqlite_leaves_wal_mode_and_keeps_what_was_only_in_that_log(tmp_path):
+    await SqliteMeta(tmp_path / "old.db").close()
+    with contextlib.closing(sqlite3.connect(tmp_path / "old.db", isolation_level=None)) as database:
+        database.executescript("PRAGMA journal_mode = WAL; INSERT INTO entries VALUES ('a', x'31', 1)")
+        for suffix in "", "-wal":  # As a kill leaves them.
+            shutil.copy(tmp_path / f"old.db{suffix}", tmp_path / f"meta.db{suffix}")
+    async with closing(SqliteMeta(tmp_path / "meta.db")) as meta:
+        outcome = await once_available(lambda: meta.transact(put={"b": b"2"}, read=["a"]))
+        assert outcome.entries["a"].value == b"1"
+        assert not (tmp_path / "meta.db-wal").exists()
 
 
 def test_sqlite_leaves_a_newer_or_foreign_file_alone(tmp_path):

@@ -96,7 +96,8 @@ def _open(path: Path) -> sqlite3.Connection:
         (version,) = database.execute("PRAGMA user_version").fetchone()
         if version > SCHEMA_VERSION:
             raise InputError(f"{path} has format {version}, which needs a newer release of Switchback.")
-        database.execute("PRAGMA journal_mode = WAL")
+        # Not WAL: up to SQLite 3.51.2 that can lose commits when several processes write, as workers do.
+        database.execute("PRAGMA journal_mode = PERSIST")
         database.execute("PRAGMA synchronous = FULL")
         database.execute("PRAGMA fullfsync = ON")
         if version == 0:
