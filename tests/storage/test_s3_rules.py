@@ -11,6 +11,7 @@ from switchback.storage.bucket import parse_bucket
 from switchback.storage.expiry import Expiry
 from switchback.storage.s3 import S3Segments, check_bucket
 from tests.storage.mock_s3 import KEYS, MockS3, error
+from tests.storage.waiting import until
 
 
 @pytest.fixture
@@ -89,6 +90,14 @@ async def test_a_missing_object_fails_alike_without_the_right_to_list(mock, stor
         await store.get(ref)
 
 
+async def test_idle_servers_test_the_store_with_a_key_each(mock):
+    idling = [asyncio.create_task(S3Segments(mock.bucket, "i").run(name)) for name in ("s1", "s2")]
+    await until(lambda: len(mock.objects) == 2)
+    for task in idling:
+        task.cancel()
+    assert len(mock.requests) == 2
+
+
 async def test_keys_that_may_not_list_pass_the_check(mock):
     mock.fault = lambda request: error(403, "AccessDenied") if "list-type" in request.query else None
     await check(mock)
@@ -130,6 +139,12 @@ async def test_a_store_on_loopback_is_never_reached_through_a_proxy(mock, monkey
     [
         ("s3.eu-west-1.amazonaws.com", {}, "eu-west-1"),
         ("s3-fips.dualstack.us-gov-west-1.amazonaws.com", {}, "us-gov-west-1"),
+        ("s3-eu-west-1.amazonaws.com", {}, "eu-west-1"),
+        ("s3-fips-us-gov-west-1.amazonaws.com", {}, "us-gov-west-1"),
+        ("bucket.vpce-0a1b2c3d-4e5f.s3.ap-south-2.vpce.amazonaws.com", {}, "ap-south-2"),
+        ("bucket.vpce-0a1b2c3d-4e5f-us-east-2a.s3.us-east-2.vpce.amazonaws.com", {}, "us-east-2"),
+        ("S3.cn-north-1.amazonaws.com.cn", {}, "cn-north-1"),
+        ("s3-external-1.amazonaws.com", {}, "us-east-1"),
         ("s3.amazonaws.com", {}, "us-east-1"),
         ("store.invalid", {"AWS_REGION": "auto"}, "auto"),
     ],

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from typing import TYPE_CHECKING
 
@@ -53,13 +54,14 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         if settings.s3:
             settings.data.mkdir(mode=0o700, parents=True, exist_ok=True)
             segments, pack_routes = open_bucket(settings.s3, settings.install), []
+            upkeep = functools.partial(segments.run, settings.name)
         else:
             disk = FolderDisk(settings.data / "segments")
             segments = DiskSegments(
                 settings.name, disk, membership.peers, process.copies_needed, process.transport
             )
             cleanup.push_async_callback(segments.close)
-            pack_routes = peer.routes(segments.local)
+            pack_routes, upkeep = peer.routes(segments.local), functools.partial(segments.run)
         core = process.core(segments)
         crew = Crew(membership, meta, len(settings.worker_ports), command)
         reports = ReadModel(meta, segments, settings.data / "reports.sqlite")
@@ -94,7 +96,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         log.info("server %s is listening for nodes on port %d", settings.name, settings.ingest_port)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(core.run())
-            tasks.create_task(segments.run())
+            tasks.create_task(upkeep())
             tasks.create_task(keeper.run(segments.expire))
             tasks.create_task(reports.run())
             tasks.create_task(panels.run(core.catalog))

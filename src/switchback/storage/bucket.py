@@ -12,7 +12,10 @@ _URL = re.compile(
     r"(?P<endpoint>(?P<scheme>https?)://(?P<host>[A-Za-z0-9.-]{1,253}|\[[0-9a-fA-F:.]{2,45}\])(?::[0-9]{1,5})?)"
     r"/(?P<name>[a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?P<prefix>(?:/[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}){0,8})/?"
 )
-_AMAZON = re.compile(r"s3(?:-fips)?(?:\.dualstack)?\.([a-z0-9-]+)\.amazonaws\.com(?:\.cn)?")
+_AMAZON = re.compile(
+    r"(?:.+\.)?s3(?:-fips)?(?:\.dualstack)?[.-](?P<region>[a-z]{2}(?:-[a-z]+)+-[0-9]+)"
+    r"(?:\.vpce)?\.amazonaws\.com(?:\.cn)?\.?"
+)
 _LOOPBACK = ("127.0.0.1", "[::1]", "localhost")
 _KEYS = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
 
@@ -46,8 +49,8 @@ def parse_bucket(url: str, environment: Mapping[str, str]) -> Bucket:
     if match["scheme"] == "http" and match["host"] not in _LOOPBACK:
         raise InputError(f"{url} would send measurements unencrypted. Use https, or a store on loopback.")
     key_id, secret = (environment.get(name, "").strip() for name in _KEYS)
-    amazon = _AMAZON.fullmatch(match["host"])
-    region = environment.get("AWS_REGION") or (amazon[1] if amazon else "us-east-1")
+    amazon = _AMAZON.fullmatch(match["host"].lower())
+    region = environment.get("AWS_REGION") or (amazon["region"] if amazon else "us-east-1")
     if not all(re.fullmatch(r"[!-~]+", text) for text in (key_id, secret, region)):
         raise InputError(f"--s3 needs {' and '.join(_KEYS)}. They and AWS_REGION are ASCII, with no spaces.")
     if environment.get("AWS_SESSION_TOKEN"):

@@ -99,12 +99,12 @@ class S3Segments:
             raise UnavailableError(f"cannot delete from {self._url}: {refusal}")
         self._swept = expiry
 
-    async def run(self) -> None:
-        """Keep `health` true while this process has nothing to write."""
+    async def run(self, server: str) -> None:
+        """Keep `health` true while there is nothing to write. Some stores limit the writes to one key."""
         while True:
             if time.monotonic() - self._written_s > PROBE_EVERY_S:
                 with contextlib.suppress(UnavailableError):
-                    await self._write(_PROBE, _PROBE_BYTES)
+                    await self._write(f"probes/{server}", _PROBE_BYTES)
             await asyncio.sleep(PROBE_EVERY_S)
 
     def health(self) -> DiskHealth:
