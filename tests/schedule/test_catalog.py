@@ -11,7 +11,7 @@ from switchback.errors import FormatError, InputError, NotFoundError, Unavailabl
 from switchback.schedule.assignment import arms
 from switchback.schedule.changes import MAX_VERSIONS
 from switchback.schedule.grants import MAX_GRANT_BLOCKS
-from switchback.schedule.versions import decode_history
+from switchback.schedule.versions import History, decode_history
 from switchback.server.catalog import Catalog
 from switchback.storage.sqlite import SqliteMeta
 from switchback.wire.limits import MAX_EXPERIMENTS
@@ -419,3 +419,35 @@ async def test_a_history_survives_a_restart_on_sqlite(world, tmp_path):
     await meta.close()
     settings = catalog.grants("a")[0].runs[0].settings[1]
     assert msgspec.msgpack.encode(settings) == msgspec.msgpack.encode(wanted.treatment)
+
+
+@pytest.mark.parametrize(
+    ("control", "treatment", "says"),
+    [
+        ({}, {"size": 2}, "`arms.control`: only treatment names the setting 'size'"),
+        ({"size": 1, "ttl": 5}, {"size": 2}, "`arms.treatment`: only control names the setting 'ttl'"),
+        ({"size": 0}, {"size": "2mb"}, "`arms.treatment.size`: its type differs"),
+        ({"size": 1}, {"size": True}, "`arms.treatment.size`: its type differs"),
+    ],
+)
+async def test_arms_that_a_flag_could_not_read_alike_are_refused(world, control, treatment, says):
+    catalog = world.server()
+    with pytest.raises(InputError, match=says):
+        await catalog.create(experiment(control=control, treatment=treatment))
+    await catalog.create(experiment())
+    with pytest.raises(InputError, match=says):
+        await catalog.edit(experiment(control=control, treatment=treatment))
+
+
+async def test_a_whole_number_beside_a_fraction_is_stored_as_a_decimal(world):
+    catalog, wanted = world.server(), experiment(control={"share": 1}, treatment={"share": 0.5})
+    await catalog.create(wanted)
+    assert type(catalog.history("eviction").experiment.control["share"]) is float
+    assert not (await catalog.create(wanted)).changed and not (await catalog.edit(wanted)).changed
+
+
+async def test_stored_arms_that_would_now_be_refused_still_open_and_can_be_edited(world):
+    world.store.apply({}, {"experiments/eviction": History.begin(experiment(control={})).encode()})
+    catalog = world.server()
+    assert not (await catalog.create(experiment(control={}))).changed
+    assert (await catalog.edit(experiment(control={}, blocks=200))).changed

@@ -57,6 +57,7 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
 def create(
     histories: Mapping[str, History], experiment: Experiment, now_us: int, author: str, request: str
 ) -> tuple[History, Change]:
+    experiment = _with_usable_arms(experiment, histories.get(experiment.name))
     if history := histories.get(experiment.name):
         if retried := _retried(history, experiment, request):
             return history, retried
@@ -75,6 +76,7 @@ def edit(
     histories: Mapping[str, History], experiment: Experiment, now_us: int, author: str, request: str
 ) -> tuple[History, Change]:
     stored = histories[experiment.name]
+    experiment = _with_usable_arms(experiment, stored)
     if retried := _retried(stored, experiment, request):
         return stored, retried
     if stored.halted_us is not None:
