@@ -57,7 +57,7 @@ class Process:
         if settings.etcd:
             self.meta, self.copies_needed = EtcdMeta(settings.etcd, settings.calling_tls()), 2
         else:
-            self.meta, self.copies_needed = SqliteMeta(settings.data / "metadata.sqlite"), 1
+            self.meta, self.copies_needed = SqliteMeta(settings.metadata_file), 1
         cleanup.push_async_callback(self.meta.close)
         self.transport = HttpsTransport(settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(self.transport.close)

@@ -41,6 +41,11 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     def data(self) -> Path:
         return Path(self.data_dir)
 
+    @property
+    def metadata_file(self) -> Path:
+        """Of a one-server install."""
+        return self.data / "metadata.sqlite"
+
     def serving_tls(self) -> ssl.SSLContext:
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         context.load_cert_chain(self.certificate_file, self.key_file)
