@@ -6,8 +6,6 @@ import functools
 import logging
 from typing import TYPE_CHECKING
 
-from aiohttp import web
-
 from switchback.server.api import (
     about,
     backup,
@@ -30,6 +28,7 @@ from switchback.server.reports.owners import Here, Owners
 from switchback.server.reports.panels import Panels
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
+from switchback.service.listener import bind
 from switchback.storage.disks import DiskSegments
 from switchback.storage.folder import FolderDisk
 from switchback.storage.retention import Retention
@@ -87,10 +86,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *status.routes(core, owners),
             *status.peer_routes(owners),
         ]
-        runner = await process.serve_api(core, about.with_description(routes))
-        await web.TCPSite(
-            runner, settings.bind, settings.api_port, ssl_context=settings.serving_tls()
-        ).start()
+        await process.serve_api(core, about.with_description(routes), bind(settings.bind, settings.api_port))
         process.serve_nodes(core)
 
         log.info("server %s is listening for nodes on port %d", settings.name, settings.ingest_port)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import os
+import socket
 import ssl
 from typing import TYPE_CHECKING
 
@@ -17,6 +18,7 @@ from switchback.server.core import Core
 from switchback.server.membership import Beat, Membership
 from switchback.server.settings import ServerSettings
 from switchback.server.switchboard import Switchboard
+from switchback.service.listener import serving
 from switchback.storage.bucket import Bucket
 from switchback.storage.etcd import EtcdMeta
 from switchback.storage.https import HttpsTransport
@@ -75,13 +77,9 @@ class Process:
             functools.partial(_open_ingest, self._settings.calling_tls(), asyncio.Semaphore(_RELAY_CALLS)),
         )
 
-    async def serve_api(self, core: Core, routes: list[web.RouteDef]) -> web.AppRunner:
-        """The caller adds a site."""
+    async def serve_api(self, core: Core, routes: list[web.RouteDef], listener: socket.socket) -> None:
         api = base.application(core.catalog, self._settings.server_token, routes)
-        runner = web.AppRunner(api, access_log=None, shutdown_timeout=1)
-        await runner.setup()
-        self._cleanup.push_async_callback(runner.cleanup)
-        return runner
+        await self._cleanup.enter_async_context(serving(api, listener, self._settings.serving_tls()))
 
     def serve_nodes(self, core: Core) -> None:
         tls = self._settings.serving_tls()

@@ -10,7 +10,6 @@ import contextlib
 import socket
 import sys
 
-from aiohttp import web
 from msgspec.structs import replace
 
 from switchback.server.api import metrics, status
@@ -46,8 +45,7 @@ async def work(settings: ServerSettings, slot: int) -> None:
             cleanup.push_async_callback(segments.close)
         core = process.core(segments)
         owners = Owners(core, Here(core, me), settings.calling_tls(), settings.server_token)
-        runner = await process.serve_api(core, [*status.peer_routes(owners), *metrics.worker_routes(core)])
-        await web.SockSite(runner, private, ssl_context=settings.serving_tls()).start()
+        await process.serve_api(core, [*status.peer_routes(owners), *metrics.worker_routes(core)], private)
         process.serve_nodes(core)
         async with asyncio.TaskGroup() as tasks:
             running = tasks.create_task(core.run())
