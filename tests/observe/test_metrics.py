@@ -40,7 +40,7 @@ def test_three_servers_with_workers_then_two_then_one(install, bare_rig, tmp_pat
     def total(name, **labels):
         return sum(sample.value for sample in everywhere(name, **labels))
 
-    until(lambda: total("worker_up") == 3 and total("ready") == 6)
+    until(lambda: total("worker_up") == 6 and total("ready") == 6)
     bare_rig.create()
     nodes = []
     try:
@@ -58,7 +58,7 @@ def test_three_servers_with_workers_then_two_then_one(install, bare_rig, tmp_pat
             node.close(60)
 
     def a_full_scrape():
-        not_always_there = "cluster_streams", "storage_short_packs", "etcd_size_bytes", "worker_up"
+        not_always_there = "cluster_streams", "storage_short_packs", "etcd_size_bytes"
         texts = (server.scrape() for server in servers)
         return next((text for text in texts if all(values(text, name) for name in not_always_there)), None)
 

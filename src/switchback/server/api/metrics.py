@@ -23,6 +23,8 @@ from switchback.storage.https import ROOT, HttpsTransport
 from switchback.storage.meta import MetaStore
 from switchback.storage.segments import Peer
 
+_WORKER_UP = "1 if that worker answered this scrape."
+
 
 def routes(
     core: Core,
@@ -36,13 +38,14 @@ def routes(
             async with asyncio.timeout(WORKER_TIMEOUT_S):
                 answer = await transport.call(Peer(worker.name, worker.api_url, True), "GET", "metrics")
             scrape.merge(msgspec.json.decode(answer, type=Scrape), worker=slot)
-        scrape.gauge("worker_up", "1 if that worker answered this scrape.", bool(answer), worker=slot)
+        scrape.gauge("worker_up", _WORKER_UP, bool(answer), worker=slot)
 
     @works_offline
     async def scrape(request: web.Request) -> Annotated[web.Response, EXPOSITION]:
         """This server's metrics and its workers', for Prometheus."""
         found = Scrape()
         found.merge(await gauges.of_process(core), worker="0")
+        found.gauge("worker_up", _WORKER_UP, True, worker="0")
         gauges.add_install(found, core)
         gauges.add_storage(found, storage())
         for code, count in request.app[RESPONSES].items():
