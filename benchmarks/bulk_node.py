@@ -20,7 +20,7 @@ from switchback.node.dialer import Opener
 from switchback.node.stamper import Knowledge, decide
 from switchback.node.surroundings import Surroundings
 from switchback.wire.batch import Batch, Group, pack_payload
-from switchback.wire.messages import Grant
+from switchback.wire.messages import Ack, Grant
 from switchback.wire.stamp import Stamp
 
 METRICS = ("latency_ms", "hit", "error")
@@ -88,6 +88,8 @@ class Entry(NamedTuple):
     data: bytes
     cut_us: int
     own_time: bool = False
+    follows: None = None
+    dating: None = None
 
 
 class MemorySpool:
@@ -113,7 +115,14 @@ class MemorySpool:
         self._counts.recorded += entry.count
         self._counts.batches += 1
 
-    def answer(self, next_seq: int, late: dict[int, int]) -> None:
+    def see_fix(self, fix: Fix) -> None:
+        pass
+
+    def contradicts(self, ack: Ack) -> bool:
+        return False
+
+    def answer(self, ack: Ack) -> None:
+        next_seq, late = ack.next_seq, {answer.seq: answer.count for answer in ack.late}
         for seq in range(self.unanswered_seq, next_seq):
             self._counts.waited_us += clock.monotonic_us() - self.entries[seq].cut_us
             self._counts.acknowledged += self.entries.pop(seq).count - late.get(seq, 0)

@@ -14,6 +14,7 @@ from switchback.clock import SECOND_US, Fix
 from switchback.node.adoption import Orphan
 from switchback.node.cutlog import Origin
 from switchback.node.folder import MemoryFolder
+from switchback.node.proof import Proof
 from switchback.node.request import Gate, Request
 from switchback.node.spool import DEFAULT_SPOOL_BYTES, Spool
 from switchback.node.stream import Stream
@@ -249,7 +250,8 @@ class Node:
 
         async def finish() -> None:
             boot = "boot-2" if self.client.rebooted else "boot-1"
-            orphan = _Orphan(self._surroundings(), folder, self.client.stream, boot)
+            proof = Proof.REBOOTED if self.client.rebooted else Proof.DIED
+            orphan = _Orphan(self._surroundings(), folder, self.client.stream, boot, proof)
             self.spool, orphan.client = orphan.spool, self.client
             await orphan.finish()
             self.finished = True

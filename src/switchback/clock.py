@@ -7,14 +7,27 @@ hold at once, so new ones are intersected with the old.
 """
 
 import time
+from functools import cache
+from pathlib import Path
 from typing import NamedTuple, Protocol
 
 SECOND_US = 1_000_000
 DRIFT_PPM = 500
 """The most that a monotonic clock may run fast or slow against fleet time."""
+SLEW_PPM = 100_000
+"""The same, while a time daemon is correcting it. chrony's limit is 83,333, and the kernel's is this."""
 
 MONOTONIC_CLOCK_ID = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 """Counts suspension, so a frozen machine wakes up knowing that its grant has aged."""
+
+
+@cache
+def boot_id() -> str:
+    """Monotonic times mean nothing in another boot. Empty where the system does not say."""
+    try:
+        return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    except OSError:
+        return ""
 
 
 class Clock(Protocol):
@@ -40,8 +53,8 @@ class Interval(NamedTuple):
         return (self.low_us + self.high_us) // 2
 
 
-def drift_us(elapsed_us: int) -> int:
-    return abs(elapsed_us) * DRIFT_PPM // 1_000_000 + 1
+def drift_us(elapsed_us: int, ppm: int = DRIFT_PPM) -> int:
+    return abs(elapsed_us) * ppm // 1_000_000 + 1
 
 
 class Fix(NamedTuple):
@@ -49,6 +62,11 @@ class Fix(NamedTuple):
 
     monotonic_us: int
     then: Interval
+    drift_ppm: int = DRIFT_PPM
+
+    @property
+    def steady(self) -> bool:
+        return self.drift_ppm == DRIFT_PPM
 
     @property
     def offset_us(self) -> int:
@@ -57,7 +75,7 @@ class Fix(NamedTuple):
 
     def at(self, monotonic_us: int) -> Interval:
         elapsed_us = monotonic_us - self.monotonic_us
-        slack_us = drift_us(elapsed_us)
+        slack_us = drift_us(elapsed_us, self.drift_ppm)
         return Interval(self.then.low_us + elapsed_us - slack_us, self.then.high_us + elapsed_us + slack_us)
 
 

@@ -8,6 +8,7 @@ from simulation.clocks import SimulatedClock, true_us
 from switchback.node.adoption import Orphan
 from switchback.node.cutlog import Origin
 from switchback.node.folder import MemoryFolder
+from switchback.node.proof import Proof
 from switchback.node.request import Gate
 from switchback.node.spool import DEFAULT_SPOOL_BYTES, Spool
 from switchback.node.stream import Stream
@@ -90,8 +91,10 @@ class SimulatedNode(Gate):
             self.folder.files[name] = bytearray(file)
 
     async def adopt(self, boot: str = "boot-1") -> None:
-        orphan = Orphan(self._world.surroundings(self.clock), self.folder, self.id, boot)
-        await asyncio.wait_for(orphan.finish(), 600)
+        proof = Proof.DIED if boot == "boot-1" else Proof.REBOOTED
+        orphan = Orphan(self._world.surroundings(self.clock), self.folder, self.id, boot, proof)
+        assert await asyncio.wait_for(orphan.finish(), 600)
+        self.folder.destroy()
 
 
 class World:

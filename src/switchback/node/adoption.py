@@ -1,33 +1,46 @@
-"""Finishing a dead process's stream from its spool.
+"""Delivering a spool that no process here holds.
 
-Logged batches go out as they are, and the server drops those that it has. Rows that are still in the pages
-have no number yet. They get one only if it is certain that they never had another: the machine has not
-rebooted (pages are not synced, and have no checksum), and the server has no batch that the log lacks.
-Otherwise they are given up, and Close says so.
+Logged batches go out as they are, and the server drops those that it has. That is safe whoever sends them.
+All else needs proof that the stream's process is dead: without it, the spool is only read, and not closed.
+
+Rows that are still in the pages have no number yet. They get one only if it is certain that they never had
+another: the machine has not rebooted (pages are not synced, and have no checksum), and the server has no
+batch that the log lacks. Otherwise they are given up, and Close says so.
 """
 
-from array import array
-
-from switchback.clock import Fix
+from switchback.clock import SECOND_US, Fix
+from switchback.node.backlog import Backlog
 from switchback.node.cutlog import Origin
-from switchback.node.folder import Folder
-from switchback.node.page import HEADER_BYTES, WORD_BYTES, Table, recover_page
+from switchback.node.cutter import keep_between
+from switchback.node.folder import UNLIMITED_BYTES, BorrowedFolder, Folder
+from switchback.node.link import Sender
+from switchback.node.page import HEADER_BYTES, Table, recover_page
+from switchback.node.proof import Proof
 from switchback.node.spool import Spool, page_name
 from switchback.node.surroundings import Surroundings
 from switchback.wire.messages import Grant
 
-_UNLIMITED_BYTES = 1 << 50
-"""Cutting a page makes it smaller, so an adopter need not know the spool's limit."""
+FIRST_ROW_US = SECOND_US
+"""A forked child's first row is timed before its stream begins."""
 
 
 class Orphan:
-    def __init__(self, surroundings: Surroundings, folder: Folder, stream: str, boot: str) -> None:
+    def __init__(
+        self, surroundings: Surroundings, folder: Folder, stream: str, boot: str, proof: Proof
+    ) -> None:
         """Read the log. Raises OSError, or FormatError if it is not for this release to send."""
         self._clock = clock = surroundings.clock
         now_us = clock.monotonic_us()
         own_offset_us = clock.wall_us() - now_us
         unknown = Origin(stream, "unknown", "app", "", now_us, own_offset_us)
-        self.spool = spool = Spool(folder, unknown, _UNLIMITED_BYTES)
+        if proof is Proof.DIED_IF_SAME_BOOT:
+            last = Backlog(folder, UNLIMITED_BYTES).load()
+            proof = Proof.DIED if boot and last and last.origin.boot == boot else Proof.NONE
+        self.known_dead = proof is not Proof.NONE
+        # Cutting a page makes it smaller, so an adopter need not know the spool's limit.
+        self.spool = spool = Spool(
+            folder if self.known_dead else BorrowedFolder(folder), unknown, UNLIMITED_BYTES
+        )
         if last := spool.backlog.load():
             spool.origin, spool.progress = last.origin, last.progress
         self._same_boot = bool(boot) and spool.origin.boot == boot
@@ -35,12 +48,17 @@ class Orphan:
         if not self._same_boot:
             born_us += spool.origin.own_offset_us - own_offset_us
         self._server_seq: int | None = None
-        self._link = surroundings.link(spool, self, born_us)
+        self._courier = not (self.known_dead or spool.progress.ended)
+        self._link = surroundings.link(
+            spool, self, born_us, Sender.COURIER if self._courier else Sender.ADOPTER
+        )
+        self._link.same_clock = self._same_boot
 
-    async def finish(self) -> None:
-        """Return once the stream is closed and its spool is gone."""
-        await self._link.run()
-        self.spool.folder.destroy()
+    async def finish(self) -> bool:
+        """Send all that may be sent. True if the spool has no batch left that the servers could use."""
+        if self.spool.backlog.entries or not self._courier:
+            await self._link.run()
+        return not (self._courier and self.spool.backlog.entries)
 
     def on_grant(self, grant: Grant) -> None:
         pass
@@ -60,13 +78,16 @@ class Orphan:
 
     def _end(self) -> None:
         progress = self.spool.progress
-        if progress.ended or self._server_seq is None or self._link.fix is None:
+        if progress.ended or self._courier or self._server_seq is None or self._link.fix is None:
             return
         table = Table()
         if self._server_seq > progress.next_seq:
-            progress.next_seq, progress.dropped, progress.lost = self._server_seq, None, True
+            progress.next_seq, progress.checksum = self._server_seq, None
+            progress.dropped, progress.lost = None, True
+        elif self._same_boot:
+            progress.lost = not self._read_pages(table)
         else:
-            progress.lost = not (self._same_boot and self._read_pages(table))
+            progress.dropped, progress.lost = None, True
         progress.ended = True
         self.spool.cut(table, None, even_if_empty=False)
 
@@ -81,20 +102,6 @@ class Orphan:
                     whole &= recover_page(data, HEADER_BYTES, table)
         except OSError:
             return False
-        return _drop_torn_rows(table, self.spool.origin.born_us, self._clock.monotonic_us()) and whole
-
-
-def _drop_torn_rows(table: Table, born_us: int, now_us: int) -> bool:
-    """A row's time is its last word, so one that the kill cut short has none. True if all were whole."""
-    possible_ns = range(born_us * 1000, (now_us + 1) * 1000)
-    whole = True
-    for shape, rows in list(table.items()):
-        row_bytes = shape.words * WORD_BYTES
-        times_ns = array("q", rows)[shape.words - 1 :: shape.words]
-        if min(times_ns) not in possible_ns or max(times_ns) not in possible_ns:
-            whole = False
-            del table[shape]
-            for row, time_ns in enumerate(times_ns):
-                if time_ns in possible_ns:
-                    table.add(shape, rows[row * row_bytes : (row + 1) * row_bytes])
-    return whole
+        # A row's time is its last word, so one that the kill cut short has none.
+        earliest_us = max(1, self.spool.origin.born_us - FIRST_ROW_US)
+        return not keep_between(table, earliest_us, self._clock.monotonic_us() + 1) and whole

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from zlib import crc32
 
 from switchback.node.cutlog import Cut, encode_cut, read_cuts
+from switchback.node.dating import Dating
 from switchback.node.folder import Folder
 
 MAX_FILE_BYTES = 256 << 10
@@ -32,6 +33,9 @@ class Entry:
     file: int
     offset_bytes: int
     data: bytes | None
+    follows: int | None
+    floor_us: int
+    dating: Dating | None
 
 
 class Backlog:
@@ -49,7 +53,11 @@ class Backlog:
 
     @property
     def room_bytes(self) -> int:
-        return self._limit_bytes - sum(self._file_bytes.values())
+        """A short backlog can wait in memory, so other streams that fill the disk do not starve this one."""
+        room_bytes = self._limit_bytes - sum(self._file_bytes.values())
+        return (
+            room_bytes if self._waiting_bytes < CACHED_BYTES else min(room_bytes, self._folder.room_bytes())
+        )
 
     def load(self) -> Cut | None:
         """Take over a dead process's log, and return its last intact record."""
@@ -58,9 +66,11 @@ class Backlog:
         for file in sorted(int(match[1]) for match in matches if match):
             data = self._folder.read(_name(file))
             self._file_bytes[file] = len(data)
-            for offset_bytes, last in read_cuts(data):
-                self._index(last, file, offset_bytes, data, 0, keep=False)
-                self._newest_record_file = file
+            for offset_bytes, cut in read_cuts(data):
+                if last and last.origin.stream != cut.origin.stream:  # It went on under a new id.
+                    self.entries.clear()
+                self._index(cut, file, offset_bytes, data, 0, keep=False)
+                last, self._newest_record_file = cut, file
             self._file = file + 1
         return last
 
@@ -99,6 +109,9 @@ class Backlog:
                 file,
                 base_bytes + at,
                 batch.data if keep else None,
+                batch.follows,
+                batch.floor_us,
+                batch.dating,
             )
             at += size_bytes
             self._file_entries[file] += 1

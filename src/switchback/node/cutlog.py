@@ -4,6 +4,7 @@ A record holds the cut's batches and all the state that is needed to carry on af
 whole or not at all, and only the newest record has to outlive its batches.
 """
 
+import contextlib
 import struct
 from collections.abc import Iterator
 from typing import Annotated, Literal
@@ -11,13 +12,16 @@ from zlib import crc32
 
 import msgspec
 
+from switchback.clock import Fix
 from switchback.errors import FormatError
+from switchback.node.dating import Dating
 from switchback.wire.batch import Dropped
 from switchback.wire.frames import decode
 from switchback.wire.limits import Count, Instant, Label, StreamId
 
 MAGIC = b"SWCUT"
-VERSION = 1
+VERSION = 2
+"""Version 1 lacks the last fields of `Progress` and `SpooledBatch`, and is read with their defaults."""
 _HEAD = struct.Struct("<5sBII")
 
 Offset = Annotated[int, msgspec.Meta(gt=-(1 << 52), lt=1 << 52)]
@@ -54,6 +58,12 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
     """Every row has been cut, and no more will come."""
     lost: bool = False
     """The stream ended with rows that nobody can count."""
+    checksum: int | None = None
+    """Of the batch before `next_seq`."""
+    fix: Fix | None = None
+    """The oldest under which the rows that are not yet cut were stamped."""
+    shared_until_us: Count = 0
+    """A clone of this process may have the rows from before this too. On the monotonic clock."""
 
 
 class SpooledBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -61,6 +71,11 @@ class SpooledBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     count: Count
     own_time: bool
     data: bytes
+    follows: int | None = None
+    """The checksum of the batch before."""
+    floor_us: Instant = 0
+    """The watermark of the batch before."""
+    dating: Dating | None = None
 
 
 class Cut(msgspec.Struct, frozen=True, array_like=True):
@@ -86,7 +101,8 @@ def read_cuts(data: bytes) -> Iterator[tuple[int, Cut]]:
         if end > len(data) or crc32(body := data[at + _HEAD.size : end], version) != checksum:
             at += 1
             continue
-        if version != VERSION:
+        if version > VERSION:
             raise NewerFormatError(f"the spool has format {version}, and this release reads {VERSION}")
-        yield at, decode(_decoder, body, "spool record")
+        with contextlib.suppress(FormatError):  # Like damage, it must not cost the other records.
+            yield at, decode(_decoder, body, "spool record")
         at = end

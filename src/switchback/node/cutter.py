@@ -36,6 +36,20 @@ def to_columns(table: Table, offset_us: int, floor_us: int, float32: Collection[
     return groups
 
 
+def keep_between(table: Table, from_us: int, to_us: int) -> int:
+    """Remove the rows outside that span of the monotonic clock, and return how many there were."""
+    kept_ns, before = range(from_us * 1000, to_us * 1000), table.rows
+    for shape, rows in list(table.items()):
+        row_bytes = shape.words * WORD_BYTES
+        times_ns = array("q", rows)[shape.words - 1 :: shape.words]
+        if min(times_ns) not in kept_ns or max(times_ns) not in kept_ns:
+            del table[shape]
+            for row, time_ns in enumerate(times_ns):
+                if time_ns in kept_ns:
+                    table.add(shape, rows[row * row_bytes : (row + 1) * row_bytes])
+    return before - table.rows
+
+
 @lru_cache(maxsize=256)
 def _usable(metrics: tuple[str, ...]) -> list[tuple[str, int]]:
     named = [(name, index) for index, name in enumerate(metrics) if 0 < len(name) <= MAX_LABEL_CHARACTERS]

@@ -1,20 +1,23 @@
 """The files of one stream's spool, on disk or in memory.
 
-On disk, whoever holds the flock on the folder owns the stream. The kernel frees it when the process dies.
+On disk, a stream's process holds a flock on the folder, which the kernel frees when the process dies.
 """
 
+import _thread
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
 import shutil
 import stat
-import weakref
 from pathlib import Path
 from typing import ClassVar, Protocol
 
 from switchback.node.page import anonymous_memory
+from switchback.node.usage import BLOCK_BYTES, Usage, disk_bytes
 
+UNLIMITED_BYTES = 1 << 50
 _MADV_POPULATE_WRITE = 23
 _MAX_POPULATED_BYTES = 1 << 20
 """A quiet node's page faults are rare, and so dear: take them all at once. The call holds the GIL."""
@@ -23,6 +26,11 @@ _ZEROS = memoryview(bytes(256 << 10))
 
 class Folder(Protocol):
     """Any method but the last two may raise OSError."""
+
+    limit_bytes: int
+    """It refuses to grow once it and the machine's other spools take this much."""
+
+    def room_bytes(self) -> int: ...
 
     def names(self) -> list[str]: ...
 
@@ -46,6 +54,10 @@ class MemoryFolder:
 
     def __init__(self) -> None:
         self.files: dict[str, bytearray | mmap.mmap] = {}
+        self.limit_bytes = UNLIMITED_BYTES
+
+    def room_bytes(self) -> int:
+        return UNLIMITED_BYTES
 
     def names(self) -> list[str]:
         return list(self.files)
@@ -73,28 +85,60 @@ class MemoryFolder:
         self.files.clear()
 
 
+class BorrowedFolder(MemoryFolder):
+    """Reads a folder whose process may be alive. Nothing that is done to this changes that."""
+
+    def __init__(self, folder: Folder) -> None:
+        super().__init__()
+        self._folder = folder
+
+    def names(self) -> list[str]:
+        return self._folder.names()
+
+    def read(self, name: str, offset_bytes: int = 0, size_bytes: int = -1) -> bytes:
+        return self._folder.read(name, offset_bytes, size_bytes)
+
+
 class DiskFolder:
-    held: ClassVar["weakref.WeakSet[DiskFolder]"] = weakref.WeakSet()
+    held: ClassVar[set["DiskFolder"]] = set()
     """A forked child releases its copies of these, or else their locks would outlive the parent."""
 
     def __init__(self, path: Path) -> None:
         """Take the lock. Raises BlockingIOError if a live process has it."""
         self.path = path
+        self.usage = Usage(path.parent.parent)
+        self.limit_bytes = UNLIMITED_BYTES
         self._appending: tuple[str, int] | None = None
         """The file that was last appended to, which is kept open."""
-        self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+        with _not_forking:
+            self.descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+            self.held.add(self)
         try:
-            fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError:
             self.release()
             raise
-        self.held.add(self)
+
+    def stat(self) -> os.stat_result:
+        return os.fstat(self.descriptor)
+
+    def changed_s(self) -> float:
+        """When anything in it was last written, on the wall clock."""
+        return max(os.stat(name, dir_fd=self.descriptor).st_mtime for name in self.names() or ["."])
+
+    def room_bytes(self) -> int:
+        return self.limit_bytes - self.usage.read_bytes()
+
+    def _reserve(self, size_bytes: int) -> None:
+        if size_bytes and size_bytes > self.room_bytes():
+            raise OSError(errno.EDQUOT, f"this machine's spools have reached spool_bytes, {self.limit_bytes}")
+        self.usage.add(size_bytes)
 
     def _open(self, name: str, flags: int) -> int:
-        return os.open(name, flags | os.O_NOFOLLOW, 0o600, dir_fd=self._descriptor)
+        return os.open(name, flags | os.O_NOFOLLOW, 0o600, dir_fd=self.descriptor)
 
     def names(self) -> list[str]:
-        return os.listdir(self._descriptor)
+        return os.listdir(self.descriptor)
 
     def read(self, name: str, offset_bytes: int = 0, size_bytes: int = -1) -> bytes:
         with open(name, "rb", opener=self._open) as file:
@@ -102,8 +146,11 @@ class DiskFolder:
             return file.read(size_bytes)
 
     def append(self, name: str, data: bytes) -> None:
-        if not self._appending or self._appending[0] != name:
+        if self._appending and self._appending[0] != name:
             self._stop_appending()
+        size_bytes = os.fstat(self._appending[1]).st_size if self._appending else 0
+        self._reserve(disk_bytes(size_bytes + len(data)) - disk_bytes(size_bytes))
+        if not self._appending:
             self._appending = name, self._open(name, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
         while data:
             data = data[os.write(self._appending[1], data) :]
@@ -115,6 +162,7 @@ class DiskFolder:
                 os.close(appending[1])
 
     def map(self, name: str, size_bytes: int) -> mmap.mmap:
+        self._reserve(size_bytes)
         descriptor = self._open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL)
         try:
             # Writing to a hole in a mapped file on a full disk would kill the process with SIGBUS. Real
@@ -129,7 +177,8 @@ class DiskFolder:
                     memory.madvise(_MADV_POPULATE_WRITE)
             return memory
         except OSError:
-            self.remove(name)
+            self.usage.add(-size_bytes)
+            os.unlink(name, dir_fd=self.descriptor)
             raise
         finally:
             os.close(descriptor)
@@ -137,18 +186,44 @@ class DiskFolder:
     def remove(self, name: str) -> None:
         if self._appending and self._appending[0] == name:
             self._stop_appending()
-        os.unlink(name, dir_fd=self._descriptor)
+        size_bytes = os.stat(name, dir_fd=self.descriptor).st_size
+        os.unlink(name, dir_fd=self.descriptor)
+        self.usage.add(-disk_bytes(size_bytes))
 
     def release(self) -> None:
         self._stop_appending()
-        descriptor, self._descriptor = self._descriptor, -1
-        if descriptor >= 0:
-            self.held.discard(self)
-            os.close(descriptor)
+        with _not_forking:
+            descriptor, self.descriptor = self.descriptor, -1
+            if descriptor >= 0:
+                self.held.discard(self)
+                os.close(descriptor)
 
     def destroy(self) -> None:
+        """The marker goes last, so that what a kill leaves behind is still known for what it is."""
+        with contextlib.suppress(OSError):
+            self.usage.add(-bytes_under(self.path))
+            for name in sorted(self.names(), key=lambda name: (not name.startswith("page"), name)):
+                os.unlink(name, dir_fd=self.descriptor)
         shutil.rmtree(self.path, ignore_errors=True)
         self.release()
+
+
+def bytes_under(path: Path) -> int:
+    with os.scandir(path) as entries:
+        return BLOCK_BYTES + sum(disk_bytes(entry.stat().st_size) for entry in entries)
+
+
+def _release_in_child() -> None:
+    _not_forking._at_fork_reinit()  # type: ignore[attr-defined]
+    for folder in DiskFolder.held.copy():
+        folder.release()
+
+
+_not_forking = _thread.RLock()
+"""A child that was forked between a folder's opening and its entry in `held` would keep its lock for life."""
+os.register_at_fork(
+    before=_not_forking.acquire, after_in_parent=_not_forking.release, after_in_child=_release_in_child
+)
 
 
 def make_private(path: Path) -> None:

@@ -10,13 +10,17 @@ thousands of impatient nodes would keep it so.
 """
 
 import asyncio
+import hashlib
 import logging
 from collections import deque
+from enum import Enum, auto
 from random import Random
 from typing import Protocol
 
-from switchback.clock import SECOND_US, Clock, Fix, Interval, observe
+from switchback.clock import SECOND_US, Clock, Fix, Interval
 from switchback.errors import FormatError
+from switchback.node.backlog import Entry
+from switchback.node.dating import FixKeeper
 from switchback.node.dialer import Connection, Dialer
 from switchback.node.spool import Spool
 from switchback.node.stamper import FOREVER_US, to_next_edge_us
@@ -28,6 +32,8 @@ QUICK_PINGS = 4
 PING_INTERVAL_US = 6 * SECOND_US
 PING_EARLY_US = 1_500_000
 """A Ping that is due this soon follows an Ack. A busy server reads its sockets most often just then."""
+CHECK_INTERVAL_US = 20_000
+"""Between Pings that batches wait for. A server takes a hundred a second."""
 WIDE_ERROR_US = 20_000
 MAX_RENEW_INTERVAL_US = 45 * SECOND_US
 OVERDUE_US = 700_000
@@ -54,6 +60,15 @@ GRANT_OVERDUE_US = 2 * SECOND_US
 _log = logging.getLogger("switchback")
 
 
+class Sender(Enum):
+    OWNER = auto()
+    """The stream's own process."""
+    ADOPTER = auto()
+    """It knows that the stream has ended, and closes it."""
+    COURIER = auto()
+    """The stream may be alive elsewhere. It passes on batches up to the first that it lacks, and leaves."""
+
+
 class Listener(Protocol):
     def on_fix(self, fix: Fix) -> None: ...
 
@@ -74,6 +89,7 @@ class Link:
         listener: Listener,
         clock: Clock,
         random: Random,
+        sender: Sender = Sender.OWNER,
     ) -> None:
         self.cluster = cluster
         self.token = token
@@ -83,7 +99,14 @@ class Link:
         self.listener = listener
         self.clock = clock
         self.random = random
-        self.fix: Fix | None = None
+        self.sender = sender
+        self.fix_keeper = FixKeeper()
+        self.same_clock = True
+        """Whether the batches were dated on this monotonic clock, so that a round trip can check them."""
+        self.wary = False
+        """A server has refused since the last round trip, perhaps because a batch missed its deadline."""
+        self.checked_seq = 0
+        """Batches before this one were cut before the round trip of the present fix began."""
         self.grant: wire.Grant | None = None
         self.introduced = False
         """Whether a server may have heard of this stream."""
@@ -91,6 +114,15 @@ class Link:
         """What the last Ack said comes next. None if a server has refused a message since."""
         self._session: _Session | None = None
         self._warned = ""
+
+    @property
+    def fix(self) -> Fix | None:
+        return self.fix_keeper.fix
+
+    @fix.setter
+    def fix(self, fix: Fix) -> None:
+        self.fix_keeper.fix = fix
+        self.spool.see_fix(fix)
 
     @property
     def connected(self) -> bool:
@@ -108,7 +140,7 @@ class Link:
             self._session.step()
 
     async def run(self) -> None:
-        """Return once the spool has ended and a server has committed its Close."""
+        """Return once the spool has ended and its Close is committed, or a courier can do no more."""
         try:
             while True:
                 connection = await self.dialer.connect()
@@ -125,14 +157,37 @@ class Link:
                     return
                 if isinstance(last, wire.Redirect):
                     self.dialer.redirected(last.address)
-                else:
+                elif last.code != "forked":
                     await self._refused(last)
+                elif self.sender is Sender.COURIER:
+                    while entry := self.spool.backlog.first():
+                        self.spool.discard(entry)
+                    return
+                else:
+                    self._restart()
         finally:
             self.dialer.hang_up()
+
+    def _restart(self) -> None:
+        # Clones share the state of every random source, so the clocks go into the new id too.
+        old, now_us = self.spool.origin, self.clock.monotonic_us()
+        seed = f"{old.stream} {self.random.getrandbits(128)} {now_us} {self.clock.wall_us()}"
+        stream = hashlib.sha256(seed.encode()).hexdigest()[:32]
+        _log.warning(
+            "A clone of node %r has continued stream %s. What has no answer is dropped, and this is now %s.",
+            old.node,
+            old.stream,
+            stream,
+        )
+        self.spool.restart(stream, now_us if self.same_clock else old.born_us)
+        if self.same_clock:
+            self.born_us = self.spool.origin.born_us
+        self.acked_seq, self.checked_seq = None, 0
 
     async def _refused(self, refusal: wire.Refuse) -> None:
         self.dialer.problem = f"refused ({refusal.code}): {refusal.message!r}"
         self.dialer.turn_away()
+        self.wary = True
         if refusal.code == "unavailable":
             return
         self.acked_seq = None
@@ -164,6 +219,9 @@ class _Session:
         if link.acked_seq is not None:
             self._start_from(link.acked_seq)
         self._flying: deque[tuple[int, int]] = deque()
+        self._pinged_us = 0
+        self._last_ping = -1, 0
+        """When it was sent, and the number of the next batch then."""
         now_us = link.clock.monotonic_us()
         self._heard_us = now_us
         self._waiting_us: int | None = now_us
@@ -182,6 +240,7 @@ class _Session:
                 max(0, now_us - link.born_us),
                 link.spool.unanswered_seq,
                 link.dialer.unreachable,
+                link.sender is Sender.COURIER,
             )
         )
 
@@ -197,6 +256,8 @@ class _Session:
                     self._link.dialer.hang_up()
                 for message in frames.feed(data):
                     match message:
+                        case wire.Ack() if self._is_forked(message):
+                            return wire.Refuse("forked", "the server has a batch that was not cut here")
                         case wire.Ack():
                             self._on_ack(message, now_us)
                         case wire.Pong():
@@ -210,14 +271,26 @@ class _Session:
                         case _:
                             return message
                 self.step()
+                if self._link.sender is Sender.COURIER and self._passed_on:
+                    return wire.Closed()
             raise ConnectionError("the server hung up, or fell silent")
         finally:
             if self._timer:
                 self._timer.cancel()
             self._connection.abort()
 
+    def _is_forked(self, ack: wire.Ack) -> bool:
+        """Only the stream's own process knows of every batch that it has cut."""
+        link = self._link
+        ahead = ack.next_seq > link.spool.progress.next_seq
+        return (ahead and link.sender is Sender.OWNER) or link.spool.contradicts(ack)
+
+    @property
+    def _passed_on(self) -> bool:
+        return self.acked and not self._flying and (self._gap or not self._link.spool.backlog.entries)
+
     def _on_ack(self, ack: wire.Ack, now_us: int) -> None:
-        self._link.spool.answer(ack.next_seq, {late.seq: late.count for late in ack.late})
+        self._link.spool.answer(ack)
         self._credit_bytes = ack.credit_bytes
         while self._flying and self._flying[0][0] < ack.next_seq:
             self._flying_bytes -= self._flying.popleft()[1]
@@ -227,7 +300,7 @@ class _Session:
         self._waiting_us = now_us if self._flying or self._closing else None
         if self._ping_us - now_us < PING_EARLY_US:
             self._ping_us = now_us
-        if not self.acked:
+        if not self.acked and self._link.sender is not Sender.COURIER:
             self._renew_us = min(self._renew_us, now_us + GRANT_OVERDUE_US)
         if self.next_seq is None or self.next_seq <= ack.next_seq:
             self._start_from(ack.next_seq)
@@ -242,11 +315,13 @@ class _Session:
         link = self._link
         if pong.sent_us > now_us or not 0 <= pong.low_us <= pong.high_us < FOREVER_US // 2:
             raise FormatError("a Pong has impossible times")
-        link.fix = observe(link.fix, pong.sent_us, Interval(pong.low_us, pong.high_us), now_us)
-        link.listener.on_fix(link.fix)
-        self._pongs += 1
+        link.fix = fix = link.fix_keeper.observe(pong.sent_us, Interval(pong.low_us, pong.high_us), now_us)
+        if pong.sent_us == self._last_ping[0]:
+            link.checked_seq, self._last_ping = self._last_ping[1], (-1, 0)
+        link.listener.on_fix(fix)
+        self._pongs, link.wary = self._pongs + 1, False
         wait_us = self._jitter(PING_INTERVAL_US, 0.8, 1.2) if self._pongs >= QUICK_PINGS else 0
-        low_us, high_us = link.fix.then
+        low_us, high_us = fix.then
         if link.grant and high_us - low_us > WIDE_ERROR_US:  # Try for a better fix before the next flip.
             for grant in link.grant.experiments:
                 if (edge_us := to_next_edge_us(grant, high_us)) > SECOND_US:
@@ -258,7 +333,7 @@ class _Session:
         _check(grant)
         if grant.stream != link.spool.origin.stream or (link.grant and grant.revision < link.grant.revision):
             return
-        link.grant = grant
+        link.grant, link.spool.grants = grant, grant.experiments
         link.listener.on_grant(grant)
         wait_us = MAX_RENEW_INTERVAL_US
         for experiment in grant.experiments:
@@ -289,11 +364,7 @@ class _Session:
                 self._link.dialer.turn_away()
                 self._connection.abort()
                 return
-            self._outgoing.append(wire.Ping(now_us))
-            self._ping_us = now_us + PING_INTERVAL_US
-            self._give_up_us = self._pong_due_us(now_us)
-            if self.acked:
-                self._call_ahead_us = self._give_up_us - CALL_AHEAD_US
+            self._ping(now_us)
         if now_us >= self._renew_us:
             self._outgoing.append(wire.Renew())
             self._renew_us = now_us + self._jitter(GRANT_OVERDUE_US, 0.5, 1)
@@ -306,6 +377,16 @@ class _Session:
             self._outgoing.clear()
         wake_us = min(self._give_up_us, self._call_ahead_us, self._next_ping_us(), self._renew_us)
         self._timer = asyncio.get_running_loop().call_later((wake_us - now_us + 1) / SECOND_US, self.step)
+
+    def _ping(self, now_us: int) -> None:
+        self._outgoing.append(wire.Ping(now_us))
+        self._ping_us, self._last_ping = (
+            now_us + PING_INTERVAL_US,
+            (now_us, self._link.spool.progress.next_seq),
+        )
+        self._pinged_us, self._give_up_us = now_us, self._pong_due_us(now_us)
+        if self.acked:
+            self._call_ahead_us = self._give_up_us - CALL_AHEAD_US
 
     def _pong_due_us(self, now_us: int) -> int:
         if not self._spoken:
@@ -331,20 +412,43 @@ class _Session:
             entry = spool.backlog.entries.get(self.next_seq)
             if entry and entry.own_time and self._pongs < QUICK_PINGS:
                 return  # The shift is for good, and a first round trip can be slow by seconds.
+            if self._gap and (self._flying or link.sender is Sender.COURIER):
+                return  # An Ack from beyond a gap says nothing of the batches before it.
+            if (terms := self._clock_terms(entry, link.fix, now_us)) is None:
+                self._check_clock(now_us)
+                return
             data = spool.backlog.read(entry) if entry else None
             if entry and data:
                 shift_us = spool.shift_us if entry.own_time else 0
-                self._ask(wire.Send(data, shift_us, self._gap), now_us)
+                self._ask(wire.Send(data, shift_us, self._gap, entry.follows, *terms), now_us)
                 self._flying.append((entry.seq, len(data)))
                 self._flying_bytes += len(data)
             elif entry:
                 spool.discard(entry)
             self._gap = not data
             self.next_seq += 1
-        if spool.progress.ended and self.acked:
+        if spool.progress.ended and self.acked and link.sender is not Sender.COURIER:
             lost = spool.progress.lost or self._gap
             self._ask(wire.Close(link.fix.at(now_us).high_us if lost else None), now_us)
             self._closing = True
+
+    def _clock_terms(self, entry: Entry | None, fix: Fix, now_us: int) -> tuple[bool, int | None] | None:
+        """Whether the batch's clock is in doubt, and its deadline. None if it must wait for a round trip."""
+        link = self._link
+        if entry is None or (dating := entry.dating) is None:
+            return False, None
+        in_time = fix.at(now_us).high_us + SILENCE_US + self._slack_us < dating.deadline_us
+        if not link.same_clock:
+            return not in_time, dating.deadline_us if in_time else None
+        contradicted = dating.contradicted_by(fix)
+        if entry.seq < link.checked_seq or contradicted:
+            return contradicted, None
+        return (False, dating.deadline_us) if in_time and not link.wary else None
+
+    def _check_clock(self, now_us: int) -> None:
+        """Ping, unless a Pong is owed."""
+        if self._last_ping[0] < 0:
+            self._ping_us = min(self._ping_us, self._pinged_us + CHECK_INTERVAL_US)
 
     def _ask(self, message: wire.Message, now_us: int) -> None:
         self._outgoing.append(message)

@@ -8,14 +8,18 @@ import os
 import re
 import time
 from collections import defaultdict
-from functools import cache
 from itertools import count
 from pathlib import Path
 
-from switchback.errors import FormatError
+from switchback.clock import boot_id
 from switchback.node.adoption import Orphan
-from switchback.node.folder import DiskFolder, Folder, MemoryFolder, make_private
+from switchback.node.cutlog import NewerFormatError
+from switchback.node.folder import DiskFolder, Folder, MemoryFolder, bytes_under, make_private
+from switchback.node.proof import MARKER, Proof, is_local, leave_marker, proof_of_death
 from switchback.node.surroundings import Surroundings
+from switchback.node.usage import BLOCK_BYTES, Usage
+
+__all__ = ["SPOOL_VARIABLE", "adopt_orphans", "boot_id", "new_folder", "nursery_path"]
 
 SPOOL_VARIABLE = "SWITCHBACK_SPOOL"
 SEARCH_INTERVAL_S = 3.0
@@ -23,19 +27,14 @@ THOROUGH_EVERY = 20
 MAX_ADOPTIONS = 32
 """At once, for one cluster in one process."""
 EMPTY_FOLDER_AGE_S = 60
+IN_USE_S = 15
+"""On a file system that other machines may share, a spool that changed this lately is left alone."""
+ABANDONED_S = 7 * 24 * 3600
+"""One that could not be finished is deleted once it has not changed for this long."""
 
 _EARLY_S = 0.0001
 _log = logging.getLogger("switchback")
 _SPOOL_NAME = re.compile(r"([0-9]+)-([0-9a-f]{32})")
-
-
-@cache
-def boot_id() -> str:
-    """Empty where the system does not say, which makes every crash count as a reboot."""
-    try:
-        return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    except OSError:
-        return ""
 
 
 def nursery_path(spool_dir: str | os.PathLike[str] | None, authority: str, cluster: str) -> Path:
@@ -46,66 +45,99 @@ def nursery_path(spool_dir: str | os.PathLike[str] | None, authority: str, clust
 
 
 def new_folder(nursery: Path, stream: str) -> Folder:
-    path = nursery / f"{os.getpid()}-{stream}"
+    path, folder = nursery / f"{os.getpid()}-{stream}", None
     try:
         for each in (nursery.parent, nursery, path):
             make_private(each)
-        return DiskFolder(path)
+        folder = DiskFolder(path)
+        folder.usage.add(BLOCK_BYTES)
+        leave_marker(folder)
     except OSError as error:
+        if folder:
+            folder.destroy()
         _log.warning("Cannot spool to disk, so a crash will lose what is not yet acknowledged: %s", error)
         return MemoryFolder()
+    return folder
 
 
 async def adopt_orphans(nursery: Path, surroundings: Surroundings, phase: float = 0) -> None:
     """Search and adopt until cancelled. `phase` is the part of a second at which the thread wakes anyway."""
     loop = asyncio.get_running_loop()
-    adoptions: dict[asyncio.Task[None], DiskFolder] = {}
-    unreadable: set[str] = set()
-
-    def finished(task: asyncio.Task[None]) -> None:
-        adoptions.pop(task).release()
-
-    def adopt(name: str) -> bool:
-        if name in unreadable or len(adoptions) >= MAX_ADOPTIONS or not (folder := _claim(nursery / name)):
-            return False
-        try:
-            orphan = Orphan(surroundings, folder, name[-32:], boot_id())
-        except (OSError, FormatError) as error:
-            _log.warning("Leaving the spool %s alone: %s", folder.path, error)
-            if isinstance(error, FormatError):
-                unreadable.add(name)
-            folder.release()
-            return False
-        task = asyncio.create_task(orphan.finish())
-        adoptions[task] = folder
-        task.add_done_callback(finished)
-        return True
-
+    search = _Search(nursery, surroundings)
     try:
-        for search in count():
-            for names in _spools_by_process(nursery):
-                # A process's streams die together, so one lock usually tells for all of them.
-                surroundings.random.shuffle(names)
-                if adopt(names.pop()) or search % THOROUGH_EVERY == 0:
-                    for name in names:
-                        adopt(name)
-            if len(adoptions) < MAX_ADOPTIONS:
+        for number in count():
+            search.look(thorough=number % THOROUGH_EVERY == 0)
+            await _recount(nursery.parent)
+            if len(search.adoptions) < MAX_ADOPTIONS:
                 # A moment early, or else the cut's timer would come first and leave this one to wake again.
                 pause_s = SEARCH_INTERVAL_S - (loop.time() - phase + _EARLY_S) % 1
             else:
                 pause_s = SEARCH_INTERVAL_S / 5 * surroundings.random.uniform(0.5, 1)
             await asyncio.sleep(pause_s)
     except asyncio.CancelledError:
-        for task in adoptions:
+        for task in search.adoptions:
             task.cancel()
         raise
+
+
+class _Search:
+    def __init__(self, nursery: Path, surroundings: Surroundings) -> None:
+        self.adoptions: dict[asyncio.Task[None], DiskFolder] = {}
+        self._nursery = nursery
+        self._surroundings = surroundings
+        self._left: dict[str, float] = {}
+        """Spools with which nothing more can be done unless they change, and when they last did."""
+
+    def look(self, thorough: bool) -> None:
+        by_process = _spools_by_process(self._nursery)
+        self._left = {name: self._left[name] for names in by_process for name in names if name in self._left}
+        for names in by_process:
+            # A process's streams die together, so one lock usually tells for all of them.
+            self._surroundings.random.shuffle(names)
+            if self._adopt(names.pop()) or thorough:
+                for name in names:
+                    self._adopt(name)
+
+    def _adopt(self, name: str) -> bool:
+        """False if the lock was not to be had."""
+        if len(self.adoptions) >= MAX_ADOPTIONS or not (folder := _claim(self._nursery / name)):
+            return False
+        task = asyncio.create_task(self._finish(folder))
+        self.adoptions[task] = folder
+        task.add_done_callback(lambda _: self.adoptions.pop(task).release())
+        return True
+
+    async def _finish(self, folder: DiskFolder) -> None:
+        name = folder.path.name
+        pid, stream = name.split("-")
+        try:
+            changed_s = folder.changed_s()
+            still_s = abs(time.time() - changed_s)
+            if self._left.get(name) == changed_s and still_s < ABANDONED_S:
+                return
+            proof = proof_of_death(folder, pid, stream)
+            ours = proof is Proof.DIED or is_local(folder)
+            if still_s < IN_USE_S and not ours:
+                return
+            orphan = Orphan(self._surroundings, folder, stream, boot_id(), proof)
+            delivered = await orphan.finish()
+            if (delivered and (ours or orphan.known_dead)) or still_s >= ABANDONED_S:
+                folder.destroy()
+            else:
+                self._left[name] = changed_s
+        except NewerFormatError as error:
+            _log.warning("Leaving the spool %s alone: %s", folder.path, error)
+            self._left[name] = changed_s
+        except Exception as error:  # The next search tries again, and other spools are not held up.
+            _log.warning("Cannot deliver the spool %s just now: %r", folder.path, error)
 
 
 def _spools_by_process(nursery: Path) -> list[list[str]]:
     """Those that this process holds are left out."""
     found = defaultdict(list)
+    held = {folder.path.name for folder in DiskFolder.held.copy() if folder.path.parent == nursery}
     with contextlib.suppress(OSError):
-        if names := set(os.listdir(nursery)) - {folder.path.name for folder in list(DiskFolder.held)}:
+        if names := set(os.listdir(nursery)) - held:
             make_private(nursery.parent)
         for name in sorted(names):
             if match := _SPOOL_NAME.fullmatch(name):
@@ -121,6 +153,33 @@ def _claim(path: Path) -> DiskFolder | None:
             if path.exists():
                 return folder
             folder.release()
-        elif time.time() - path.stat().st_mtime > EMPTY_FOLDER_AGE_S:
-            DiskFolder(path).destroy()
     return None
+
+
+async def _recount(root: Path) -> None:
+    """Correct the usage, and delete dead processes' folders that hold nothing, which it cannot bound."""
+    usage = Usage(root)
+    if not usage.begin_recount():
+        return
+    before_bytes, found_bytes = usage.read_bytes(), 0
+    with contextlib.suppress(OSError):
+        for path in list(root.glob("*/*")):
+            if _SPOOL_NAME.fullmatch(path.name):
+                with contextlib.suppress(OSError):
+                    found_bytes += bytes_under(path)
+                    _delete_if_empty(path)
+                await asyncio.sleep(0)
+        usage.add(found_bytes - before_bytes)
+
+
+def _delete_if_empty(path: Path) -> None:
+    if (
+        all(map(MARKER.fullmatch, os.listdir(path)))
+        and time.time() - path.stat().st_mtime > EMPTY_FOLDER_AGE_S
+    ):
+        folder = DiskFolder(path)
+        try:
+            if is_local(folder) or not folder.names():
+                folder.destroy()
+        finally:
+            folder.release()

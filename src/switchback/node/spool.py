@@ -3,17 +3,26 @@
 Three rules make a measurement count once whoever sends it. A batch is logged, together with how far the
 pages have been read, before it is sent. A page is removed only after its rows are logged. And a watermark
 moves only in a batch that declares every drop before it.
+
+A process can be cloned with its memory, and its stream with it. Each batch names the checksum of the one
+before, so the server's last batch shows whose stream it has. The clone that finds another's starts again.
 """
 
 import contextlib
-from collections.abc import Mapping
+from zlib import crc32
 
+import msgspec
+
+from switchback.clock import Fix
 from switchback.node.backlog import Backlog, Entry
 from switchback.node.cutlog import Cut, Origin, Progress, SpooledBatch
-from switchback.node.cutter import split, to_columns
+from switchback.node.cutter import keep_between, split, to_columns
+from switchback.node.dating import dating_of
 from switchback.node.folder import Folder
 from switchback.node.page import Page, Table, anonymous_memory
-from switchback.wire.batch import Dropped, Rows, encode_batch
+from switchback.node.stamper import FOREVER_US
+from switchback.wire.batch import Dropped, Rows, decode_batch, encode_batch
+from switchback.wire.messages import Ack, ExperimentGrant
 
 DEFAULT_SPOOL_BYTES = 512 << 20
 MIN_SPOOL_BYTES = 64 << 10
@@ -27,7 +36,10 @@ def page_name(number: int) -> str:
 
 
 class Spool:
-    """Of `limit_bytes`, a sixteenth is for each of two pages, and the rest for the log."""
+    """Of `limit_bytes`, a sixteenth is for each of two pages, and the rest for the log.
+
+    It also limits the disk that this and the machine's other spools take together.
+    """
 
     def __init__(self, folder: Folder, origin: Origin, limit_bytes: int = DEFAULT_SPOOL_BYTES) -> None:
         self.folder = folder
@@ -35,7 +47,16 @@ class Spool:
         self.progress = Progress()
         self.backlog = Backlog(folder, limit_bytes * 13 // 16)
         self.acknowledged = self.late = self.dropped = 0
+        self.grants: tuple[ExperimentGrant, ...] = ()
+        self._fix: Fix | None = None
         self._share_bytes = limit_bytes // 16
+        folder.limit_bytes = limit_bytes
+
+    def see_fix(self, fix: Fix) -> None:
+        progress = self.progress
+        self._fix, progress.fix = fix, progress.fix or fix
+        if (progress.watermark_us or 0) > fix.then.high_us:  # A clock was ahead. Rows must not be too.
+            progress.watermark_us = fix.then.low_us
 
     def new_page(self, number: int, wanted_bytes: int = 0) -> Page:
         size_bytes = min(max(wanted_bytes, MIN_PAGE_BYTES), MAX_PAGE_BYTES, self._share_bytes) // 4096 * 4096
@@ -63,8 +84,10 @@ class Spool:
 
         `low_us` is a lower bound of fleet time, taken before the rows were.
         """
-        progress = self.progress
-        offset_us = self.origin.own_offset_us if progress.offset_us is None else progress.offset_us
+        progress, offset_us = self.progress, self._offset_us
+        if progress.shared_until_us and (shared := keep_between(table, progress.shared_until_us, FOREVER_US)):
+            self.dropped += shared
+            self.declare(Dropped(self.origin.born_us, progress.shared_until_us, shared))
         floor_us = progress.watermark_us or 0
         parts = list(split(to_columns(table, offset_us, floor_us, self.origin.float32), self._batch_bytes))
         held_us = final_us = None
@@ -86,8 +109,15 @@ class Spool:
 
     def log(self, batches: list[SpooledBatch]) -> None:
         """Write them as one record, with `progress` as it now stands."""
+        if batches:
+            self.progress.fix = self._fix
         if not self.backlog.add(Cut(self.origin, self.progress, batches)):
             self.remove_page(self.progress.page)  # Or else an adopter would cut its rows again.
+
+    @property
+    def _offset_us(self) -> int:
+        offset_us = self.progress.offset_us
+        return self.origin.own_offset_us if offset_us is None else offset_us
 
     @property
     def _batch_bytes(self) -> int:
@@ -104,9 +134,17 @@ class Spool:
         return SpooledBatch(progress.next_seq, count, watermark_us is None, data)
 
     def numbered(self, batch: SpooledBatch, watermark_us: int | None) -> SpooledBatch:
-        self.progress.next_seq += 1
-        self.progress.watermark_us = watermark_us
-        self.progress.dropped = None
+        """Make it the stream's next batch."""
+        progress, decoded = self.progress, decode_batch(batch.data)
+        batch = msgspec.structs.replace(
+            batch,
+            data=msgspec.msgpack.encode(msgspec.structs.replace(decoded, follows=progress.checksum)),
+            follows=progress.checksum,
+            floor_us=progress.watermark_us or 0,
+            dating=progress.fix and dating_of(decoded.groups, progress.fix, self.grants),
+        )
+        progress.next_seq += 1
+        progress.watermark_us, progress.dropped, progress.checksum = watermark_us, None, crc32(batch.data)
         return batch
 
     def _drop(self, groups: list[Rows], offset_us: int) -> None:
@@ -119,23 +157,57 @@ class Spool:
     @property
     def shift_us(self) -> int:
         """Fleet time minus the node's own timeline."""
-        offset_us = self.progress.offset_us
-        return 0 if offset_us is None else offset_us - self.origin.own_offset_us
+        return self._offset_us - self.origin.own_offset_us
 
     @property
     def unanswered_seq(self) -> int:
         first = self.backlog.first()
         return first.seq if first else self.progress.next_seq
 
-    def answer(self, next_seq: int, late: Mapping[int, int]) -> None:
-        """The server has every batch before `next_seq`. `late` counts measurements by batch."""
-        while (entry := self.backlog.first()) and entry.seq < next_seq:
+    def contradicts(self, ack: Ack) -> bool:
+        """Whether the server's last batch is not the one that was cut here under that number."""
+        ours = self._checksum_before(ack.next_seq)
+        return None not in (ours, ack.checksum) and ours != ack.checksum
+
+    def _checksum_before(self, seq: int) -> int | None:
+        entries = self.backlog.entries
+        if seq - 1 in entries:
+            return entries[seq - 1].checksum
+        if seq in entries:
+            return entries[seq].follows
+        return self.progress.checksum if seq == self.progress.next_seq else None
+
+    def answer(self, ack: Ack) -> None:
+        """Only batches that the chain of checksums leads back to are known to be stored."""
+        late = {answer.seq: answer.count for answer in ack.late}
+        unchecked = self._checksum_before(ack.next_seq) is None
+        while (entry := self.backlog.first()) and entry.seq < ack.next_seq:
+            if unchecked or entry.seq < ack.unbroken_from:
+                self.discard(entry)
+                continue
             late_count = late.get(entry.seq, 0)
             self.late += late_count
             self.acknowledged += entry.count - late_count
             self.backlog.remove(entry)
         if not self.backlog.entries and self.backlog.room_bytes < 8 * self._share_bytes:
             self.log([])  # The newest record is always kept, so make it a small one.
+
+    def restart(self, stream: str, now_us: int) -> None:
+        """Go on as `stream`, since a clone of this process has the old one.
+
+        The clone may deliver any row that has no answer here, so all of those are given up, and declared.
+        """
+        old, first = self.progress, self.backlog.first()
+        floor_us = first.floor_us if first else old.watermark_us or 0
+        from_us = min(max(floor_us - self._offset_us, self.origin.born_us), now_us)
+        dropped_before = self.dropped
+        while entry := self.backlog.first():
+            self.discard(entry)
+        self.origin = msgspec.structs.replace(self.origin, stream=stream, born_us=from_us)
+        old.next_seq, old.watermark_us, old.checksum, old.shared_until_us = 0, None, None, now_us + 1
+        if self.dropped > dropped_before:
+            self.declare(Dropped(from_us, now_us + 1, self.dropped - dropped_before))
+        self.cut(Table(), None, even_if_empty=True)
 
     def discard(self, entry: Entry) -> None:
         """Give up a batch. The server is told of the gap, and shows its span as missing."""

@@ -54,7 +54,7 @@ def due(knowledge: Knowledge, monotonic_us: int) -> tuple[dict[str, Decision], i
         wait_us = min(to_next_edge_us(grant, instant_us) for instant_us in (*now, now.middle_us))
         if left_us > 0:
             wait_us = min(wait_us, left_us)
-        until_us = min(until_us, monotonic_us + max(1, wait_us - drift_us(wait_us)))
+        until_us = min(until_us, monotonic_us + max(1, wait_us - drift_us(wait_us, knowledge.fix.drift_ppm)))
     return decisions, until_us
 
 

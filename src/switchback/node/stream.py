@@ -201,8 +201,8 @@ class Stream:
     async def flush(self, timeout_s: float | None) -> bool:
         self.cut()
         entries = self.spool.backlog.entries
-        last_seq = next((entry.seq for entry in reversed(entries.values()) if entry.count), -1)
-        if not await self._until(lambda: self.spool.unanswered_seq > last_seq, timeout_s):
+        last = next((entry for entry in reversed(entries.values()) if entry.count), None)
+        if last and not await self._until(lambda: entries.get(last.seq) is not last, timeout_s):
             return False
         stats = self.stats()
         return not (stats.late or stats.dropped)

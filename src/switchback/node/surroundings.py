@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from switchback.clock import Clock
 from switchback.node.dialer import Dialer, Opener
-from switchback.node.link import Link, Listener
+from switchback.node.link import Link, Listener, Sender
 from switchback.node.spool import Spool
 
 
@@ -18,7 +18,7 @@ class Surroundings(NamedTuple):
     clock: Clock
     random: Random
 
-    def link(self, spool: Spool, listener: Listener, born_us: int) -> Link:
+    def link(self, spool: Spool, listener: Listener, born_us: int, sender: Sender = Sender.OWNER) -> Link:
         return Link(
             cluster=self.cluster,
             token=self.token,
@@ -28,4 +28,5 @@ class Surroundings(NamedTuple):
             listener=listener,
             clock=self.clock,
             random=self.random,
+            sender=sender,
         )

@@ -83,6 +83,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_default
     groups: Annotated[tuple[Group, ...], Meta(max_length=MAX_GROUPS)]
     payload: bytes
     cache: CacheReport | None = None
+    follows: int | None = None
+    """The CRC-32 of the batch before. Two senders whose batches once differ never cut the same again."""
 
     @property
     def count(self) -> int:

@@ -1,0 +1,88 @@
+"""Whether a node's clock could be believed when it stamped and dated a batch's measurements. No I/O.
+
+A paused virtual machine's clocks stand still, and a time daemon may slew them by a twelfth. The node can only
+find that out afterwards, from its next round trip. So a batch with confirmed stamps keeps the fix that they
+rested on, and is sent in one of two ways:
+
+- After a round trip that began after the cut. If that contradicts the fix, the batch goes with its clock in
+  doubt, and the ledger excludes it. Its stamps stay as they are.
+- At once, with a deadline, if it lies well inside its blocks. A measurement finished before it arrived, so
+  one that arrives in time is in the block that it names. This spares nearly every batch the round trip.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from switchback.clock import DRIFT_PPM, SECOND_US, SLEW_PPM, Fix, Interval, drift_us, observe
+from switchback.node.stamper import to_next_edge_us
+from switchback.wire.batch import Group
+from switchback.wire.messages import ExperimentGrant
+from switchback.wire.stamp import Status
+
+TOLERANCE_US = 20_000
+"""A smaller contradiction matters only near a block's edge. A new keeper of fleet time can cause one."""
+EDGE_US = SECOND_US
+"""What counts as near an edge: the longest guard window."""
+ARRIVES_WITHIN_US = 10 * SECOND_US
+STEADY_AFTER_US = 4 * SECOND_US
+"""A clock that has kept time for this long is no longer taken to be slewing."""
+
+
+class Dating(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    fix: Fix
+    """The oldest that the batch's stamps and times rest on."""
+    deadline_us: int
+    """Until when it may arrive unchecked. 0 if it is too near an edge for that."""
+
+    def contradicted_by(self, later: Fix) -> bool:
+        return _gap_us(self.fix, later) > (TOLERANCE_US if self.deadline_us else 0)
+
+
+def dating_of(groups: Iterable[Group], fix: Fix, grants: Iterable[ExperimentGrant]) -> Dating | None:
+    """None if no stamp is confirmed, so that nothing in the batch can reach an estimate."""
+    by_name = {grant.name: grant for grant in grants}
+    deadlines_us = [
+        _deadline_us(group, fix, by_name.get(stamp.experiment))
+        for group in groups
+        for stamp in group.stamps
+        if stamp.status is Status.CONFIRMED
+    ]
+    return Dating(fix, min(deadlines_us)) if deadlines_us else None
+
+
+def _deadline_us(group: Group, fix: Fix, grant: ExperimentGrant | None) -> int:
+    if grant is None or not fix.steady:
+        return 0
+    earliest_us = group.first_us - drift_us(group.last_us - fix.then.low_us, SLEW_PPM) - EDGE_US
+    end_us = min(earliest_us + to_next_edge_us(grant, earliest_us), grant.expires_us) - EDGE_US
+    return min(end_us, group.last_us + ARRIVES_WITHIN_US) if group.last_us < end_us else 0
+
+
+class FixKeeper:
+    """Makes a fix from round trips. A clock that has just been caught out is allowed the widest slew."""
+
+    def __init__(self) -> None:
+        self.fix: Fix | None = None
+        self._anchor: Fix | None = None
+        """An older fix, since a slew hardly shows between two round trips that are close together."""
+
+    def observe(self, sent_us: int, answer: Interval, received_us: int) -> Fix:
+        old, anchor = self.fix, self._anchor or self.fix
+        fix = observe(old and old._replace(drift_ppm=DRIFT_PPM), sent_us, answer, received_us)
+        if old is None or anchor is None:
+            anchor = fix
+        elif max(_gap_us(old, fix), _gap_us(anchor, fix)) > TOLERANCE_US:
+            anchor = fix = fix._replace(drift_ppm=SLEW_PPM)
+        elif received_us - anchor.monotonic_us < STEADY_AFTER_US:
+            fix = fix._replace(drift_ppm=old.drift_ppm)
+        else:
+            anchor = fix
+        self.fix, self._anchor = fix, anchor
+        return fix
+
+
+def _gap_us(earlier: Fix, later: Fix) -> int:
+    """How far apart they are, if the clock ran steadily between them. 0 if they agree."""
+    low_us, high_us = earlier._replace(drift_ppm=DRIFT_PPM).at(later.monotonic_us)
+    return max(0, low_us - later.then.high_us, later.then.low_us - high_us)
