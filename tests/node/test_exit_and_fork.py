@@ -37,7 +37,7 @@ def test_exit_sends_the_last_interval(platform):
 
 
 def test_exit_needs_no_adopter(platform):
-    run("import switchback.node.sdk\nswitchback.node.sdk.EXIT_TIMEOUT_S = 60" + RECORD)
+    run("import switchback.node.process\nswitchback.node.process.EXIT_TIMEOUT_S = 60" + RECORD)
     assert (platform.values(), closed_streams(platform)) == (list(range(1000)), [Close()])
 
 

@@ -10,7 +10,9 @@
 #include <Python.h>
 #include <structmember.h>
 
+#include <errno.h>
 #include <math.h>
+#include <pthread.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <time.h>
@@ -43,6 +45,30 @@ static bool read_ns(PyObject *clock, int64_t *now_ns) {
     *now_ns = now ? PyLong_AsLongLong(now) : -1;
     Py_XDECREF(now);
     return !PyErr_Occurred();
+}
+
+/* A child that was forked from C has run none of Python's hooks, and still has its parent's page and pins. */
+static bool forked;
+static PyObject *after_fork;
+
+static void mark_forked(void) { forked = true; }
+
+static bool notice_fork(void) {
+    if (!forked || !after_fork) {
+        return true;
+    }
+    PyObject *result = PyObject_CallNoArgs(after_fork);
+    forked = !result;
+    Py_XDECREF(result);
+    return result != NULL;
+}
+
+static PyObject *call_after_fork(PyObject *Py_UNUSED(module), PyObject *callback) {
+    if (!after_fork && (errno = pthread_atfork(NULL, NULL, mark_forked))) {
+        return PyErr_SetFromErrno(PyExc_OSError);
+    }
+    Py_XSETREF(after_fork, Py_NewRef(callback));
+    Py_RETURN_NONE;
 }
 
 /* Appender */
@@ -309,6 +335,9 @@ static PyObject *request_record(Request *self, PyObject *const *args, Py_ssize_t
     if (positional) {
         return PyErr_Format(PyExc_TypeError, "record takes metrics by name, as in record(latency_ms=12.5)");
     }
+    if (!notice_fork()) {
+        return NULL;
+    }
     if (self->recorded) {
         Py_RETURN_NONE;
     }
@@ -337,6 +366,17 @@ static PyObject *request_stamps(Request *self, void *Py_UNUSED(closure)) {
     return stamps;
 }
 
+static PyObject *request_experiments(Request *self, void *Py_UNUSED(closure)) {
+    PyObject *pin = Py_NewRef(self->pin);
+    PyObject *experiments = PyObject_GetAttrString(pin, "experiments");
+    Py_DECREF(pin);
+    return experiments;
+}
+
+static PyObject *request_ended(Request *self, void *Py_UNUSED(closure)) {
+    return PyBool_FromLong(self->recorded);
+}
+
 static PyObject *request_token(Request *self, void *Py_UNUSED(closure)) {
     return Py_NewRef(self->pin->token);
 }
@@ -360,6 +400,8 @@ static PyTypeObject RequestType = {
     },
     .tp_getset = (PyGetSetDef[]){
         {.name = "stamps", .get = (getter)request_stamps},
+        {.name = "experiments", .get = (getter)request_experiments},
+        {.name = "ended", .get = (getter)request_ended},
         {.name = "token", .get = (getter)request_token},
         {0},
     },
@@ -425,7 +467,7 @@ static PyObject *gate_begin(Gate *self, PyObject *Py_UNUSED(nothing)) {
     if (!self->clock || !self->repin) {
         return PyErr_Format(PyExc_RuntimeError, "this gate has no stream yet");
     }
-    if (!read_ns(self->clock, &now_ns)) {
+    if (!notice_fork() || !read_ns(self->clock, &now_ns)) {
         return NULL;
     }
     Pin *pin = self->pin && now_ns < self->until_ns ? (Pin *)Py_NewRef(self->pin) : new_pin(self);
@@ -462,7 +504,9 @@ static PyTypeObject GateType = {
 };
 
 PyMODINIT_FUNC PyInit__request(void) {
-    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "switchback.node._request", .m_size = -1};
+    static PyMethodDef methods[] = {{"call_after_fork", call_after_fork, METH_O, NULL}, {0}};
+    static PyModuleDef definition = {
+        PyModuleDef_HEAD_INIT, .m_name = "switchback.node._request", .m_size = -1, .m_methods = methods};
     PyObject *module = PyModule_Create(&definition);
     if (!module || !(control = PyUnicode_InternFromString("control")) ||
         !(stamps_name = PyUnicode_InternFromString("stamps")) ||

@@ -7,6 +7,9 @@ from switchback.wire.stamp import Stamp
 _Clock: TypeAlias = int | Callable[[], int]
 """The id of a system clock, or a function that returns nanoseconds."""
 
+def call_after_fork(callback: Callable[[], None], /) -> None:
+    """In a forked child, the first `begin` or `record` calls this first, whoever forked."""
+
 @final
 class Appender:
     """Appends to `memory`, which cannot be closed until this is sealed or gone."""
@@ -49,6 +52,14 @@ class Request:
 
     @property
     def stamps(self) -> tuple[Stamp, ...]: ...
+    @property
+    def experiments(self) -> tuple[str, ...]:
+        """The names of the experiments that the node had heard of, running or waiting."""
+
+    @property
+    def ended(self) -> bool:
+        """Whether `record` has been called."""
+
     @property
     def token(self) -> bytes:
         """The stamps as bytes, for a cache node to send with its reply."""

@@ -5,9 +5,10 @@ a pointer or to append, never over I/O.
 """
 
 import contextlib
-import threading
 from collections.abc import Callable
 
+from switchback.node import unpatched
+from switchback.node._process import stop_if_dying
 from switchback.node.page import Page, Shape, Table, Writer, anonymous_memory
 
 SPILL_BYTES = 64 << 20
@@ -26,8 +27,8 @@ class Recorder:
         self._spill: Page | None = None
         self._closed = False
         self._taken = self._dropped = self._dropped_taken = 0
-        self._writing = threading.RLock()
-        self._reading = threading.Lock()
+        self._writing = unpatched.RLock()
+        self._reading = unpatched.Lock()
 
     def append(self, shape: Shape, row: bytes) -> Writer | None:
         """Store one row, or count it as dropped. Returns a writer for more rows of that shape."""
@@ -44,6 +45,7 @@ class Recorder:
                 else:
                     return writer
             self._dropped += 1
+        stop_if_dying()  # After a fatal signal, the caller must not go on as if this had counted.
         return None
 
     def _start_spill(self) -> bool:

@@ -46,6 +46,10 @@ class Pin(PinBase):
         self.recorder = recorder
         self.merges: dict[tuple[Stamp, ...], Pin] = {}
 
+    @property
+    def experiments(self) -> tuple[str, ...]:
+        return tuple(self.settings)
+
     def settings_of(self, experiment: object) -> Settings:
         return dict(self.settings.get(experiment, ())) if isinstance(experiment, str) else {}
 

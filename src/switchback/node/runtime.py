@@ -6,21 +6,21 @@ its own copies of the sockets and locks, and keeps the rest for ever, untouched.
 """
 
 import asyncio
+import contextlib
 import copy
-import queue
+import os
 import selectors
 import ssl
 import threading
 from collections import Counter
 from collections.abc import Callable, Coroutine
-from concurrent.futures import Future
 from itertools import count
 from pathlib import Path
 from random import Random
 from typing import Any, TypeVar
 
 from switchback.config import ClientConfig
-from switchback.node import tls
+from switchback.node import tls, unpatched
 from switchback.node.folder import DiskFolder
 from switchback.node.nursery import adopt_orphans
 from switchback.node.stamper import Settings
@@ -34,12 +34,12 @@ PHASES = 10
 OnFlip = Callable[[str, str, Settings], object]
 
 
-class _Selector(selectors.DefaultSelector):
+class _Selector(unpatched.DefaultSelector):
     """Holds `busy` except while it waits, so that a fork can pick a moment outside OpenSSL and its locks."""
 
     def __init__(self) -> None:
         super().__init__()
-        self.busy = threading.Lock()
+        self.busy = unpatched.Lock()
         self.busy.acquire()
 
     def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
@@ -51,23 +51,44 @@ class _Selector(selectors.DefaultSelector):
 
 
 class Runtime:
-    def __init__(self) -> None:
-        selector = _Selector()
-        self.busy = selector.busy
+    def __init__(self, on_wake: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        """`on_wake` runs once a byte is written to `wake_descriptor`, as a signal's handler can do."""
         self._phase = Random().random()
         self._nodes = count()
-        self.loop = asyncio.SelectorEventLoop(selector)
         self._contexts: dict[str, ssl.SSLContext] = {}
         self._searches: dict[Path, asyncio.Task[None]] = {}
         self._searchers: Counter[Path] = Counter()
-        threading.Thread(target=self.loop.run_forever, name="switchback", daemon=True).start()
+        with contextlib.ExitStack() as undo:
+            self._pipe = woken, self.wake_descriptor = os.pipe()
+            for descriptor in self._pipe:
+                undo.callback(os.close, descriptor)
+            selector = undo.enter_context(_Selector())
+            self.busy = selector.busy
+            for spare in os.pipe():  # A loop that finds no room for its own pair prints a traceback.
+                os.close(spare)
+            self.loop = asyncio.SelectorEventLoop(selector)
+            undo.callback(self.loop.close)
+            self.loop.add_reader(woken, self._wake, on_wake)
+            unpatched.start_thread(self.loop.run_forever)
+            undo.pop_all()
+
+    def _wake(self, on_wake: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        self.loop.remove_reader(self._pipe[0])
+        self._woken = self.loop.create_task(on_wake())
 
     def next_phase(self) -> float:
         """The part of each second at which a new node should cut."""
         return self._phase + next(self._nodes) % PHASES / PHASES
 
-    def submit(self, work: Coroutine[Any, Any, T]) -> Future[T]:
-        return asyncio.run_coroutine_threadsafe(work, self.loop)
+    def run(self, work: Coroutine[Any, Any, T], timeout_s: float | None) -> T:
+        """Wait for `work` on one of the app's threads. After a TimeoutError it goes on."""
+        done: unpatched.SimpleQueue[asyncio.Task[T]] = unpatched.SimpleQueue()
+        self.loop.call_soon_threadsafe(lambda: self.loop.create_task(work).add_done_callback(done.put))
+        return unpatched.take(done, timeout_s).result()
+
+    async def run_async(self, work: Coroutine[Any, Any, T]) -> T:
+        """Wait for `work` on one of the app's loops."""
+        return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(work, self.loop))
 
     async def open_connection(self, config: ClientConfig, address: str) -> tls.TlsConnection:
         if config.authority not in self._contexts:
@@ -87,6 +108,9 @@ class Runtime:
 
     def disown(self) -> None:
         """In a forked child: let go of what would keep a dead parent looking alive."""
+        for descriptor in self._pipe:
+            with contextlib.suppress(OSError):
+                os.close(descriptor)
         for opened in list(tls.sockets):
             opened.close()
         for folder in list(DiskFolder.held):
@@ -94,31 +118,49 @@ class Runtime:
 
 
 class CallbackThread:
-    """Runs one node's flip callback, so that a slow one holds up neither requests nor other nodes."""
+    """Runs one node's flip callback, so that a slow one holds up neither requests nor other nodes.
+
+    The callback is the app's code, so it gets the app's kind of thread. Under gevent that is a greenlet.
+    """
 
     def __init__(self, on_flip: OnFlip) -> None:
         self._on_flip = on_flip
-        self._calls: queue.SimpleQueue[tuple[Future[None], str, str, Settings] | None] = queue.SimpleQueue()
-        threading.Thread(target=self._run, name="switchback-flip", daemon=True).start()
+        self._calls: unpatched.SimpleQueue[tuple[asyncio.Future[None], str, str, Settings] | None]
+        self._calls = unpatched.SimpleQueue()
+        self._thread: threading.Thread | None = None
+
+    def start(self) -> None:
+        if not self._thread:
+            thread = threading.Thread(target=self._run, name="switchback-flip", daemon=True)
+            thread.start()
+            self._thread = thread
 
     async def apply(self, experiment: str, arm: str, settings: Settings) -> None:
-        done: Future[None] = Future()
+        done: asyncio.Future[None] = asyncio.Future()
         self._calls.put((done, experiment, arm, copy.deepcopy(settings)))
-        await asyncio.wrap_future(done)
+        await done
 
     def stop(self) -> None:
         self._calls.put(None)
 
     def _run(self) -> None:
-        while call := self._calls.get():
+        while call := unpatched.take(self._calls):
             done, experiment, arm, settings = call
-            if not done.set_running_or_notify_cancel():
+            if done.cancelled():
                 continue
+            failure = None
             try:
                 self._on_flip(experiment, arm, settings)
             except BaseException as error:
                 failure = RuntimeError(f"on_flip raised {error!r}")
                 failure.__cause__ = error
-                done.set_exception(failure)
-            else:
-                done.set_result(None)
+            done.get_loop().call_soon_threadsafe(_settle, done, failure)
+
+
+def _settle(done: asyncio.Future[None], failure: Exception | None) -> None:
+    if done.cancelled():
+        return
+    if failure:
+        done.set_exception(failure)
+    else:
+        done.set_result(None)

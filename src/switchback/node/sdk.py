@@ -1,24 +1,26 @@
 """`connect` and the `Node` that it returns: a stream, given this process's thread, sockets and disk."""
 
 import asyncio
-import atexit
-import concurrent.futures
 import inspect
+import logging
 import os
 import socket
-import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
 from pathlib import Path
 from random import Random
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
-from switchback.clock import Clock, Interval, SystemClock
+import msgspec
+
+from switchback.clock import SECOND_US, Clock, Interval, SystemClock
 from switchback.config import ClientConfig, load_config
 from switchback.errors import InputError
 from switchback.node._request import PinBase
 from switchback.node.cutlog import Origin
+from switchback.node.dialer import Connection
 from switchback.node.nursery import boot_id, new_folder, nursery_path
+from switchback.node.process import EXIT_TIMEOUT_S, process
 from switchback.node.request import Gate
 from switchback.node.runtime import CallbackThread, OnFlip, Runtime
 from switchback.node.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES, Spool
@@ -26,9 +28,10 @@ from switchback.node.stream import Stats, Stream
 from switchback.node.surroundings import Surroundings
 from switchback.wire.limits import check_cluster_name, check_label
 
-EXIT_TIMEOUT_S = 2.0
-FORK_WAIT_S = 0.25
 STUCK_LOOP_S = 2.0
+RETRY_START_US = SECOND_US
+
+_log = logging.getLogger("switchback")
 
 
 class _Options(NamedTuple):
@@ -80,33 +83,66 @@ def connect(
 
 
 class _Running:
-    """A node's stream in one process."""
+    """A node's stream in one process. It takes measurements at once, and sends them once it has a thread."""
 
-    def __init__(self, options: _Options, gate: Gate, runtime: Runtime) -> None:
+    def __init__(self, options: _Options, gate: Gate) -> None:
         cluster, config, name, role, self._nursery, spool_bytes, float32, on_flip, clock = options
-        self.runtime = runtime
+        self.runtime: Runtime | None = None
+        self.problem = ""
+        """Why it has no thread."""
+        self.open = True
         stream, now_us = os.urandom(16).hex(), clock.monotonic_us()
         name = name or f"{socket.gethostname()[:100]}:{os.getpid()}"
         origin = Origin(stream, name, role, boot_id(), now_us, clock.wall_us() - now_us, float32)
-        opener = partial(runtime.open_connection, config)
-        surroundings = Surroundings(cluster, config.node_token, config.ingest, opener, clock, Random())
+        opener = partial(self._open_connection, config)
+        self._surroundings = Surroundings(cluster, config.node_token, config.ingest, opener, clock, Random())
         spool = Spool(new_folder(self._nursery, stream), origin, spool_bytes)
         self._callbacks = CallbackThread(on_flip) if on_flip else None
-        call_soon = runtime.loop.call_soon_threadsafe
         apply = self._callbacks.apply if self._callbacks else None
-        self.stream = Stream(surroundings, spool, gate, call_soon, apply)
-        self._open = True
-        call_soon(self.stream.start, runtime.next_phase())
-        call_soon(runtime.join_search, self._nursery, surroundings)
+        self.stream = Stream(self._surroundings, spool, gate, self._call_soon, apply)
+
+    def start(self) -> None:
+        try:
+            runtime = process.runtime()
+            if self._callbacks:
+                self._callbacks.start()
+        except (OSError, RuntimeError) as error:
+            if not self.problem:
+                _log.warning(
+                    "The node cannot start its thread, so it runs control and keeps trying: %s", error
+                )
+            self.problem = f"cannot start a thread: {error}"
+        else:
+            self.runtime = runtime
+            runtime.loop.call_soon_threadsafe(self.stream.start, runtime.next_phase())
+            runtime.loop.call_soon_threadsafe(runtime.join_search, self._nursery, self._surroundings)
+
+    def _call_soon(self, callback: Callable[[], None]) -> None:
+        if self.runtime:
+            self.runtime.loop.call_soon_threadsafe(callback)
+
+    def _open_connection(self, config: ClientConfig, address: str) -> Coroutine[Any, Any, Connection]:
+        assert self.runtime
+        return self.runtime.open_connection(config, address)
 
     async def close(self, timeout_s: float | None) -> bool:
-        if self._open:
-            self._open = False
-            self.runtime.leave_search(self._nursery)
+        self._leave()
         finished = await self.stream.close(timeout_s)
         if self._callbacks:
             self._callbacks.stop()
         return finished
+
+    async def vanish(self) -> bool:
+        self._leave()
+        await self.stream.vanish()
+        if self._callbacks:
+            self._callbacks.stop()
+        return True
+
+    def _leave(self) -> None:
+        if self.open and self.runtime:
+            self.open = False
+            self.runtime.leave_search(self._nursery)
 
 
 class Node(Gate):
@@ -120,128 +156,121 @@ class Node(Gate):
 
     def _here(self) -> _Running:
         """This process's stream. A forked child starts its own on first use."""
-        if not self._running:
-            with _process.lock:
+        process.notice_fork()
+        if not (self._running and self._running.runtime):
+            with process.lock:
                 if not self._running:
-                    _process.runtime = _process.runtime or Runtime()
-                    self._running = _Running(self._options, self, _process.runtime)
-                    _process.nodes.add(self)
+                    self._running = _Running(self._options, self)
+                    self._follow(self._first_pin)
+                    process.nodes.add(self)
+                if not self._running.runtime:
+                    self._running.start()
         return self._running
 
     def _disown(self) -> None:
         if self._running:
             self._running.stream.recorder.disown(lambda: self._here().stream.recorder)
-            _inherited.append(self._running)
+            process.inherited.append(self._running)
         self._running = None
         self._follow(self._first_pin)
 
     def _first_pin(self) -> tuple[int, PinBase]:
-        self._here()
-        return self._repin()
+        """For requests that begin before the stream has learned anything."""
+        running = self._running
+        if running and running.runtime:
+            return running.stream.repin()
+        retry_us = self._options.clock.monotonic_us() + RETRY_START_US
+        return retry_us * 1000, self._here().stream.repin()[1]
 
     @property
     def cluster(self) -> str:
         return self._options.cluster
+
+    @property
+    def config(self) -> ClientConfig:
+        return self._options.config
 
     def now(self) -> Interval | None:
         """Bounds on fleet time, in microseconds since 1970 UTC. None until a server has been reached."""
         return self._here().stream.now()
 
     def stats(self) -> Stats:
-        return self._here().stream.stats()
+        running = self._here()
+        stats = running.stream.stats()
+        return stats if running.runtime else msgspec.structs.replace(stats, problem=running.problem)
 
     def wait_ready(self, timeout: float | None = 10) -> bool:
         """True once the node has fleet time and a grant, and has applied its arms."""
-        return _result(self._wait_ready(timeout), timeout)
+        return self._run(lambda running: running.stream.wait_ready(timeout), timeout)
 
     def flush(self, timeout: float | None = 30) -> bool:
         """True once everything recorded so far is acknowledged.
 
         False on timeout, and for good once any measurement has been late or dropped: see `stats`.
         """
-        return _result(self._flush(timeout), timeout)
+        return self._run(lambda running: running.stream.flush(timeout), timeout)
 
     def close(self, timeout: float | None = 10) -> bool:
         """Go back to control, send the rest and leave the roster. False if some of it stays in the spool."""
-        return _result(self._close(timeout), timeout)
+        return (
+            self._run(lambda _: self._close_stream(timeout), timeout) if self._is_open() else self._sent_all()
+        )
 
     async def wait_ready_async(self, timeout: float | None = 10) -> bool:
-        return await asyncio.wrap_future(self._wait_ready(timeout))
+        return await self._run_async(lambda running: running.stream.wait_ready(timeout))
 
     async def flush_async(self, timeout: float | None = 30) -> bool:
-        return await asyncio.wrap_future(self._flush(timeout))
+        return await self._run_async(lambda running: running.stream.flush(timeout))
 
     async def close_async(self, timeout: float | None = 10) -> bool:
-        return await asyncio.shield(asyncio.wrap_future(self._close(timeout)))
+        if not self._is_open():
+            return self._sent_all()
+        return await asyncio.shield(self._run_async(lambda _: self._close_stream(timeout)))
 
-    def _wait_ready(self, timeout_s: float | None) -> concurrent.futures.Future[bool]:
+    async def close_as_at_exit_async(self) -> bool:
+        """What the end of the process does to each node, for a program that stands in for many processes."""
+        return await self.close_async(EXIT_TIMEOUT_S)
+
+    async def vanish_async(self) -> None:
+        """Stop as a power cut would, with no last batch and no goodbye. For rehearsing failures."""
+        await self._run_async(_Running.vanish)
+        process.nodes.discard(self)
+
+    def _run(self, work: Callable[[_Running], Coroutine[Any, Any, bool]], timeout_s: float | None) -> bool:
+        """The loop keeps the time, unless it is stuck on a disk, or behind a thread in a signal handler."""
         running = self._here()
-        return running.runtime.submit(running.stream.wait_ready(timeout_s))
+        limit_s = None if timeout_s is None else timeout_s + STUCK_LOOP_S
+        try:
+            return running.runtime is not None and running.runtime.run(work(running), limit_s)
+        except TimeoutError:
+            return False
 
-    def _flush(self, timeout_s: float | None) -> concurrent.futures.Future[bool]:
+    async def _run_async(self, work: Callable[[_Running], Coroutine[Any, Any, bool]]) -> bool:
         running = self._here()
-        return running.runtime.submit(running.stream.flush(timeout_s))
+        return running.runtime is not None and await running.runtime.run_async(work(running))
 
-    def _close(self, timeout_s: float | None) -> concurrent.futures.Future[bool]:
+    def _is_open(self) -> bool:
+        process.notice_fork()
+        return self in process.nodes
+
+    def _sent_all(self) -> bool:
+        return not (self._running and self._running.stream.spool.backlog.entries)
+
+    def _start_for_exit(self) -> None:
+        running = self._here()
+        if not running.runtime:
+            process.nodes.discard(self)
+            unsent = running.stream.stats().recorded
+            _log.warning("The process ends with %d measurements unsent (%s).", unsent, running.problem)
+
+    async def _close_stream(self, timeout_s: float | None) -> bool:
         running = self._running
-        if running and self in _process.nodes:
-            closed = running.runtime.submit(running.close(timeout_s))
-            closed.add_done_callback(lambda _: _process.nodes.discard(self))
-        else:
-            closed = concurrent.futures.Future()
-            closed.set_result(not (running and running.stream.spool.backlog.entries))
-        return closed
+        finished = bool(running and running.runtime and await running.close(timeout_s))
+        process.nodes.discard(self)
+        return finished
 
     def __enter__(self) -> "Node":
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
-
-
-def _result(future: concurrent.futures.Future[bool], timeout_s: float | None) -> bool:
-    """The loop keeps the time, unless it is stuck on a disk, or behind a thread in a signal handler."""
-    try:
-        return future.result(None if timeout_s is None else timeout_s + STUCK_LOOP_S)
-    except TimeoutError:
-        return False
-
-
-class _Process:
-    def __init__(self) -> None:
-        self.lock = threading.RLock()
-        self.runtime: Runtime | None = None
-        self.nodes: set[Node] = set()
-        """Those with an open stream in this process."""
-        self.paused: dict[int, Runtime] = {}
-        """By the thread that is forking."""
-
-    def before_fork(self) -> None:
-        if self.runtime and self.runtime.busy.acquire(timeout=FORK_WAIT_S):
-            self.paused[threading.get_ident()] = self.runtime
-
-    def after_fork_in_parent(self) -> None:
-        if runtime := self.paused.pop(threading.get_ident(), None):
-            runtime.busy.release()
-
-    def after_fork_in_child(self) -> None:
-        if self.runtime:
-            self.runtime.disown()
-            _inherited.append(self.runtime)
-        for node in self.nodes:
-            node._disown()
-        self.lock, self.runtime, self.nodes, self.paused = threading.RLock(), None, set(), {}
-
-    def at_exit(self) -> None:
-        closing = [node._close(EXIT_TIMEOUT_S) for node in list(self.nodes)]
-        concurrent.futures.wait(closing, timeout=2 * EXIT_TIMEOUT_S)
-
-
-_process = _Process()
-_inherited: list[object] = []
-os.register_at_fork(
-    before=_process.before_fork,
-    after_in_parent=_process.after_fork_in_parent,
-    after_in_child=_process.after_fork_in_child,
-)
-atexit.register(_process.at_exit)

@@ -94,6 +94,22 @@ class Stream:
         for task in self._tasks:
             task.cancel()
 
+    async def vanish(self) -> None:
+        """Stop, and let go of the spool as a dead process does. Later requests get control."""
+        if not self._closing:
+            self._closing = asyncio.create_task(self._vanish())
+        await self._closing
+
+    async def _vanish(self) -> bool:
+        self.stop()
+        self._learn(self._knowledge._replace(experiments=()))
+        self.spool.progress.ended = True
+        self.recorder.take(last=True)
+        self.recorder.page.memory.close()
+        await asyncio.wait(self._tasks)
+        self.spool.folder.release()
+        return False
+
     def on_fix(self, fix: Fix) -> None:
         self.spool.progress.offset_us = fix.offset_us
         self._learn(self._knowledge._replace(fix=fix))
@@ -115,6 +131,9 @@ class Stream:
         self._changed.set()
         if self._flipper:
             self._flipper.poke()
+
+    def repin(self) -> tuple[int, Pin]:
+        return self._repin(self._knowledge)
 
     def _repin(self, knowledge: Knowledge) -> tuple[int, Pin]:
         decisions, until_us = decide(knowledge, self._clock.monotonic_us())

@@ -2,15 +2,22 @@
 
 asyncio's TLS transport keeps a 256 KiB buffer for each connection, and gives up the GIL several times for
 each message. Beside a busy thread, every one of those is a wait. Here a message is one call.
+
+The sockets and their TLS sessions are the C types beneath `socket` and `ssl`, whose classes gevent and
+eventlet replace with ones that wait in their own way.
 """
 
+import _socket
 import asyncio
+import contextlib
 import socket
 import ssl
 import weakref
+from typing import Any
 
 from switchback.config import TLS_NAME
 from switchback.node.dialer import BusyError
+from switchback.node.unpatched import Socket, start_thread
 from switchback.wire.addresses import host_and_port
 
 TCP_TIMEOUT_S = 1.2
@@ -19,14 +26,15 @@ RECORD_BYTES = 16 << 10
 """The most that a TLS record holds, so a read leaves nothing hidden inside OpenSSL."""
 WRITE_BYTES = 256 << 10
 
-sockets: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
+sockets: "weakref.WeakSet[Socket]" = weakref.WeakSet()
 """A forked child closes its copies of these, or else the connections would outlive the parent."""
 
 
 class TlsConnection:
-    def __init__(self, secured: ssl.SSLSocket) -> None:
-        self._socket = secured
-        self._descriptor = secured.fileno()
+    def __init__(self, plain: Socket, context: ssl.SSLContext) -> None:
+        self._socket = plain
+        self._session: Any = context._wrap_socket(plain, False, TLS_NAME)  # type: ignore[attr-defined]
+        self._descriptor = plain.fileno()
         self._loop = asyncio.get_running_loop()
         self._ready = asyncio.Event()
         self._unsent = bytearray()
@@ -36,7 +44,8 @@ class TlsConnection:
     async def shake_hands(self) -> None:
         while True:
             try:
-                return self._socket.do_handshake()
+                self._session.do_handshake()
+                return
             except ssl.SSLWantReadError:
                 self._loop.add_reader(self._descriptor, self._ready.set)
             except ssl.SSLWantWriteError:
@@ -59,7 +68,9 @@ class TlsConnection:
         received = self._received
         if received is not None and not received.done():
             try:
-                received.set_result(self._socket.recv(RECORD_BYTES))
+                received.set_result(self._session.read(RECORD_BYTES))
+            except ssl.SSLEOFError:
+                received.set_result(b"")
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
                 pass
             except OSError as error:
@@ -80,7 +91,7 @@ class TlsConnection:
         """False if the socket is full."""
         try:
             while self._unsent:
-                del self._unsent[: self._socket.send(self._unsent[:WRITE_BYTES])]
+                del self._unsent[: self._session.write(self._unsent[:WRITE_BYTES])]
         except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
             return False
         except OSError:  # `read` reports the end, after any last words such as a Redirect.
@@ -107,11 +118,7 @@ class TlsConnection:
 
 
 async def open_tls(context: ssl.SSLContext, address: str) -> TlsConnection:
-    with await _open_tcp(*host_and_port(address)) as plain:
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        secured = context.wrap_socket(plain, server_hostname=TLS_NAME, do_handshake_on_connect=False)
-    sockets.add(secured)
-    connection = TlsConnection(secured)
+    connection = TlsConnection(await _open_tcp(*host_and_port(address)), context)
     try:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             await connection.shake_hands()
@@ -123,20 +130,40 @@ async def open_tls(context: ssl.SSLContext, address: str) -> TlsConnection:
     return connection
 
 
-async def _open_tcp(host: str, port: int) -> socket.socket:
+async def _look_up(host: str, port: int) -> list[Any]:
+    """A name may take long, so it gets a thread. The loop's own pool would be green under gevent."""
+    with contextlib.suppress(socket.gaierror):
+        return _socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM, 0, socket.AI_NUMERICHOST)
+    loop, finished = asyncio.get_running_loop(), asyncio.Event()
+    found: list[Any] = []
+    failures: list[Exception] = []
+
+    def look_up() -> None:
+        try:
+            found.extend(_socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM))
+        except Exception as error:
+            failures.append(error)
+        with contextlib.suppress(RuntimeError):  # The loop has closed.
+            loop.call_soon_threadsafe(finished.set)
+
+    start_thread(look_up)
+    await finished.wait()
+    if failures:
+        raise failures[0]
+    return found
+
+
+async def _open_tcp(host: str, port: int) -> Socket:
     loop = asyncio.get_running_loop()
-    try:
-        found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
-    except socket.gaierror:  # A name, which may take long to look up.
-        found = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
     failure = OSError(f"{host} has no address")
-    for family, kind, protocol, _, address in found:
-        plain = socket.socket(family, kind, protocol)
+    for family, kind, protocol, _, address in await _look_up(host, port):
+        plain = Socket(family, kind, protocol)
         sockets.add(plain)
         plain.setblocking(False)
         try:
             async with asyncio.timeout(TCP_TIMEOUT_S):
-                await loop.sock_connect(plain, address)
+                await loop.sock_connect(plain, address)  # type: ignore[arg-type]
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         except BaseException as error:
             plain.close()
             if not isinstance(error, OSError):

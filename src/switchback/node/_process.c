@@ -1,0 +1,182 @@
+/* What a process does that Python cannot watch: a fatal signal, C's exit, and a fork from C.
+ * _process.pyi documents the calls, and exits.py says how they fit together.
+ */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include <errno.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <unistd.h>
+
+static volatile sig_atomic_t watched_pid; /* A forked child inherits all of this, and must not act on it. */
+static volatile sig_atomic_t wake_descriptor, deadline_s, received;
+static PyObject *stop_main_thread, *before_exit;
+
+/* Signals */
+
+static void die_of(int number) {
+    sigset_t only;
+    sigemptyset(&only);
+    sigaddset(&only, number);
+    signal(number, SIG_DFL);
+    pthread_sigmask(SIG_UNBLOCK, &only, NULL);
+    raise(number);
+}
+
+static void on_deadline(int Py_UNUSED(number)) { die_of(received); }
+
+static bool is_dying(void) { return received && watched_pid == getpid(); }
+
+static int call_stop_main_thread(void *Py_UNUSED(nothing)) {
+    PyObject *result = PyObject_CallNoArgs(stop_main_thread);
+    Py_XDECREF(result);
+    return result ? 0 : -1;
+}
+
+static void on_signal(int number) {
+    int saved_errno = errno;
+    struct sigaction current;
+    sigaction(number, NULL, &current);
+    if (current.sa_handler != on_signal) {
+        /* A later handler passes its signals on to the one before, where it would have left out the default. */
+    } else if (watched_pid != getpid()) {
+        die_of(number);
+    } else if (!__atomic_exchange_n(&received, number, __ATOMIC_SEQ_CST)) {
+        signal(SIGALRM, on_deadline);
+        alarm((unsigned)deadline_s);
+        if (write(wake_descriptor, "", 1) != 1) {
+            die_of(number);
+        }
+        /* This takes a lock that the interrupted code may hold, for a few instructions. The alarm covers that. */
+        Py_AddPendingCall(call_stop_main_thread, NULL);
+    }
+    errno = saved_errno;
+}
+
+static PyObject *delay_default(PyObject *Py_UNUSED(module), PyObject *args) {
+    int number;
+    struct sigaction action;
+    if (!PyArg_ParseTuple(args, "i", &number)) {
+        return NULL;
+    }
+    if (sigaction(number, NULL, &action) == 0 && action.sa_handler == SIG_DFL) {
+        action.sa_handler = on_signal;
+        action.sa_flags = SA_RESTART | SA_ONSTACK;
+        sigemptyset(&action.sa_mask);
+        sigaction(number, &action, NULL);
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *stop_if_dying(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    if (is_dying()) {
+        PyEval_SaveThread();
+        for (;;) {
+            pause();
+        }
+    }
+    Py_RETURN_NONE;
+}
+
+/* C's exit. uWSGI calls it from a signal handler, and skips Python's hooks if a request is running. With the GIL
+ * held, the interpreter may have been interrupted anywhere, and then no Python code can safely run. */
+static void at_c_exit(void) {
+    if (watched_pid == getpid() && Py_IsInitialized() && !PyGILState_Check()) {
+        PyGILState_STATE state = PyGILState_Ensure();
+        Py_XDECREF(PyObject_CallNoArgs(before_exit));
+        PyErr_Clear();
+        PyGILState_Release(state);
+    }
+}
+
+static PyObject *watch(PyObject *Py_UNUSED(module), PyObject *args) {
+    int descriptor, seconds;
+    PyObject *stop, *exiting;
+    if (!PyArg_ParseTuple(args, "iiOO", &descriptor, &seconds, &stop, &exiting)) {
+        return NULL;
+    }
+    if (!before_exit) {
+        atexit(at_c_exit);
+    }
+    Py_XSETREF(stop_main_thread, Py_NewRef(stop));
+    Py_XSETREF(before_exit, Py_NewRef(exiting));
+    if (watched_pid != getpid()) {
+        received = 0;
+    }
+    wake_descriptor = descriptor;
+    deadline_s = seconds;
+    watched_pid = getpid();
+    Py_RETURN_NONE;
+}
+
+static PyObject *unwatch(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    if (is_dying()) {
+        die_of(received);
+    }
+    watched_pid = 0;
+    Py_RETURN_NONE;
+}
+
+/* Forks from C */
+
+static pid_t forking_pid;
+static pthread_t forking_thread;
+static _Thread_local bool python_is_forking, running_hooks;
+static _Thread_local PyGILState_STATE state_before_fork;
+
+static void before_fork(void) {
+    running_hooks = forking_pid == getpid() && pthread_equal(forking_thread, pthread_self()) &&
+                    !python_is_forking && Py_IsInitialized();
+    if (running_hooks) {
+        state_before_fork = PyGILState_Ensure();
+        PyOS_BeforeFork();
+    }
+    python_is_forking = false;
+}
+
+static void after_fork_in_parent(void) {
+    if (running_hooks) {
+        PyOS_AfterFork_Parent();
+        PyGILState_Release(state_before_fork);
+    }
+}
+
+static void after_fork_in_child(void) {
+    if (running_hooks) {
+        PyOS_AfterFork_Child();
+        PyGILState_Release(state_before_fork);
+    }
+}
+
+static PyObject *hook_c_forks(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    if (!forking_pid && (errno = pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child))) {
+        return PyErr_SetFromErrno(PyExc_OSError);
+    }
+    forking_pid = getpid();
+    forking_thread = pthread_self();
+    python_is_forking = false;
+    Py_RETURN_NONE;
+}
+
+static PyObject *note_python_fork(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    python_is_forking = true;
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef methods[] = {
+    {"delay_default", delay_default, METH_VARARGS, NULL},
+    {"stop_if_dying", stop_if_dying, METH_NOARGS, NULL},
+    {"watch", watch, METH_VARARGS, NULL},
+    {"unwatch", unwatch, METH_NOARGS, NULL},
+    {"hook_c_forks", hook_c_forks, METH_NOARGS, NULL},
+    {"note_python_fork", note_python_fork, METH_NOARGS, NULL},
+    {0},
+};
+
+PyMODINIT_FUNC PyInit__process(void) {
+    static PyModuleDef definition = {
+        PyModuleDef_HEAD_INIT, .m_name = "switchback.node._process", .m_size = -1, .m_methods = methods};
+    return PyModule_Create(&definition);
+}

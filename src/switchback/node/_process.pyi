@@ -1,0 +1,26 @@
+from collections.abc import Callable
+
+def watch(
+    descriptor: int, deadline_s: int, stop_main_thread: Callable[[], None], before_exit: Callable[[], None], /
+) -> None:
+    """Say what a delayed signal does in this process, until `unwatch`.
+
+    It writes a byte to `descriptor`, has the main thread call `stop_main_thread` at its next instruction, and
+    takes effect at `unwatch` or after `deadline_s`. `before_exit` is called if C code exits without
+    finalizing Python.
+    """
+
+def unwatch() -> None:
+    """Let signals take effect at once, including one that has been delayed."""
+
+def delay_default(number: int, /) -> None:
+    """If this signal has its default action, delay that. The `signal` module still reports `SIG_DFL`."""
+
+def stop_if_dying() -> None:
+    """Never return if a signal is being delayed. Other threads go on."""
+
+def hook_c_forks() -> None:
+    """From now on, run Python's fork hooks whenever this thread of this process forks without them."""
+
+def note_python_fork() -> None:
+    """Say that this thread's next fork runs Python's hooks already."""

@@ -1,0 +1,113 @@
+"""What the nodes of one process share: the background thread, and the hooks on its forks and its end."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import sys
+from typing import Protocol
+
+from switchback.node import _process, _request, unpatched
+from switchback.node.exits import ExitWatch
+from switchback.node.runtime import Runtime
+
+EXIT_TIMEOUT_S = 2.0
+FORK_WAIT_S = 0.25
+
+_log = logging.getLogger("switchback")
+
+
+class OpenNode(Protocol):
+    def _disown(self) -> None:
+        """In a forked child: leave the parent's stream to the parent."""
+
+    def _start_for_exit(self) -> None:
+        """Get a thread, if the node has measurements and has had none so far."""
+
+    async def _close_stream(self, timeout_s: float | None) -> bool: ...
+
+
+class NodeProcess:
+    def __init__(self) -> None:
+        self.inherited: list[object] = []
+        """What a forked child must neither use nor let be finalized."""
+        self._exits = ExitWatch(self._close_streams)
+        self._begin()
+        os.register_at_fork(
+            before=self._before_fork,
+            after_in_parent=self._after_fork_in_parent,
+            after_in_child=self.notice_fork,
+        )
+        _request.call_after_fork(self.notice_fork)
+
+    def _begin(self) -> None:
+        self.lock = unpatched.RLock()
+        self.nodes: set[OpenNode] = set()
+        """Those with an open stream in this process."""
+        self._pid = os.getpid()
+        self._runtime: Runtime | None = None
+        self._paused: dict[int, Runtime] = {}
+        """By the thread that is forking."""
+
+    def runtime(self) -> Runtime:
+        """Raises OSError or RuntimeError if the process is out of file descriptors or threads."""
+        with self.lock:
+            if not self._runtime:
+                self._runtime = Runtime(self._on_signal)
+                self._exits.start(self._runtime.wake_descriptor)
+                _prepare_uwsgi()
+            return self._runtime
+
+    def _before_fork(self) -> None:
+        _process.note_python_fork()
+        if self._runtime and self._runtime.busy.acquire(timeout=FORK_WAIT_S):
+            self._paused[unpatched.get_ident()] = self._runtime
+
+    def _after_fork_in_parent(self) -> None:
+        if runtime := self._paused.pop(unpatched.get_ident(), None):
+            runtime.busy.release()
+
+    def notice_fork(self) -> None:
+        """Does nothing but in a new child. One that C code forked gets here when it first uses a node."""
+        if self._pid == os.getpid():
+            return
+        runtime, nodes = self._runtime, self.nodes
+        self._begin()
+        if runtime:
+            runtime.disown()
+            self.inherited.append(runtime)
+        for node in nodes:
+            node._disown()
+
+    async def _close_nodes(self) -> None:
+        await asyncio.gather(*(node._close_stream(EXIT_TIMEOUT_S) for node in list(self.nodes)))
+
+    async def _on_signal(self) -> None:
+        try:
+            await self._close_nodes()
+        finally:
+            self._exits.stop()
+
+    def _close_streams(self) -> None:
+        self.notice_fork()
+        for node in list(self.nodes):
+            node._start_for_exit()
+        if self._runtime and self.nodes:
+            with contextlib.suppress(TimeoutError):
+                self._runtime.run(self._close_nodes(), 2 * EXIT_TIMEOUT_S)
+
+
+def _prepare_uwsgi() -> None:
+    """uWSGI forks from C, and without the GIL. If our thread had it just then, the worker would hang."""
+    uwsgi = sys.modules.get("uwsgi")
+    if not uwsgi or not hasattr(uwsgi, "worker_id"):
+        return
+    if uwsgi.worker_id() == 0:
+        _process.hook_c_forks()
+    if not uwsgi.has_threads:
+        _log.error(
+            "This uWSGI runs no threads between requests, so the node will stall. Add --enable-threads."
+        )
+
+
+process = NodeProcess()
