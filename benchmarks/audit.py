@@ -80,7 +80,7 @@ async def write_log(meta, store, schedule, cluster, samples):
         records += [Sealed("e", seal.plan.block, seal.digest()) for seal in seals]
         draft = log.draft(step, seals, state_before)
         kept = await store.put("kept", draft.kept) if seals else []
-        log.committed(log.next_head(await store.put("raw", draft.raw), kept), 0, at_us)
+        log.committed(log.next_head(draft, await store.put("raw", draft.raw), kept), 0, at_us)
     await meta.transact(put={log.key: msgspec.msgpack.encode(log.head)})
 
 

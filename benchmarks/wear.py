@@ -65,15 +65,14 @@ async def build_log(meta, store, cluster, history, blocks, life_blocks):
     for number, step in enumerate(steps(ledger, history, blocks, life_blocks)):
         state_before = None
         if number % 12 == 11:
-            ledger.retire()
             state_before = ledger.checkpoint()
         reports = ledger.replay(step)
         for tally in ledger.state.tallies[:-1]:
             reports.append(seal := ledger.seal(history.name, tally.plan.block))
             step.records.append(Sealed(history.name, tally.plan.block, seal.digest()))
-        draft = log.draft(step, reports, state_before, ledger.retired)
+        draft = log.draft(step, reports, state_before)
         head = log.next_head(
-            *await asyncio.gather(store.put("raw", draft.raw), store.put("kept", draft.kept))
+            draft, *await asyncio.gather(store.put("raw", draft.raw), store.put("kept", draft.kept))
         )
         log.committed(head, 0, step.at_us)
     await meta.transact(put={log.key: msgspec.msgpack.encode(log.head)})

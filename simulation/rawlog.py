@@ -28,6 +28,7 @@ class Row(NamedTuple):
     stamps: tuple[Stamp, ...]
     n: int
     value: float
+    clock_in_doubt: bool = False
 
 
 class Logged(NamedTuple):
@@ -98,7 +99,8 @@ class Stored:
                 if isinstance(record, Deliver):
                     batch = msgspec.msgpack.decode(record.batch, type=Batch)
                     log.batches.append((len(log.records), batch, record.batch))
-                    log.rows += rows_of(batch, len(log.records), record.shift_us, step.at_us)
+                    rows = rows_of(batch, len(log.records), record.shift_us, step.at_us)
+                    log.rows += (row._replace(clock_in_doubt=record.clock_in_doubt) for row in rows)
                 elif isinstance(record, Open):
                     log.opened[record.plan.experiment, record.plan.block] = len(log.records)
                 elif isinstance(record, Sealed):

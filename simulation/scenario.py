@@ -25,7 +25,7 @@ from simulation.story import story
 from simulation.world import StuckError, World
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import DEFAULT_LEASE_US, DEFAULT_MISSING_AFTER_US, Experiment
-from switchback.server import committer
+from switchback.server import limits
 from switchback.storage import log, repair, writer
 
 FAULTS_LAST_S = 22
@@ -71,14 +71,14 @@ async def _run(seed: int, trace: bool, crash_at: str | None) -> Result:
 @contextlib.contextmanager
 def _small_limits(world: World) -> Iterator[None]:
     """So that half a minute of light traffic reaches checkpoints, new packs, full cycles and scrubs."""
-    limits: list[tuple[Any, str, list[float]]] = [
+    choices: list[tuple[Any, str, list[float]]] = [
         (log, "CHAPTER_SEGMENTS", [3, 8, 20]),
         (writer, "PACK_BYTES", [32 << 10]),
-        (committer, "BUDGET_BYTES", [8 << 10]),
+        (limits, "BUDGET_BYTES", [8 << 10]),
         (repair, "MIN_SCRUB_REST_S", [5, 10, 10]),
     ]
     with contextlib.ExitStack() as patches:
-        for module, name, values in limits:
+        for module, name, values in choices:
             value = world.random.choice([*values, getattr(module, name)])
             patches.enter_context(patch.object(module, name, value))
             world.evidence.note(f"{name} = {value}")

@@ -60,6 +60,8 @@ def _recount(seal: Seal, rows: list[Row]) -> Iterator[str]:
             excluded["no_stamp"][piece] += 1
         elif stamp.status is not Status.CONFIRMED:
             excluded[stamp.status.name.lower()][piece] += 1
+        elif row.clock_in_doubt:
+            excluded["clock"][piece] += 1
         elif stamp.block != plan.block:
             excluded["mixed"][piece] += 1
         else:

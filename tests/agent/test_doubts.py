@@ -59,7 +59,7 @@ class RefoldingOwner(Owner):
             reports.append(seal)
         draft = self.log.draft(step, reports, state_before)
         refs = await self.store.put("raw", draft.raw), await self.store.put("kept", draft.kept)
-        head = self.log.next_head(*refs)
+        head = self.log.next_head(draft, *refs)
         outcome = await self.meta.transact(put={self.log.key: msgspec.msgpack.encode(head)})
         self.log.committed(head, outcome.revision, at(second))
         if self.refolder._task:

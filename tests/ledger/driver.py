@@ -3,7 +3,7 @@
 from array import array
 
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Deliver, Join, Open, Sealed, Step
+from switchback.ledger.records import Deliver, Join, Open, Sealed, Step, Upgrade
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Rows, encode_batch
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -46,7 +46,7 @@ class Driver:
         self.log = []
         self.reports = []
         self.seqs = {}
-        self.at(0)
+        self.at(0).apply(Upgrade())
 
     def at(self, second, worked=None):
         self.ledger.advance(T0 + round(second * S), round((second if worked is None else worked) * S))

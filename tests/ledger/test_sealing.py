@@ -47,7 +47,7 @@ def test_time_without_a_working_owner_is_not_silence(driver):
 
 def test_a_stream_that_is_catching_up_is_never_missing(driver):
     driver.at(5000)
-    assert driver.ledger.due(queued={"b"}) == []
+    assert list(driver.ledger.due(queued={"b"})) == []
     driver.send("b", 21)
     driver.apply(Mark("b", gone=False, by="admin"))
     for second in range(5001, 5020):

@@ -115,7 +115,7 @@ class Owner:
         self.seals += [report for report in reports if isinstance(report, Seal)]
         draft = self.log.draft(step, reports, state_before)
         head = self.log.next_head(
-            await self.store.put("raw", draft.raw), await self.store.put("kept", draft.kept)
+            draft, await self.store.put("raw", draft.raw), await self.store.put("kept", draft.kept)
         )
         outcome = await self.meta.transact(put={self.log.key: msgspec.msgpack.encode(head)})
         self.log.committed(head, outcome.revision, at_us)

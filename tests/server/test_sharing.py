@@ -12,7 +12,7 @@ import zstandard
 from simulation.clocks import true_us
 from simulation.loop import simulated
 from switchback.clock import SECOND_US
-from switchback.server import committer, pace
+from switchback.server import limits, pace
 from switchback.server.credit import BASE_BYTES, MOST_BYTES, POOL_BYTES, Credit
 from switchback.wire.batch import Batch, Dropped, Group
 from switchback.wire.frames import encode_frame
@@ -68,7 +68,7 @@ async def test_a_sender_past_its_credit_is_not_read_and_loses_nothing():
 @pytest.mark.parametrize("cluster", [CLUSTER, "cache-02"])
 @simulated
 async def test_a_backlog_does_not_hold_up_a_neighbour(cluster, monkeypatch):
-    monkeypatch.setattr(committer, "BUDGET_BYTES", 64 << 10)
+    monkeypatch.setattr(limits, "BUDGET_BYTES", 64 << 10)
     world = await started()
     hog, neighbour = await RawClient.join(world), await RawClient.join(world, cluster=cluster)
     world.install.machines["s1"].disk.sync_s = 0.1
@@ -87,7 +87,7 @@ async def test_an_owner_that_is_behind_answers_batches_together_but_soon_reaches
     senders, together, monkeypatch
 ):
     """A step holds 16 of these batches."""
-    monkeypatch.setattr(committer, "BUDGET_BYTES", 32 << 10)
+    monkeypatch.setattr(limits, "BUDGET_BYTES", 32 << 10)
     world = await started()
     clients = [await RawClient.join(world) for _ in range(senders)]
     world.install.machines["s1"].disk.sync_s = 0.1

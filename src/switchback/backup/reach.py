@@ -2,8 +2,18 @@
 
 from collections.abc import AsyncIterator
 
+from switchback.ledger.records import AnswersArchived, MarksArchived
+from switchback.storage.archive import read_every_page
 from switchback.storage.expiry import Expiry
-from switchback.storage.log import Head, read_chapter, read_ledger, read_reports, read_tail
+from switchback.storage.log import (
+    Head,
+    read_chapter,
+    read_ledger,
+    read_reports,
+    read_tail,
+    retired_volumes,
+    state_refs,
+)
 from switchback.storage.segments import Ref, SegmentStore
 
 
@@ -12,12 +22,11 @@ async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -
 
     Chapters and reports stop where they meet `known`, an earlier head of the same log.
     """
-    await read_tail(store, head)
-    await read_ledger(store, "", head.checkpoint)  # For the chain of retired marks.
+    await _read_archive(store, head)
     checkpoint = head.checkpoint
     while checkpoint not in (None, known.checkpoint):
         assert checkpoint is not None
-        refs = [checkpoint.state]
+        refs = [] if expiry.covers(checkpoint.state.pack) else await state_refs(store, checkpoint)
         if expiry.covers(checkpoint.chapter.pack):
             checkpoint = None
         else:
@@ -27,3 +36,18 @@ async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -
     ref = head.reports
     while ref is not None and ref != known.reports:
         ref = (await read_reports(store, ref)).previous
+
+
+async def _read_archive(store: SegmentStore, head: Head) -> None:
+    state = (await read_ledger(store, "", head.checkpoint)).state
+    marks, answers = state.archived_marks, state.archived_answers
+    for _, step in await read_tail(store, head):
+        for record in step.records:
+            if isinstance(record, MarksArchived):
+                marks = record.root
+            elif isinstance(record, AnswersArchived):
+                answers = record.page
+    await read_every_page(store, marks, answers)
+    if head.checkpoint:
+        async for _ in retired_volumes(store, head.checkpoint):
+            pass

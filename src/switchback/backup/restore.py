@@ -11,6 +11,7 @@ Nothing uses any of it before then, so an interrupted restore is simply run agai
 import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -36,6 +37,7 @@ from switchback.storage import acts
 from switchback.storage.bucket import Bucket
 from switchback.storage.log import HEADS, Head, LogWriter, decode_head
 from switchback.storage.meta import MAX_OPERATIONS, Outcome
+from switchback.storage.parts import put_whole
 from switchback.storage.retention import RETENTION
 from switchback.storage.transaction import MAX_TRANSACTION_BYTES
 
@@ -203,15 +205,16 @@ async def _new_epoch(
         return end_by_restore(history, unsealed, now_us)
 
     async def append(log: LogWriter, step: Step, state_before: bytes | None) -> None:
-        raw = await target.put("raw", log.draft(step, [], state_before).raw, era)
-        log.committed(log.next_head(raw, []), 0, now_us)
+        draft = log.draft(step, [], state_before)
+        raw = await put_whole(partial(target.put, "raw", era=era), draft.raw)
+        log.committed(log.next_head(draft, raw, []), 0, now_us)
 
     histories = list(map(ended, histories))
     for log, ledger in logs.values():
         step = Step(now_us, ledger.state.worked_us, lost.farewells(ledger))
         ledger.replay(step)
         await append(log, step, None)
-        lost.lose(ledger, {history.name: history.blocks for history in histories})
+        lost.lose(ledger, histories)
         await append(log, replace(step, records=[]), ledger.checkpoint())
     return histories, {cluster: log.head for cluster, (log, _) in logs.items()}
 

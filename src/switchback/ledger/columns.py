@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from switchback.wire.batch import TIME_BYTES, WIDTH_BYTES, Batch, Group
+from switchback.wire.stamp import Stamp, Status
 
 
 class Run(msgspec.Struct, frozen=True, gc=False):
@@ -19,6 +20,12 @@ class Run(msgspec.Struct, frozen=True, gc=False):
     origin_us: int
     last_us: int
     """Times stop here: at the group's declared end, or at its arrival if that is earlier."""
+    clock_in_doubt: bool = False
+
+    @property
+    def stamps(self) -> tuple[Stamp, ...]:
+        """As they are tallied. The group has them as the node made them."""
+        return tuple(map(_doubted, self.group.stamps)) if self.clock_in_doubt else self.group.stamps
 
     @property
     def first_us(self) -> int:
@@ -30,15 +37,21 @@ def shift_of(batch: Batch, shift_us: int) -> int:
     return shift_us if batch.watermark_us is None else 0
 
 
-def runs_of(batch: Batch, planes: bytes, shift_us: int, arrived_us: int) -> list[Run]:
+def runs_of(
+    batch: Batch, planes: bytes, shift_us: int, arrived_us: int, clock_in_doubt: bool = False
+) -> list[Run]:
     runs: list[Run] = []
     for group in batch.groups:
         offset = runs[-1].offset + runs[-1].group.size_bytes if runs else 0
         last_us = group.last_us + shift_us
         if last_us > arrived_us:
             last_us = arrived_us
-        runs.append(Run(group, planes, offset, group.first_us + shift_us, last_us))
+        runs.append(Run(group, planes, offset, group.first_us + shift_us, last_us, clock_in_doubt))
     return runs
+
+
+def _doubted(stamp: Stamp) -> Stamp:
+    return msgspec.structs.replace(stamp, status=Status.CLOCK) if stamp.status is Status.CONFIRMED else stamp
 
 
 def place_of(group: Group, metric: str) -> tuple[int, str]:

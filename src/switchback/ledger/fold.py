@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from switchback.ledger._fold import Sums
 from switchback.ledger.columns import Run
-from switchback.ledger.tally import MetricTally, Tally
+from switchback.ledger.tally import ExcludedTally, MetricTally, Tally
 from switchback.ledger.values import MAX_MAGNITUDE, Summary
 from switchback.wire.batch import WIDTH_BYTES
 from switchback.wire.stamp import Stamp
@@ -52,12 +52,12 @@ class Fold:
     @classmethod
     def for_tallies(cls, tallies: Sequence[Tally]) -> "Fold":
         cuts_us = (edge for tally in tallies for edge in tally.plan.edges_us())
-        return cls(cuts_us, {metric for tally in tallies for metric in tally.metrics})
+        return cls(cuts_us, {metric for tally in tallies for metric in tally.plan.metrics})
 
     def add(self, run: Run) -> bool:
         """Return whether it is full, and must be drained before it takes more."""
         group = run.group
-        shape = group.stamps, group.metrics, group.types
+        shape = run.stamps, group.metrics, group.types
         if (sums := self._sums.get(shape)) is None:
             columns = zip(group.metrics, group.types, strict=True)
             widths = [WIDTH_BYTES[letter] * (1 if name in self._metrics else -1) for name, letter in columns]
@@ -81,16 +81,17 @@ class Fold:
         edges_us: dict[int, list[int]] = {}
         for piece in self.drain():
             stamps = {stamp.experiment: stamp for stamp in piece.stamps}
-            targets: dict[str, list[tuple[MetricTally, int]]] = {}
+            targets: dict[str, list[tuple[MetricTally | ExcludedTally, int]]] = {}
             for index, tally in enumerate(tallies):
                 plan = tally.plan
                 if not plan.start_us <= piece.from_us < plan.end_us:
                     continue
                 edges = edges_us.get(index) or edges_us.setdefault(index, plan.edges_us())
                 slice_index = bisect_right(edges, piece.from_us) - 1
-                if tally.count(slice_index, stamps.get(plan.experiment), piece.rows):
-                    for metric in tally.metrics.keys() & piece.metrics:
-                        targets.setdefault(metric, []).append((tally.metrics[metric], slice_index))
+                confirmed = tally.count(slice_index, stamps.get(plan.experiment), piece.rows)
+                for metric in sorted({*plan.metrics}.intersection(piece.metrics)):
+                    target = tally.metric(metric) if confirmed else tally.excluded_metric(metric)
+                    targets.setdefault(metric, []).append((target, slice_index))
             for metric, bound_for in targets.items():
                 summary = piece.summary(metric)
                 for metric_tally, slice_index in bound_for:

@@ -2,36 +2,57 @@
 
 The rules:
 
-1. A stream's batches are taken in order, once. Its dedupe mark and its late answers are kept for ever.
+1. A stream's batches are taken in order, once. Its dedupe mark and its late answers are kept for ever,
+   here or in the archive.
 2. A measurement is counted, for each experiment, in the open block in which it finished. If that block is
    sealed, the measurement is late, and changes nothing.
 3. A block may seal when each stream on the roster has a watermark past its end, has ended, or is missing;
    when nodes that we have not heard of have had time to register; and after the block before it.
 
-`due` only proposes a seal. It happens when its record is applied, so a replay never decides anew.
+`due` only proposes a seal. It happens when its record is applied, so a replay never decides anew. For the
+same reason, a log keeps the rules of format 1 until its `Upgrade` record.
 """
 
 from collections import Counter
 from collections.abc import Collection, Iterator
+from copy import copy
 from typing import Literal, NamedTuple
+from zlib import crc32
 
 import msgspec
 
 from switchback.ledger.caches import Caches
 from switchback.ledger.columns import Run, runs_of, shift_of
+from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import Fold
 from switchback.ledger.late import SealedTime
-from switchback.ledger.records import Deliver, Join, Leave, Mark, Open, Record, Resume, Sealed, Step, Withdraw
+from switchback.ledger.records import (
+    AnswersArchived,
+    Deliver,
+    Join,
+    Leave,
+    Mark,
+    MarksArchived,
+    Open,
+    Record,
+    Resume,
+    Rewind,
+    Sealed,
+    Step,
+    Unlist,
+    Upgrade,
+    Withdraw,
+)
 from switchback.ledger.refold import withdraw
-from switchback.ledger.retired import VOLUME_STREAMS, Progress, recall, volume_of
-from switchback.ledger.roster import Roster, Stream
+from switchback.ledger.roster import Roster, Stream, condensed
 from switchback.ledger.seal import LateNote, Missing, Report, Seal
-from switchback.ledger.tally import MetricTally, Tally
+from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Batch, decode_batch, unpack_payload
 from switchback.wire.frames import decode
 from switchback.wire.limits import BATCH_INTERVAL_US, RECONNECT_GRACE_US
 from switchback.wire.messages import LateAnswer
+from switchback.wire.stamp import Stamp, Status
 
 SETTLE_US = RECONNECT_GRACE_US
 """A node born just before a block's end has this long to register."""
@@ -45,16 +66,17 @@ HEAD_START_US = 1_600_000
 class State(msgspec.Struct, array_like=True):
     """A checkpoint is this, encoded."""
 
-    format: Literal[1]
+    format: Literal[1, 2]
     cluster: str
     at_us: int = 0
     worked_us: int = 0
     latest_us: int = 0
     """The latest time of any measurement."""
     held_until_worked_us: int = 0
-    progress: dict[str, Progress] = {}
-    """Of every stream on the roster, and some that have left. Ask `Ledger.progress_of` for any other."""
+    progress: dict[str, DedupeMark] = {}
+    """Of every stream on the roster, and some that have left. The archive has the rest."""
     late: dict[str, list[LateAnswer]] = {}
+    """Those that are not in the archive yet."""
     roster: Roster = msgspec.field(default_factory=Roster)
     opened: dict[str, int] = {}
     """The last block opened, by experiment."""
@@ -64,6 +86,10 @@ class State(msgspec.Struct, array_like=True):
     heard_us: int = 0
     """When any stream was last heard."""
     lull_ended_us: int = 0
+    archived_marks: bytes | None = None
+    archived_answers: bytes | None = None
+    restored_us: int | None = None
+    """When it was last restored from a backup."""
 
 
 class Waiting(NamedTuple):
@@ -77,8 +103,7 @@ _state_decoder = msgspec.msgpack.Decoder(State)
 class Ledger:
     def __init__(self, state: State) -> None:
         self.state = state
-        self.retired: list[bytes] = []
-        """Volumes of the marks that are not in the state, oldest first."""
+        self.late_bytes = sum(answer_bytes(answer) for answers in state.late.values() for answer in answers)
         self._folding: Fold | None = None
         """What the tallies do not hold yet. Made when it is needed, as its cuts change with each block."""
 
@@ -93,17 +118,6 @@ class Ledger:
     def checkpoint(self) -> bytes:
         self._fold()
         return msgspec.msgpack.encode(self.state)
-
-    def retire(self) -> None:
-        """Move old marks out of the state. The next checkpoint must be stored with `retired`."""
-        progress, roster = self.state.progress, self.state.roster.streams
-        if len(progress) - len(roster) >= VOLUME_STREAMS:
-            self.retired.append(volume_of({s: mark for s, mark in progress.items() if s not in roster}))
-            self.state.progress = {stream: progress[stream] for stream in roster}
-
-    def progress_of(self, stream: str) -> Progress:
-        """A stream that has never joined is at its start."""
-        return self.state.progress.get(stream) or recall(self.retired, stream) or Progress()
 
     def replay(self, step: Step) -> list[Report]:
         self.advance(step.at_us, step.worked_us)
@@ -133,17 +147,29 @@ class Ledger:
                 self._mark(record)
             case Withdraw():
                 withdraw(self.tally(record.experiment, record.block), record)
+            case Upgrade():
+                self.state.format = 2
+            case Unlist():
+                self._unlist()
+            case Rewind():
+                self._rewind()
+            case MarksArchived():
+                self._drop_marks(record)
+            case AnswersArchived():
+                self._drop_answers(record)
         return []
 
     def deliver(self, record: Deliver, batch: Batch, planes: bytes) -> list[Report]:
-        """`apply`, for a caller that has decoded the batch. It must be new, and its stream active."""
+        """`apply`, for a caller that has decoded the batch. It must be new, and its stream on the roster."""
         state = self.state
         stream = state.roster.streams[batch.stream]
         progress = state.progress[batch.stream]
         shift_us = shift_of(batch, record.shift_us)
-        runs = runs_of(batch, planes, shift_us, state.at_us)
-        self._hear(stream)
+        runs = runs_of(batch, planes, shift_us, state.at_us, record.clock_in_doubt)
+        if not record.courier:
+            self._hear(stream)
         if batch.seq > progress.next_seq:
+            progress.unbroken_from = batch.seq
             until_us = min(max([batch.watermark_us or state.at_us, *(r.last_us for r in runs)]), state.at_us)
             state.roster.add_gap(batch.stream, stream.watermark_us, until_us, "lost")
         for span in batch.dropped:
@@ -152,7 +178,7 @@ class Ledger:
                 min(span.to_us + shift_us, state.at_us),
             )
             state.roster.add_gap(batch.stream, from_us, max(to_us, from_us + 1), "dropped", span.count)
-        progress.next_seq = batch.seq + 1
+        progress.next_seq, progress.checksum = batch.seq + 1, crc32(record.batch)
         if (watermark_us := batch.watermark_us) is not None:
             if watermark_us > state.at_us:
                 watermark_us = state.at_us
@@ -162,7 +188,7 @@ class Ledger:
             state.caches.take(stream.node, batch.cache, (t.plan for t in state.tallies), state.at_us)
         if (folding := self._folding) is None:
             folding = self._folding = Fold.for_tallies(state.tallies)
-        late = False
+        late = state.restored_us is not None
         for run in runs:
             first_us = run.first_us
             late |= first_us < state.sealed.until_us
@@ -174,14 +200,15 @@ class Ledger:
                 self._fold()
         if stream.latest_us > state.latest_us:
             state.latest_us = stream.latest_us
+        if stream.ended_us is not None and stream.ended_us < stream.latest_us:
+            stream.ended_us = stream.latest_us
         return self._answer_late(batch, runs) if late else []
 
-    def due(self, queued: Collection[str] = ()) -> list[BlockPlan]:
+    def due(self, queued: Collection[str] = ()) -> Iterator[BlockPlan]:
         """The blocks that may seal now, in order. `queued` are streams with batches not yet applied."""
         state = self.state
         stuck: set[str] = set()
-        plans = []
-        for tally in state.tallies:
+        for tally in list(state.tallies):
             plan = tally.plan
             if (
                 plan.experiment in stuck
@@ -191,8 +218,14 @@ class Ledger:
             ):
                 stuck.add(plan.experiment)
             else:
-                plans.append(plan)
-        return plans
+                yield plan
+
+    def open_until_us(self, summaries: int) -> int | None:
+        """The end of the block at which the open blocks come to that many metrics. None if they do not."""
+        for plan in sorted((tally.plan for tally in self.state.tallies), key=lambda plan: plan.end_us):
+            if (summaries := summaries - len(plan.metrics)) < 0:
+                return plan.end_us
+        return None
 
     def next_settled_us(self) -> int | None:
         """The next time at which a block will have waited long enough for nodes to register."""
@@ -212,18 +245,24 @@ class Ledger:
     def tally(self, experiment: str, block: int) -> Tally:
         """An open block's, with every measurement so far."""
         self._fold()
-        plans = [(tally.plan.experiment, tally.plan.block) for tally in self.state.tallies]
-        return self.state.tallies[plans.index((experiment, block))]
+        for tally in self.state.tallies:
+            if (tally.plan.experiment, tally.plan.block) == (experiment, block):
+                return tally
+        raise KeyError(f"block {block} of {experiment} is not open")
 
     def seal(self, experiment: str, block: int) -> Seal:
         """`apply`, for a caller that needs the seal in order to write its record."""
         state = self.state
         tally = self.tally(experiment, block)
         state.tallies.remove(tally)
-        seal = tally.finish(state.cluster, state.at_us, *state.roster.roll_call(tally.plan))
-        seal = msgspec.structs.replace(seal, doubts=state.caches.doubts(tally.plan))
-        state.caches.forget(tally.plan)
-        state.sealed.add(tally.plan)
+        plan = tally.plan
+        members, missing = state.roster.roll_call(plan)
+        if state.format > 1:
+            missing = condensed(missing)
+        seal = tally.finish(state.cluster, state.at_us, members, missing, state.roster.gone_before(plan))
+        seal = msgspec.structs.replace(seal, doubts=state.caches.doubts(plan))
+        state.caches.forget(plan)
+        state.sealed.add(experiment, range(block, block + 1), plan.start_us, plan.end_us - plan.start_us)
         self._forget()
         return seal
 
@@ -244,7 +283,7 @@ class Ledger:
         state = self.state
         self._fold()
         self._folding = None
-        tally = Tally(plan, state.held_until_worked_us, {name: MetricTally() for name in plan.metrics})
+        tally = Tally(plan, state.held_until_worked_us, format=state.format)
         if plan.start_us <= state.latest_us:
             # Only a `create` that stalled past its own start gets here. The seal says what it could not see.
             tally.unscheduled = Missing(
@@ -271,12 +310,17 @@ class Ledger:
 
     def _join(self, join: Join) -> None:
         state = self.state
-        state.progress[join.stream] = Progress(self.progress_of(join.stream).next_seq)
+        mark = state.progress.setdefault(join.stream, copy(join.recalled) or DedupeMark())
         stream = state.roster.streams.setdefault(
             join.stream,
             Stream(join.node, join.role, join.born_us, join.born_us, join.born_us, state.worked_us),
         )
-        stream.ended_us = None
+        if join.courier:
+            stream.ended_us = stream.born_us
+            return
+        mark.closed, stream.ended_us = False, None
+        if state.format > 1:
+            state.roster.welcome_back(join.stream)
         if join.role == "agent":
             state.caches.enrol(join.node, stream.born_us)
         self._hear(stream)
@@ -299,10 +343,56 @@ class Ledger:
             reason: Literal["operator", "silent"] = "silent" if mark.by is None else "operator"
             state.roster.add_gap(mark.stream, stream.watermark_us, state.at_us, reason)
             stream.ended_us = state.at_us
+            if state.format > 1:
+                state.roster.list_as_gone(mark.stream, state.at_us)
+            if state.format > 1 and not state.tallies:
+                self._forget()
+
+    def _unlist(self) -> None:
+        state = self.state
+        for stream in map(state.roster.streams.pop, state.roster.closed_in_order()):
+            for tally in state.tallies:
+                tally.unlisted += stream.lived_in(tally.plan)
+
+    def _rewind(self) -> None:
+        state = self.state
+        _clamp(state, state.at_us, "latest_us", "heard_us", "lull_ended_us")
+        for stream in state.roster.streams.values():
+            _clamp(stream, state.at_us, "born_us", "watermark_us", "heard_us", "latest_us", "ended_us")
+            stream.gaps = tuple(gap for gap in stream.gaps if gap.from_us < state.at_us)
+
+    def _drop_marks(self, archived: MarksArchived) -> None:
+        state = self.state
+        state.archived_marks = archived.root
+        for stream in archived.streams:
+            del state.progress[stream]
+
+    def _drop_answers(self, archived: AnswersArchived) -> None:
+        state = self.state
+        state.archived_answers = archived.page
+        for stream, count in archived.counts.items():
+            answers = state.late[stream]
+            state.progress[stream].archived_answers = ArchivedAnswers(archived.page, answers[count - 1].seq)
+            self.late_bytes -= sum(map(answer_bytes, answers[:count]))
+            del answers[:count]
+            if not answers:
+                del state.late[stream]
+
+    def _lost_stamps(self, run: Run) -> list[Stamp]:
+        """Those of a schedule that a restore lost. Any other block would have been opened by now."""
+        state = self.state
+        if state.restored_us is None or run.first_us >= max(state.restored_us, state.at_us - SETTLE_US):
+            return []
+        confirmed = (stamp for stamp in run.group.stamps if stamp.status is Status.CONFIRMED)
+        return [stamp for stamp in confirmed if stamp.block > state.opened.get(stamp.experiment, -1)]
 
     def _answer_late(self, batch: Batch, runs: list[Run]) -> list[Report]:
         state = self.state
-        count, by_block = state.sealed.late_in(runs)
+        count, by_block = 0, Counter[tuple[str, int]]()
+        for run in runs:
+            late, in_blocks = state.sealed.late_in(run, self._lost_stamps(run))
+            count += late
+            by_block.update(in_blocks)
         if not count:
             return []
         by_experiment: Counter[str] = Counter()
@@ -311,5 +401,13 @@ class Ledger:
         for (experiment, block), late in by_block.items():
             by_experiment[experiment] += late
             notes.append(LateNote(state.cluster, experiment, block, batch.stream, node, late))
-        state.late.setdefault(batch.stream, []).append(LateAnswer(batch.seq, count, dict(by_experiment)))
+        answer = LateAnswer(batch.seq, count, dict(by_experiment))
+        state.late.setdefault(batch.stream, []).append(answer)
+        self.late_bytes += answer_bytes(answer)
         return notes
+
+
+def _clamp(holder: State | Stream, at_us: int, *fields: str) -> None:
+    for field in fields:
+        if (getattr(holder, field) or 0) > at_us:
+            setattr(holder, field, at_us)

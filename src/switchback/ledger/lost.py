@@ -1,13 +1,15 @@
 """Cutting a restored ledger off from the history that was lost after its backup.
 
 That history may have sealed and published any block that was open here, with measurements that are gone.
-So those blocks must never seal again. It also saw streams close, so none that is on the roster is waited for.
+So those blocks must never seal again, and whatever still arrives for them is late. It also saw streams
+close, so none that is on the roster is waited for.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable
 
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Mark, Record
+from switchback.ledger.records import Mark, Record, Upgrade
+from switchback.schedule.versions import History
 
 
 def first_unsealed(ledger: Ledger, experiment: str) -> int:
@@ -19,17 +21,24 @@ def first_unsealed(ledger: Ledger, experiment: str) -> int:
 def farewells(ledger: Ledger) -> list[Record]:
     """A stream that lives on is back on the roster as soon as it connects. Its dedupe mark stays."""
     roster = ledger.state.roster
-    return [Mark(stream, gone=True, by="restore") for stream in roster.streams if roster.active(stream)]
+    marks = (Mark(stream, gone=True, by="restore") for stream in roster.streams if roster.active(stream))
+    return [Upgrade(), *marks]
 
 
-def lose(ledger: Ledger, blocks: Mapping[str, int]) -> None:
-    """Drop the open blocks, and open no more of these experiments, given with their numbers of blocks.
+def lose(ledger: Ledger, histories: Iterable[History]) -> None:
+    """Drop the open blocks, and open no more of these experiments, which the restore has ended.
 
     No record does this, so a checkpoint must follow.
     """
     ledger.checkpoint()  # Folds whatever still waits for these tallies.
     state = ledger.state
+    for history in histories:
+        grid = history.experiment
+        for version, blocks in history.spans(first_unsealed(ledger, history.name)):
+            if state.cluster in version.experiment.weights:
+                state.sealed.add(history.name, blocks, grid.start_of(blocks.start), grid.block_us)
+        state.opened[history.name] = history.blocks - 1
     for tally in state.tallies:
         state.caches.forget(tally.plan)
     state.tallies.clear()
-    state.opened |= {experiment: count - 1 for experiment, count in blocks.items()}
+    state.restored_us = state.at_us

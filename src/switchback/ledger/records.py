@@ -2,11 +2,12 @@
 
 import msgspec
 
+from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.tally import MetricTally
 from switchback.schedule.plan import BlockPlan
 
 
-class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     pass
 
 
@@ -25,6 +26,10 @@ class Join(_Record, frozen=True, tag=3):
     node: str
     role: str
     born_us: int
+    courier: bool = False
+    """A copy of its spool has batches to deliver. The stream is listed as ended, and is not waited for."""
+    recalled: DedupeMark | None = None
+    """Its mark, if that had moved to the archive."""
 
 
 class Deliver(_Record, frozen=True, tag=4):
@@ -33,6 +38,9 @@ class Deliver(_Record, frozen=True, tag=4):
     batch: bytes
     shift_us: int
     after_gap: bool
+    courier: bool = False
+    """It came from a copy of the stream's spool, so it is no sign of life."""
+    clock_in_doubt: bool = False
 
 
 class Leave(_Record, frozen=True, tag=5):
@@ -46,7 +54,7 @@ class Mark(_Record, frozen=True, tag=6):
     stream: str
     gone: bool
     by: str | None
-    """The operator's credential. None if the stream has been silent for so long that it is presumed gone."""
+    """The operator's credential. None if the stream's silence has outlasted its grant and `missing_after`."""
 
 
 class Sealed(_Record, frozen=True, tag=7):
@@ -64,7 +72,45 @@ class Withdraw(_Record, frozen=True, tag=8):
     metrics: dict[str, MetricTally]
 
 
-Record = Open | Resume | Join | Deliver | Leave | Mark | Sealed | Withdraw
+class Upgrade(_Record, frozen=True, tag=9):
+    """The ledger follows format 2 from here on, and so do the seals of the blocks that it then opens."""
+
+
+class Unlist(_Record, frozen=True, tag=10):
+    """The roster is full, so the streams that have closed in order are only counted."""
+
+
+class Rewind(_Record, frozen=True, tag=11):
+    """Fleet time has been set back, so no time that the ledger holds may be later than this step."""
+
+
+class MarksArchived(_Record, frozen=True, tag=12):
+    root: bytes
+    streams: list[str]
+    """Those whose marks leave the ledger."""
+
+
+class AnswersArchived(_Record, frozen=True, tag=13):
+    page: bytes
+    counts: dict[str, int]
+    """By stream: how many of its oldest late answers leave the ledger."""
+
+
+Record = (
+    Open
+    | Resume
+    | Join
+    | Deliver
+    | Leave
+    | Mark
+    | Sealed
+    | Withdraw
+    | Upgrade
+    | Unlist
+    | Rewind
+    | MarksArchived
+    | AnswersArchived
+)
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True):

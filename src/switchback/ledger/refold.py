@@ -16,7 +16,7 @@ from switchback.ledger.fold import Fold
 from switchback.ledger.records import Deliver, Withdraw
 from switchback.ledger.seal import CACHE_UNCONFIRMED, Doubt
 from switchback.ledger.tally import MetricTally, Tally, exclusion
-from switchback.ledger.values import add_parts
+from switchback.ledger.values import Summary, add_parts
 from switchback.schedule.plan import SLICES, BlockPlan
 from switchback.spans import union
 from switchback.wire.batch import decode_batch, unpack_payload
@@ -51,10 +51,10 @@ class Refold:
         plan, edges_us = self._plan, self._doubt_edges_us
         batch = decode_batch(record.batch)
         planes = None
-        for run in runs_of(batch, b"", shift_of(batch, record.shift_us), arrived_us):
+        for run in runs_of(batch, b"", shift_of(batch, record.shift_us), arrived_us, record.clock_in_doubt):
             if run.last_us < plan.start_us or run.first_us >= self._until_us:
                 continue
-            if exclusion(stamp_for(plan.experiment, run.group.stamps), plan):
+            if exclusion(stamp_for(plan.experiment, run.stamps), plan):
                 continue
             before = bisect_right(edges_us, run.first_us)
             clear = before % 2 == 0 and before == bisect_right(edges_us, run.last_us)
@@ -97,8 +97,9 @@ def withdraw(tally: Tally, taken: Withdraw) -> None:
         tally.confirmed[index] -= count
         excluded[index] += count
     for name, less in taken.metrics.items():
-        metric = tally.metrics[name]
+        metric, excluded_metric = tally.metric(name), tally.excluded_metric(name)
         for index in range(SLICES):
+            excluded_metric.add(index, Summary(less.counts[index], 0, less.parts[index], {}))
             metric.counts[index] -= less.counts[index]
             metric.invalid[index] -= less.invalid[index]
             metric.parts[index] = add_parts(metric.parts[index], [-part for part in less.parts[index]])

@@ -1,18 +1,23 @@
 """Who must report before a block can seal, and who did not."""
 
 from collections.abc import Collection, Iterator
+from itertools import groupby
+from operator import attrgetter
 
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.ledger.seal import Member, Missing, MissingReason
+from switchback.ledger.seal import Gone, Member, Missing, MissingReason
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.limits import BATCH_INTERVAL_US
 
 AWAY_US = 3 * BATCH_INTERVAL_US
 """A stream that is heard more often than this is reporting, or catching up."""
-PRESUMED_GONE_US = 24 * 3600 * SECOND_US
-"""A stream that is silent for this long leaves the roster. It is back on it as soon as it connects."""
+GONE_LISTED_US = 24 * 3600 * SECOND_US
+MAX_GONE = 1024
+"""Seals list a stream as gone for that long, if it is among this many of the latest."""
+MAX_SPANS_IN_SEAL = 20_000
+"""Past this, each stream's later spans are named as one."""
 _MAX_GAPS = 256
 """For one stream. Past this, its last gap is widened to cover the new one."""
 
@@ -33,18 +38,18 @@ class Stream(msgspec.Struct, array_like=True, gc=False):
     def owes(self, plan: BlockPlan) -> bool:
         return self.ended_us is None and self.watermark_us < plan.end_us
 
+    def lived_in(self, plan: BlockPlan) -> bool:
+        return self.born_us < plan.end_us and (self.ended_us is None or self.ended_us >= plan.start_us)
+
 
 class Roster(msgspec.Struct, array_like=True):
     streams: dict[str, Stream] = {}
     """An ended stream stays until every block that it touched is sealed."""
+    gone: dict[str, Gone] = {}
+    """Oldest first."""
 
     def active(self, stream_id: str) -> bool:
         return stream_id in self.streams and self.streams[stream_id].ended_us is None
-
-    def size_is_at_least(self, streams: int) -> bool:
-        return (
-            len(self.streams) >= streams and sum(s.ended_us is None for s in self.streams.values()) >= streams
-        )
 
     def add_gap(
         self, stream_id: str, from_us: int, to_us: int, reason: MissingReason, count: int | None = None
@@ -77,15 +82,34 @@ class Roster(msgspec.Struct, array_like=True):
                 from_us, to_us = max(gap.from_us, plan.start_us), min(gap.to_us, plan.end_us)
                 if from_us < to_us:
                     missing.append(msgspec.structs.replace(gap, from_us=from_us, to_us=to_us))
-            if stream.born_us < plan.end_us and (stream.ended_us is None or stream.ended_us >= plan.start_us):
+            if stream.lived_in(plan):
                 members.append(Member(stream_id, stream.node, stream.role))
         return members, missing
 
-    def presumed_gone(self, worked_us: int) -> list[str]:
+    def silent_since(self, worked_us: int) -> list[str]:
         return [
             stream_id
             for stream_id, stream in self.streams.items()
-            if stream.ended_us is None and worked_us - stream.heard_worked_us >= PRESUMED_GONE_US
+            if stream.ended_us is None and stream.heard_worked_us <= worked_us
+        ]
+
+    def list_as_gone(self, stream_id: str, at_us: int) -> None:
+        self.gone[stream_id] = Gone(stream_id, self.streams[stream_id].node, at_us)
+        if len(self.gone) > MAX_GONE:
+            del self.gone[next(iter(self.gone))]
+
+    def gone_before(self, plan: BlockPlan) -> list[Gone]:
+        return [gone for gone in self.gone.values() if 0 <= plan.start_us - gone.since_us < GONE_LISTED_US]
+
+    def welcome_back(self, stream_id: str) -> None:
+        """It owes its unsealed blocks again, so they need not name what it may yet deliver."""
+        stream = self.streams[stream_id]
+        stream.gaps = tuple(gap for gap in stream.gaps if gap.reason not in ("silent", "operator"))
+        self.gone.pop(stream_id, None)
+
+    def closed_in_order(self) -> list[str]:
+        return [
+            key for key, stream in self.streams.items() if stream.ended_us is not None and not stream.gaps
         ]
 
     def forget_before(self, time_us: int) -> None:
@@ -95,3 +119,25 @@ class Roster(msgspec.Struct, array_like=True):
                 stream.gaps = tuple(gap for gap in stream.gaps if gap.to_us > time_us)
             if stream.ended_us is not None and stream.ended_us < time_us and not stream.gaps:
                 del self.streams[stream_id]
+
+
+def condensed(missing: list[Missing]) -> list[Missing]:
+    """`missing` is by stream. The result covers it, with no more than a seal has room for."""
+    if len(missing) <= MAX_SPANS_IN_SEAL:
+        return missing
+    by_stream = [list(spans) for _, spans in groupby(missing, attrgetter("stream"))]
+    kept = max(0, MAX_SPANS_IN_SEAL // len(by_stream) - 1)
+    fewer = []
+    for spans in by_stream:
+        fewer += spans[:kept]
+        if rest := spans[kept:]:
+            counts = [span.count for span in rest if span.count is not None]
+            fewer.append(
+                msgspec.structs.replace(
+                    rest[-1],
+                    from_us=min(span.from_us for span in rest),
+                    to_us=max(span.to_us for span in rest),
+                    count=sum(counts) if len(counts) == len(rest) else None,
+                )
+            )
+    return fewer

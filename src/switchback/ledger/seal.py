@@ -24,6 +24,13 @@ class MetricSummary(msgspec.Struct, frozen=True, array_like=True):
     """NaN, infinite or past `ledger.values.MAX_MAGNITUDE`. These reach no sum."""
 
 
+class ExcludedSummary(msgspec.Struct, frozen=True, array_like=True):
+    """Over excluded measurements with a valid value, by slice. It can show harm, and enters no estimate."""
+
+    slice_counts: tuple[int, ...]
+    slice_sums: tuple[float, ...]
+
+
 class Member(msgspec.Struct, frozen=True, array_like=True):
     stream: str
     node: str
@@ -47,7 +54,17 @@ class Missing(msgspec.Struct, frozen=True, array_like=True):
     """How many measurements a node dropped. They may include some from the blocks on either side."""
 
 
+class Gone(msgspec.Struct, frozen=True, array_like=True):
+    """A stream that left the roster before the block began, without having closed."""
+
+    stream: str
+    node: str
+    since_us: int
+
+
 CACHE_UNCONFIRMED = "cache_unconfirmed"
+_SEAL_TAG = 1
+_FORMAT_1_FIELDS = 10
 
 
 class Doubt(msgspec.Struct, frozen=True, array_like=True):
@@ -58,7 +75,7 @@ class Doubt(msgspec.Struct, frozen=True, array_like=True):
     to_us: int
 
 
-class Seal(msgspec.Struct, frozen=True, array_like=True, tag=1):
+class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     cluster: str
     plan: BlockPlan
     sealed_us: int
@@ -74,6 +91,13 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=1):
     metrics: dict[str, MetricSummary]
     doubts: tuple[Doubt, ...] = ()
     """A measurement that finished in one, and has no other reason, is excluded as `cache_unconfirmed`."""
+    format: Literal[1, 2] = 1
+    """Format 1 has none of the fields from here on."""
+    excluded_metrics: dict[str, ExcludedSummary] = {}
+    """Only the metrics that an excluded measurement had."""
+    gone: tuple[Gone, ...] = ()
+    unlisted: int = 0
+    """How many more streams reported and closed in order, for which `roster` had no room."""
 
     @property
     def counts(self) -> dict[str, int]:
@@ -82,7 +106,8 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=1):
         return {"included": included, "washout": sum(self.confirmed) - included, "excluded": excluded}
 
     def digest(self) -> str:
-        return blake3(msgspec.msgpack.encode(self, order="deterministic")).hexdigest()
+        fields = msgspec.structs.astuple(self)[: _FORMAT_1_FIELDS if self.format == 1 else None]
+        return blake3(msgspec.msgpack.encode((_SEAL_TAG, *fields), order="deterministic")).hexdigest()
 
 
 class LateNote(msgspec.Struct, frozen=True, array_like=True, tag=2):

@@ -2,10 +2,11 @@
 
 import math
 from itertools import chain
+from typing import Literal
 
 import msgspec
 
-from switchback.ledger.seal import Member, MetricSummary, Missing, Seal
+from switchback.ledger.seal import ExcludedSummary, Gone, Member, MetricSummary, Missing, Seal
 from switchback.ledger.values import Summary, add_parts
 from switchback.schedule.plan import KEPT, SLICES, BlockPlan
 from switchback.wire.stamp import Stamp, Status
@@ -59,18 +60,41 @@ class MetricTally(msgspec.Struct, array_like=True):
         )
 
 
+class ExcludedTally(msgspec.Struct, array_like=True):
+    counts: list[int] = msgspec.field(default_factory=_zeros)
+    parts: list[list[float]] = msgspec.field(default_factory=lambda: [[] for _ in range(SLICES)])
+
+    def add(self, slice_index: int, summary: Summary) -> None:
+        self.counts[slice_index] += summary.valid
+        self.parts[slice_index] = add_parts(self.parts[slice_index], summary.parts)
+
+    def finish(self) -> ExcludedSummary:
+        return ExcludedSummary(tuple(self.counts), tuple(map(math.fsum, self.parts)))
+
+
 class Tally(msgspec.Struct, array_like=True):
     plan: BlockPlan
     held_until_worked_us: int
     """Nodes born during an outage have until then to register."""
-    metrics: dict[str, MetricTally]
+    metrics: dict[str, MetricTally] = {}
+    """Each is made by its first value, so that a block with no measurements takes almost no room."""
     unscheduled: Missing | None = None
     versions: set[int] = set()
     confirmed: list[int] = msgspec.field(default_factory=_zeros)
     excluded: dict[str, list[int]] = {}
+    format: Literal[1, 2] = 1
+    """Of the seal: the ledger's when the block was opened."""
+    excluded_metrics: dict[str, ExcludedTally] = {}
+    unlisted: int = 0
+
+    def metric(self, name: str) -> MetricTally:
+        return self.metrics.get(name) or self.metrics.setdefault(name, MetricTally())
+
+    def excluded_metric(self, name: str) -> ExcludedTally:
+        return self.excluded_metrics.get(name) or self.excluded_metrics.setdefault(name, ExcludedTally())
 
     def count(self, slice_index: int, stamp: Stamp | None, measurements: int) -> bool:
-        """Put measurements in exactly one tally. Return whether their values count too."""
+        """Put measurements in exactly one tally. Return whether they are confirmed."""
         if stamp is not None and stamp.version <= self.plan.version + _VERSIONS_AHEAD:
             self.versions.add(stamp.version)
         reason = exclusion(stamp, self.plan)
@@ -78,8 +102,10 @@ class Tally(msgspec.Struct, array_like=True):
         counts[slice_index] += measurements
         return reason is None
 
-    def finish(self, cluster: str, sealed_us: int, roster: list[Member], missing: list[Missing]) -> Seal:
-        return Seal(
+    def finish(
+        self, cluster: str, sealed_us: int, roster: list[Member], missing: list[Missing], gone: list[Gone]
+    ) -> Seal:
+        seal = Seal(
             cluster=cluster,
             plan=self.plan,
             sealed_us=sealed_us,
@@ -88,5 +114,15 @@ class Tally(msgspec.Struct, array_like=True):
             missing=(*missing, self.unscheduled) if self.unscheduled else tuple(missing),
             confirmed=tuple(self.confirmed),
             excluded={reason: tuple(counts) for reason, counts in sorted(self.excluded.items())},
-            metrics={name: tally.finish() for name, tally in self.metrics.items()},
+            metrics={name: self.metric(name).finish() for name in self.plan.metrics},
+        )
+        if self.format == 1:
+            return seal
+        excluded = sorted(self.excluded_metrics.items())
+        return msgspec.structs.replace(
+            seal,
+            format=self.format,
+            excluded_metrics={name: tally.finish() for name, tally in excluded if any(tally.counts)},
+            gone=tuple(gone),
+            unlisted=self.unlisted,
         )

@@ -8,7 +8,7 @@ that falls in it. And it checks that the segments are of the present era, which 
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
@@ -16,6 +16,7 @@ import msgspec
 
 from switchback.clock import SECOND_US, Clock
 from switchback.errors import UnavailableError
+from switchback.server import limits
 from switchback.server.catalog import Catalog
 from switchback.server.credit import Credit
 from switchback.server.fleet_time import FleetTime
@@ -28,11 +29,10 @@ from switchback.storage import acts
 from switchback.storage.carpool import SEATS
 from switchback.storage.log import Draft, Head
 from switchback.storage.meta import MAX_OPERATIONS, MetaStore
+from switchback.storage.parts import put_whole
 from switchback.storage.retention import RETENTION, policy_in
 from switchback.storage.segments import Ref, SegmentStore, Shelf
 
-BUDGET_BYTES = 32 << 20
-"""Of work in one cycle, shared fairly among the shards. The rest waits in credit, and so in spools."""
 STEPS_US = 150_000
 """The budget shrinks to what this machine gets through in this time. Pings and heartbeats wait meanwhile."""
 _LEAST_BUDGET_BYTES = 2 << 20
@@ -76,7 +76,7 @@ class Committer:
         self._clock = clock
         self._storing_since_us: int | None = None
         self._stored_us: int | None = None
-        self._fitting_bytes = BUDGET_BYTES
+        self._fitting_bytes = limits.BUDGET_BYTES
         self._era = _Era(0, 0)
         self._senders = 0
         """In the last cycle."""
@@ -116,18 +116,22 @@ class Committer:
         shards = sorted(self._placement.shards.values(), key=lambda shard: shard.load_bytes_per_s)
         guard = self._catalog.guard
         proposals = []
-        budget_bytes = whole_bytes = min(BUDGET_BYTES, max(_LEAST_BUDGET_BYTES, self._fitting_bytes))
-        backlog, spent_us = False, 0
+        budget_bytes = whole_bytes = min(limits.BUDGET_BYTES, max(_LEAST_BUDGET_BYTES, self._fitting_bytes))
+        backlog, unfinished, spent_us = False, False, 0
         for done, shard in enumerate(shards):
             now = self._time.now()
             assert now is not None
             share_bytes = max(1, budget_bytes // (len(shards) - done))
             began_us = self._clock.monotonic_us()
-            if proposal := shard.propose(now.high_us, worked_us, share_bytes):
+            proposal = None
+            with self._placement.containing_faults(shard):
+                proposal = shard.propose(now.high_us, worked_us, share_bytes)
+            if proposal:
                 spent_us += self._clock.monotonic_us() - began_us
                 proposals.append(proposal)
                 budget_bytes -= proposal.cost_bytes
                 backlog |= shard.senders_waiting > 0
+                unfinished |= proposal.unfinished
                 await asyncio.sleep(0)
         if backlog:
             self._fitting_bytes = (whole_bytes - budget_bytes) * STEPS_US // max(1, spent_us)
@@ -144,8 +148,9 @@ class Committer:
             self._meters.committed(intakes, self._clock.monotonic_us() - began_us)
         for proposal in proposals:
             if proposal.shard.held:
-                proposal.shard.accept(proposal, self._credit, self._placement.welcome(proposal.shard.cluster))
-        return backlog
+                with self._placement.containing_faults(shard := proposal.shard):
+                    shard.accept(proposal, self._credit, self._placement.welcome(shard.cluster))
+        return backlog or unfinished
 
     async def _store(self, writes: list[tuple[Proposal, Draft]], era: _Era) -> list[tuple[Proposal, Head]]:
         self._storing_since_us = self._clock.monotonic_us()
@@ -156,11 +161,15 @@ class Committer:
         self._storing_since_us = None
         if writes:
             self._stored_us = self._clock.monotonic_us()
-        return [(p, p.log.next_head(*refs)) for (p, _), *refs in zip(writes, raw, kept, strict=True)]
+        return [
+            (p, p.log.next_head(draft, *refs)) for (p, draft), *refs in zip(writes, raw, kept, strict=True)
+        ]
 
     async def _put(self, shelf: Shelf, groups: list[list[bytes]], era: int = 0) -> list[list[Ref]]:
-        segments = [segment for group in groups for segment in group]
-        refs = iter(await self._insist(lambda: self._segments.put(shelf, segments, era)) if segments else ())
+        async def put(segments: Sequence[bytes]) -> list[Ref]:
+            return await self._insist(lambda: self._segments.put(shelf, segments, era))
+
+        refs = iter(await put_whole(put, [whole for group in groups for whole in group]))
         return [list(islice(refs, len(group))) for group in groups]
 
     async def _move_heads(self, heads: dict[Proposal, Head], guard: dict[str, int], era: _Era) -> None:

@@ -173,6 +173,10 @@ class Connection(asyncio.Protocol):
     def _queue(self, host: Host, message: Send | Close) -> None:
         if self.inbox and isinstance(self.inbox[-1], Close):
             raise FormatError("nothing may follow Close")
+        if isinstance(message, Close) and self.hello.courier:
+            raise FormatError("a courier may not close a stream")
+        if isinstance(message, Send) and self._is_past(message.deadline_us):
+            return self.refuse("unavailable", "the batch came after its deadline")
         # An honest sender never gets here with its credit spent, so its pings are never held up.
         if self._queued_bytes > 4 * self._credit_bytes:
             self.read_on(False)
@@ -180,6 +184,9 @@ class Connection(asyncio.Protocol):
             self._queued_bytes += len(message.batch) + _MESSAGE_OVERHEAD_BYTES
         self.inbox.append(message)
         host.has_mail(self)
+
+    def _is_past(self, deadline_us: int | None) -> bool:
+        return deadline_us is not None and ((now := self._door.now()) is None or now.high_us >= deadline_us)
 
     def _answer(self, host: Host, message: Ping | Renew) -> None:
         if self.heard_us - self._requests_since_us > SECOND_US:

@@ -10,10 +10,11 @@ So a new shard is kept for a while, and nothing is moved for balance just after 
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from switchback.clock import SECOND_US, Clock
-from switchback.errors import FormatError, UnavailableError
+from switchback.errors import UnavailableError
 from switchback.server.balance import heir, offers, succession
 from switchback.server.catalog import Catalog
 from switchback.server.connection import Connection
@@ -39,6 +40,8 @@ _MUSTER_US = 3 * SECOND_US
 """After a start, the wait for the other servers. Or the first to be ready would take every shard."""
 _REPLAYS_AT_ONCE = 4
 _BETWEEN_BEATS_S = 0.05
+_AFTER_FAULT_S = 5
+_FAULT_SHOWN_US = 60 * SECOND_US
 _NO_OWNER = Refuse("unavailable", "the cluster's shard is changing owners")
 
 log = logging.getLogger(__name__)
@@ -119,6 +122,25 @@ class Placement:
             shard.give_up(self._directions(shard.cluster, taker))
             self._announce()
 
+    @contextmanager
+    def containing_faults(self, shard: Shard) -> Iterator[None]:
+        """An error stops only this shard. It stays here, and is claimed and replayed afresh after a pause."""
+        try:
+            yield
+        except Exception as error:
+            log.exception("the shard of %s has stopped", shard.cluster, extra=_about(shard))
+            shard.fail(f"{type(error).__name__}: {error}", self._clock.monotonic_us())
+            self._claims.pop(shard, None)
+
+    def faults(self) -> list[str]:
+        """A shard that keeps failing works for a moment after each replay, so a fault stays shown."""
+        since_us = self._clock.monotonic_us() - _FAULT_SHOWN_US
+        return [
+            f"The shard of {cluster} had a fault, and restarts by itself: {shard.fault.error}"
+            for cluster, shard in sorted(self.shards.items())
+            if shard.fault and (shard.stopped or shard.fault.at_us > since_us)
+        ]
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -131,7 +153,7 @@ class Placement:
                     self._reconcile()
                     for shard in listed:
                         if self.shards.get(shard.cluster) is shard and shard not in self._claims:
-                            self._claims[shard] = tasks.create_task(self._claim(shard))
+                            self._claims[shard] = tasks.create_task(self._try_claim(shard))
                 await asyncio.sleep(_BETWEEN_BEATS_S)
 
     def dismiss_if_cut_off(self) -> None:
@@ -225,25 +247,32 @@ class Placement:
             self._offers, self._balance_at_us = {}, now_us + _SETTLE_US
         self._down_us |= {other: now_us for other, m in self._membership.servers.items() if not m.live}
         pinned = self._timing.pinned(self.shards, now_us)
+        able = [beat for beat in live if beat.able]
         if not self._able():
-            others = [beat for beat in live if beat.able and beat.name != name]
+            others = [beat for beat in able if beat.name != name]
             settled = [cluster for cluster, us in self._wanted_us.items() if now_us - us >= _SETTLE_US]
             self._offers = {cluster: to for cluster in settled if (to := heir(cluster, others))}
             self._balance_at_us = 0
         elif now_us >= self._balance_at_us:
             # Until every heir has listed its shards, the loads are not yet what they will be.
-            in_flux = some_unlisted or any(shard.held is None for shard in self.shards.values())
+            in_flux = some_unlisted or any(not (s.held or s.stopped) for s in self.shards.values())
             refilling = {other for other, us in self._down_us.items() if now_us - us < _REFILL_US}
-            takers = [beat for beat in live if beat.able and (beat.worker_of or beat.name) not in refilling]
+            takers = [beat for beat in able if (beat.worker_of or beat.name) not in refilling]
             planned = {} if in_flux else offers(name, takers)
             self._offers = {cluster: to for cluster, to in planned.items() if cluster not in pinned}
             self._balance_at_us = now_us + _BALANCE_EVERY_US
+
+    async def _try_claim(self, shard: Shard) -> None:
+        if shard.stopped:
+            await asyncio.sleep(_AFTER_FAULT_S)
+        with self.containing_faults(shard):
+            await self._claim(shard)
 
     async def _claim(self, shard: Shard) -> None:
         began_us = self._clock.monotonic_us()
         try:
             writer = await LogWriter.claim(self._meta, shard.cluster, self._membership.name)
-        except (UnavailableError, FormatError) as error:
+        except UnavailableError as error:
             log.warning("cannot claim the shard of %s: %s", shard.cluster, error, extra=_about(shard))
             self.release(shard)
             return
@@ -252,8 +281,8 @@ class Placement:
         while shard.held is None:
             try:
                 async with self._replays:
-                    shard.held = writer, await writer.load(self._segments)
-            except (UnavailableError, FormatError) as error:
+                    shard.hold(writer, await writer.load(self._segments))
+            except UnavailableError as error:
                 log.warning(
                     "the shard of %s waits for its log: %s", shard.cluster, error, extra=_about(shard)
                 )

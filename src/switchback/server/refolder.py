@@ -7,7 +7,7 @@ owner's replay needs no raw data from before its checkpoint.
 
 import asyncio
 import logging
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from switchback.errors import FormatError, UnavailableError
@@ -39,9 +39,12 @@ class Refolder:
         self._task: asyncio.Task[None] | None = None
 
     def ready(
-        self, ledger: Ledger, head: Head, due: list[BlockPlan]
+        self, ledger: Ledger, head: Head, due: Iterable[BlockPlan]
     ) -> Iterator[tuple[BlockPlan, Withdraw | None]]:
         """Those of `due` that can seal now, each with the record to apply first. Work starts on the rest."""
+        if self._task and self._task.done():
+            task, self._task = self._task, None
+            task.result()
         stuck: set[str] = set()
         unanswered = []
         for plan in due:
@@ -60,12 +63,13 @@ class Refolder:
                 yield plan, taken
         if self._answers:
             self._answers = {q: a for q, a in self._answers.items() if ledger.is_open(q.plan)}
-        if unanswered and (self._task is None or self._task.done()):
+        if unanswered and self._task is None:
             self._task = asyncio.create_task(self._answer(head, unanswered))
 
     def stop(self) -> None:
         if self._task:
             self._task.cancel()
+        self._task, self._answers = None, {}
 
     async def _answer(self, head: Head, questions: list[_Question]) -> None:
         try:

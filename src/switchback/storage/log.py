@@ -8,44 +8,53 @@ but never commit them.
     head.checkpoint  -> Chapter -> Chapter -> ...     the ledger's state, and the segments since the last
     head.reports     -> Reports -> Reports -> ...     seals and late notes, for readers that need no more
 
-A checkpoint also leads to a chain of Retired, with the dedupe marks that its state leaves out.
+The ledger's state leads to its archive. A checkpoint or a link of reports may be stored in parts.
 
 A chain is read one link at a time, and a busy new owner waits long for each. So every eighth segment names
 the earlier eighths since the checkpoint, and the stretches between them are read side by side.
 """
 
 import asyncio
+import struct
 from collections.abc import AsyncIterator, Sequence
 from itertools import chain, pairwise
 from typing import Literal, NamedTuple
 
 import msgspec
 
+from switchback.errors import FormatError
+from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Open, Sealed, Step
 from switchback.ledger.seal import Report
 from switchback.schedule.plan import BlockPlan
 from switchback.storage.meta import MetaStore
+from switchback.storage.parts import get_whole, needs_parts, parts_in
 from switchback.storage.segments import Ref, SegmentStore
 from switchback.wire.frames import decode
 
 HEADS = "shards/"
+FORMAT: Literal[2] = 2
 CHAPTER_SEGMENTS = 64
 CHAPTER_BYTES = 12 << 20
 """A checkpoint is taken after either, which bounds what a new owner must replay."""
 STRETCH_SEGMENTS = 8
 _READ_AHEAD_SEGMENTS = 16
 _REPLAY_TURN_BYTES = 1 << 20
+_RETIRED_MARK = struct.Struct(">16sQ?")
 
 
 class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     state: Ref
     chapter: Ref
     retired: Ref | None = None
+    """Where a state of format 1 keeps its old dedupe marks. It is carried along for the older checkpoints."""
+    state_in_parts: bool = False
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1] = 1
+    format: Literal[1, 2] = FORMAT
+    """An earlier release cannot claim a log that a later one has claimed."""
     epoch: int = 0
     owner: str = ""
     tail: Ref | None = None
@@ -54,7 +63,7 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
-    format: Literal[1]
+    format: Literal[1, 2]
     cluster: str
     epoch: int
     previous: Ref | None
@@ -74,14 +83,12 @@ class Chapter(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Reports(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1]
+    format: Literal[1, 2]
     previous: Ref | None
     reports: list[Report]
 
 
 class Retired(msgspec.Struct, frozen=True, array_like=True):
-    """On the kept shelf, since marks outlive any retention."""
-
     format: Literal[1]
     previous: Ref | None
     volumes: Sequence[bytes]
@@ -108,7 +115,7 @@ async def read_segment(store: SegmentStore, ref: Ref) -> Segment:
 
 
 async def read_reports(store: SegmentStore, ref: Ref) -> Reports:
-    return decode(_reports, await store.get(ref), "reports")
+    return decode(_reports, await get_whole(store, ref), "reports")
 
 
 async def read_chapter(store: SegmentStore, checkpoint: Checkpoint) -> Chapter:
@@ -118,11 +125,29 @@ async def read_chapter(store: SegmentStore, checkpoint: Checkpoint) -> Chapter:
 async def read_ledger(store: SegmentStore, cluster: str, checkpoint: Checkpoint | None) -> Ledger:
     if checkpoint is None:
         return Ledger.empty(cluster)
-    ledger, ref = Ledger.restore(await store.get(checkpoint.state)), checkpoint.retired
+    ledger = Ledger.restore(await get_whole(store, checkpoint.state))
+    if ledger.state.format == 1:
+        async for volume in retired_volumes(store, checkpoint):
+            for stream, next_seq, closed in _RETIRED_MARK.iter_unpack(volume):
+                ledger.state.progress.setdefault(stream.hex(), DedupeMark(next_seq, closed))
+            await asyncio.sleep(0)
+    return ledger
+
+
+async def retired_volumes(store: SegmentStore, checkpoint: Checkpoint) -> AsyncIterator[bytes]:
+    """Newest first."""
+    ref = checkpoint.retired
     while ref is not None:
         link = decode(_retired, await store.get(ref), "retired marks")
-        ledger.retired[:0], ref = link.volumes, link.previous
-    return ledger
+        for volume in reversed(link.volumes):
+            yield volume
+        ref = link.previous
+
+
+async def state_refs(store: SegmentStore, checkpoint: Checkpoint) -> list[Ref]:
+    """Every segment that holds some of the checkpoint's state."""
+    parts = parts_in(await store.get(checkpoint.state)) if checkpoint.state_in_parts else []
+    return [checkpoint.state, *parts]
 
 
 async def read_tail(store: SegmentStore, head: Head) -> list[tuple[Ref, Step]]:
@@ -202,10 +227,6 @@ class LogWriter:
         self.revision = revision
         self._chapter: list[Ref] = []
         self._chapter_at_us = 0
-        self._volumes = 0
-        """How many the head leads to."""
-        self._drafted_volumes = 0
-        """How many more the last draft has."""
 
     @classmethod
     async def claim(cls, meta: MetaStore, cluster: str, owner: str) -> "LogWriter":
@@ -214,7 +235,7 @@ class LogWriter:
         outcome = await meta.transact(read=[key])
         while True:
             old = decode_head(outcome.entries[key].value) if key in outcome.entries else Head()
-            head = msgspec.structs.replace(old, epoch=old.epoch + 1, owner=owner)
+            head = msgspec.structs.replace(old, format=FORMAT, epoch=old.epoch + 1, owner=owner)
             outcome = await meta.transact(
                 expect={key: outcome.revision_of(key)}, put={key: msgspec.msgpack.encode(head)}, read=[key]
             )
@@ -231,7 +252,6 @@ class LogWriter:
             if (turn_bytes := turn_bytes + ref.size) >= _REPLAY_TURN_BYTES:
                 turn_bytes = 0
                 await asyncio.sleep(0)  # A long replay would stop the heartbeat.
-        self._volumes = len(ledger.retired)
         self._chapter = [ref for ref, _ in tail]
         self._chapter_at_us = max((step.at_us for _, step in tail), default=0)
         return ledger
@@ -242,45 +262,33 @@ class LogWriter:
             len(self._chapter) >= CHAPTER_SEGMENTS or sum(ref.size for ref in self._chapter) >= CHAPTER_BYTES
         )
 
-    def draft(
-        self, step: Step, reports: list[Report], state_before: bytes | None, retired: Sequence[bytes] = ()
-    ) -> Draft:
+    def draft(self, step: Step, reports: list[Report], state_before: bytes | None) -> Draft:
         encode, head = msgspec.msgpack.encode, self.head
         shortcuts: Sequence[Ref] = ()
         if state_before is None and len(self._chapter) % STRETCH_SEGMENTS == STRETCH_SEGMENTS - 1:
             shortcuts = self._chapter[STRETCH_SEGMENTS - 1 :: STRETCH_SEGMENTS]
-        raw = [encode(Segment(1, self.cluster, head.epoch, head.tail, step, shortcuts))]
-        kept = [encode(Reports(1, head.reports, reports))] if reports else []
-        self._drafted_volumes = 0
+        raw = [encode(Segment(FORMAT, self.cluster, head.epoch, head.tail, step, shortcuts))]
+        if needs_parts(raw[0]):
+            raise FormatError(f"a step of {len(raw[0]):,} bytes does not fit in a segment")
         if state_before is not None:
             raw += state_before, encode(Chapter(1, head.checkpoint, self._chapter, self._chapter_at_us))
-            if volumes := retired[self._volumes :]:
-                kept.append(encode(Retired(1, self._last_retired, volumes)))
-                self._drafted_volumes = len(volumes)
-        return Draft(raw, kept)
+        return Draft(raw, [encode(Reports(FORMAT, head.reports, reports))] if reports else [])
 
-    @property
-    def _last_retired(self) -> Ref | None:
-        return self.head.checkpoint.retired if self.head.checkpoint else None
-
-    def next_head(self, raw: list[Ref], kept: list[Ref]) -> Head:
-        """Of the last draft, once it is stored."""
-        tail, *checkpoint = raw
-        reports, retired = (kept[:-1], kept[-1]) if self._drafted_volumes else (kept, self._last_retired)
+    def next_head(self, draft: Draft, raw: list[Ref], kept: list[Ref]) -> Head:
+        """Given where the draft has been stored."""
+        checkpoint = self.head.checkpoint
+        if raw[1:]:
+            retired = checkpoint.retired if checkpoint else None
+            checkpoint = Checkpoint(raw[1], raw[2], retired, needs_parts(draft.raw[1]))
+        reports = kept[0] if kept else self.head.reports
         return msgspec.structs.replace(
-            self.head,
-            tail=tail,
-            checkpoint=Checkpoint(checkpoint[0], checkpoint[1], retired)
-            if checkpoint
-            else self.head.checkpoint,
-            reports=reports[0] if reports else self.head.reports,
+            self.head, format=FORMAT, tail=raw[0], checkpoint=checkpoint, reports=reports
         )
 
     def committed(self, head: Head, revision: int, at_us: int) -> None:
         assert head.tail is not None
         if head.checkpoint != self.head.checkpoint:
             self._chapter = []
-        self._volumes += self._drafted_volumes
         self._chapter.append(head.tail)
         self._chapter_at_us = max(self._chapter_at_us, at_us)
         self.head, self.revision = head, revision

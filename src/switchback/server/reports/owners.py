@@ -18,6 +18,7 @@ import psutil
 
 from switchback.config import TLS_NAME
 from switchback.errors import NotFoundError, UnavailableError
+from switchback.ledger.caches import CacheTrouble
 from switchback.server.core import Core
 from switchback.server.membership import Beat
 from switchback.server.reports.views import Marked, MarkRequest, Node, ServerStatus, Storage, WaitingBlock
@@ -47,6 +48,9 @@ class SelfReport(msgspec.Struct, frozen=True):
     server: ServerStatus
     waiting: list[WaitingBlock] = []
     rosters: list[RosterSummary] = []
+    caches: list[CacheTrouble] = []
+    faults: list[str] = []
+    """Of shards, as sentences."""
 
 
 class Here:
@@ -71,13 +75,14 @@ class Here:
 
     async def report(self) -> SelfReport:
         shards, waiting, streams, load = [], list[WaitingBlock](), 0, 0.0
-        rosters = list[RosterSummary]()
+        rosters, caches = list[RosterSummary](), list[CacheTrouble]()
         for cluster, shard in sorted(self._core.placement.shards.items()):
             with contextlib.suppress(UnavailableError):
                 view = shard.view()
                 shards.append(cluster)
                 waiting += _first_waiting(view)
                 rosters += [_roster_summary(view)] if view.streams else []
+                caches += shard.cache_troubles()
                 streams += sum(stream.connected for stream in view.streams)
                 load += shard.load_bytes_per_s
             await asyncio.sleep(0)
@@ -98,7 +103,7 @@ class Here:
             time_error_us=now and (now.high_us - now.low_us + 1) // 2,
             storage=msgspec.convert(self._health(), Storage, from_attributes=True) if self._health else None,
         )
-        return SelfReport(server, waiting, rosters)
+        return SelfReport(server, waiting, rosters, caches, self._core.placement.faults())
 
     def _shard(self, cluster: str) -> Shard:
         if cluster not in self._core.placement.shards:
@@ -145,8 +150,13 @@ class Owners:
             load_bytes_per_s=sum(part.server.load_bytes_per_s for part in parts),
             streams=sum(part.server.streams for part in parts),
         )
-        rosters = [roster for part in parts for roster in part.rosters]
-        return SelfReport(server, [block for part in parts for block in part.waiting], rosters)
+        return SelfReport(
+            server,
+            [block for part in parts for block in part.waiting],
+            [roster for part in parts for roster in part.rosters],
+            [cache for part in parts for cache in part.caches],
+            [fault for part in parts for fault in part.faults],
+        )
 
     async def reports(self) -> list[SelfReport]:
         """From every server. One that does not answer gets a report that says so."""

@@ -3,15 +3,16 @@
 import asyncio
 
 from simulation.loop import simulated
-from switchback.ledger import ledger
-from switchback.storage import log
+from switchback.server import limits
+from switchback.storage import archive, log
 from switchback.wire.messages import Ack, Close, Closed
 from tests.server.clients import CLUSTER, RawClient, started
 
 
 @simulated
 async def test_a_stream_that_left_long_ago_resumes_at_its_mark_under_a_new_owner(monkeypatch):
-    monkeypatch.setattr(ledger, "VOLUME_STREAMS", 3)
+    monkeypatch.setattr(limits, "ARCHIVE_MARKS", 3)
+    monkeypatch.setattr(archive, "PAGE_MARKS", 2)
     monkeypatch.setattr(log, "CHAPTER_SEGMENTS", 2)
     world = await started()
     machine = world.install.machines["s1"]
@@ -28,5 +29,6 @@ async def test_a_stream_that_left_long_ago_resumes_at_its_mark_under_a_new_owner
         await asyncio.sleep(5)
     await RawClient.join(world)
     _, replayed = machine.server.core.placement.shards[CLUSTER].held
-    assert len(replayed.state.progress) <= 5 < len(replayed.retired)
-    assert {stream: replayed.progress_of(stream).next_seq for stream in marks} == marks
+    assert len(replayed.state.progress) <= 5
+    found = await archive.find_marks(machine.server, replayed.state.archived_marks, marks)
+    assert {stream: (found | replayed.state.progress)[stream].next_seq for stream in marks} == marks
