@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextvars import copy_context
 from wsgiref.util import setup_testing_defaults
 from wsgiref.validate import validator
 
@@ -13,22 +14,11 @@ from openfeature.exception import ErrorCode
 from openfeature.track import TrackingEventDetails
 
 import switchback
-from switchback.agent.baggage import MAX_BYTES, MAX_MEMBERS, member_key, tokens_in, with_token
 from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware, current
 from switchback.agent.openfeature import SwitchbackProvider
 from switchback.errors import InputError
 from switchback.wire.stamp import Status
 from tests.waiting import until
-
-
-def test_baggage_keeps_other_members_within_the_standard_limits():
-    key = member_key("eu:1")
-    header = with_token(f"user = a%20b;p=1, {key}=old ,switchback.us=QQ", key, b"\xff\xfe")
-    assert header == "switchback.eu%3A1=__4,user = a%20b;p=1,switchback.us=QQ"
-    assert tokens_in(header, key) == tokens_in(f"a=1, {key} = __4 ; p", key) == [b"\xff\xfe"]
-    assert (tokens_in(f"{key}=é", key), tokens_in(f"{key}0=QQ", key)) == ([b""], [])
-    assert with_token(",".join(["a=1"] * 500), key, b"t").count(",") == MAX_MEMBERS - 1
-    assert with_token(f"a={'x' * MAX_BYTES},b=1", key, b"t").endswith("=dA,b=1")
 
 
 @pytest.fixture
@@ -100,28 +90,75 @@ def test_each_request_is_recorded_once_with_its_outcome(rig, node):
     assert rows[0][2] >= 20 and rows[4][2] >= 20
 
 
-def test_baggage_detects_a_mix_and_never_changes_the_arm(node):
-    def visit(baggage=""):
-        seen = []
-        WsgiMiddleware(lambda *_: seen.append(current()) or [], node)({"HTTP_BAGGAGE": baggage}, None)
-        return seen[0]
-
-    def confirmed_visit():
-        return (found := visit()).request.stamps[0].status is Status.CONFIRMED and found
-
-    first = until(confirmed_visit)
-    other = until(
-        lambda: (
-            (v := visit(first.baggage())).arm("e") != first.arm("e")
-            and v.request.stamps[0].status is Status.MIXED
-            and v
-        )
+def open_request(node, baggage=""):
+    """A request whose response has not ended, and the body that keeps it so."""
+    seen = []
+    body = WsgiMiddleware(lambda *_: seen.append(current()) or iter(()), node)(
+        {"HTTP_BAGGAGE": baggage}, None
     )
+    return seen[0], body
+
+
+def status(visit):
+    return visit.request.stamps[0].status
+
+
+def test_baggage_detects_a_mix_and_never_changes_the_arm(node):
+    def confirmed():
+        return status((found := open_request(node))[0]) is Status.CONFIRMED and found
+
+    first, _body = until(confirmed)
+
+    def mixed_in_the_other_arm():
+        visit, body = open_request(node, first.baggage())
+        return visit.arm("e") != first.arm("e") and status(visit) is Status.MIXED and (visit, body)
+
+    other, _other_body = until(mixed_in_the_other_arm)
     assert other.settings("e") != first.settings("e")
-    assert tokens_in(other.baggage(), "switchback.a") == [other.request.token]
-    assert until(lambda: (v := confirmed_visit()) and visit(v.baggage()).request.stamps == v.request.stamps)
+    assert until(
+        lambda: (v := confirmed()) and status(open_request(node, v[0].baggage())[0]) is Status.CONFIRMED
+    )
     foreign = first.baggage().replace("switchback.a", "switchback.b")
-    assert all(visit(foreign).request.stamps[0].status is not Status.MIXED for _ in range(3))
+    assert all(status(open_request(node, foreign)[0]) is not Status.MIXED for _ in range(3))
+
+
+@pytest.mark.parametrize("value", ["junk", "kA", "", "kA;signed=1.0123456789abcdef01234567"])
+def test_an_outside_caller_cannot_get_a_request_excluded(node, value):
+    statuses = {status(open_request(node, f"switchback.a={value}")[0]) for _ in range(20)}
+    assert Status.MIXED not in statuses
+    assert until(lambda: status(open_request(node, f"switchback.a={value}")[0]) is Status.CONFIRMED)
+
+
+def test_a_request_that_has_ended_holds_no_arm_after_a_halt(rig, node):
+    api.set_provider_and_wait(SwitchbackProvider(node))
+    contexts = []
+
+    async def app(scope, receive, send):
+        if scope["path"] == "/health":
+            with pytest.raises(InputError):
+                current()
+        elif current().arm("e") == "treatment":
+            contexts.append(copy_context())  # As a task that the handler starts would.
+        await send({"type": "http.response.start", "status": 200})
+        await send({"type": "http.response.body"})
+
+    def ask(path):
+        scope = {"type": "http", "path": path, "headers": []}
+        asyncio.run(AsgiMiddleware(app, node, skip=["/health"])(scope, None, lambda _: asyncio.sleep(0)))
+        return contexts
+
+    (context,) = until(lambda: ask("/"))
+    rig.cli("halt", "e")
+    until(lambda: all(stamp.status is Status.HALTED for stamp in node.begin().stamps))
+    assert context.run(api.get_client().get_string_value, "e", "control") == "control"
+    assert context.run(current).arm("e") == "control"
+    context.run(ask, "/health")
+
+
+def test_reading_a_setting_as_a_flag_warns_of_nothing(node, caplog):
+    assert SwitchbackProvider(node).resolve_integer_details("e.size", -1).value in (1, 2)
+    node.close()
+    assert "no running or waiting experiment" not in caplog.text
 
 
 def test_track_records_under_the_stamp_of_the_evaluation(rig, node):

@@ -1,41 +1,77 @@
-"""Stamps in the W3C `baggage` header. Each cluster has its own member, since each has its own arms."""
+"""Stamps in the W3C `baggage` header. Each cluster has its own member, since each has its own arms.
+
+Anyone can send a header, so a member counts only if a holder of the node's token signed it just now:
+
+    switchback.CLUSTER=STAMPS;signed=TIME.TAG
+
+Any other is ignored. Other people's members are passed on only if they follow the standard's grammar, which
+every HTTP client accepts.
+"""
 
 import base64
+import hmac
+import re
+from collections.abc import Iterable
 from urllib.parse import quote, unquote
 
-MAX_BYTES = 8192
+from blake3 import blake3
+
+from switchback.clock import SECOND_US
+
+HEADER = "baggage"
+PREFIX = "switchback."
 MAX_MEMBERS = 64
-"""What the standard requires every hop to pass on."""
+MAX_BYTES = 7168
+"""Many servers refuse 8 KB in one line, and some in all the headers together."""
+FRESH_US = 10 * SECOND_US
+"""Whoever we call sees a signed member, and must not be able to use it in a later block."""
+
+_KEY = r"[!#$%&'*+.^_`|~0-9A-Za-z-]++"
+_VALUE = r"[ \t]*+=[ \t]*+[\x21\x23-\x2b\x2d-\x3a\x3c-\x5b\x5d-\x7e]*+"
+_MEMBER = re.compile(rf"({_KEY}){_VALUE}(?:[ \t]*+;[ \t]*+{_KEY}(?:{_VALUE})?)*+")
+_SIGNED = re.compile(r"([A-Za-z0-9_-]*);signed=([0-9]{1,18})\.([0-9a-f]{24})")
 
 
-def member_key(cluster: str) -> str:
-    return f"switchback.{quote(cluster, safe='')}"
+class StampCarrier:
+    """Writes and reads one cluster's member."""
+
+    def __init__(self, cluster: str, node_token: str) -> None:
+        self.key = PREFIX + quote(cluster, safe="")
+        secret = f"{self.key}={node_token}".encode(errors="surrogateescape")
+        self._secret = blake3(secret, derive_key_context="switchback baggage 1").digest()
+
+    def member(self, token: bytes, now_us: int) -> str:
+        stamps = base64.urlsafe_b64encode(token).decode().rstrip("=")
+        return f"{self.key}={stamps};signed={now_us}.{self._tag(stamps, str(now_us))}"
+
+    def token_in(self, header: str, now_us: int) -> bytes | None:
+        """OpenTelemetry escapes the `;` and `=` of a member that it passes on."""
+        value = members_in([header]).get(self.key, "").partition("=")[2]
+        if not (signed := _SIGNED.fullmatch(unquote(value.strip()))):
+            return None
+        stamps, time_us, tag = signed.groups()
+        if abs(now_us - int(time_us)) > FRESH_US or not hmac.compare_digest(tag, self._tag(stamps, time_us)):
+            return None
+        return base64.urlsafe_b64decode(stamps + "==")
+
+    def _tag(self, stamps: str, time_us: str) -> str:
+        return blake3(f"{stamps}.{time_us}".encode(), key=self._secret).hexdigest(12)
 
 
-def tokens_in(header: str, key: str) -> list[bytes]:
-    """One that cannot be read is given as empty, which agrees with no stamp."""
-    if key not in header:
-        return []
-    tokens = []
-    for member in header.split(","):
-        name, _, rest = member.partition("=")
-        if name.strip() == key:
-            try:
-                tokens.append(base64.urlsafe_b64decode(unquote(rest.partition(";")[0].strip()) + "=="))
-            except ValueError:
-                tokens.append(b"")
-    return tokens[:MAX_MEMBERS]
+def members_in(headers: Iterable[str]) -> dict[str, str]:
+    """The well-formed members that one header can hold, by key. The first with each key wins."""
+    members: dict[str, str] = {}
+    room_bytes = MAX_BYTES + 1
+    for header in headers:
+        for text in header.split(",", MAX_MEMBERS)[:MAX_MEMBERS]:
+            member = text.strip(" \t")
+            fits = len(member) < room_bytes and len(members) < MAX_MEMBERS
+            if fits and (match := _MEMBER.fullmatch(member)) and match[1] not in members:
+                members[match[1]] = member
+                room_bytes -= len(member) + 1
+    return members
 
 
-def with_token(header: str, key: str, token: bytes) -> str:
-    """Ours comes first, as a hop may drop members from the end. Others are kept whole, while they fit."""
-    members = [f"{key}={base64.urlsafe_b64encode(token).decode().rstrip('=')}"]
-    size = len(members[0])
-    for member in map(str.strip, header.split(",")):
-        if len(members) == MAX_MEMBERS:
-            break
-        ours = member.partition("=")[0].strip() == key
-        if member and not ours and size + 1 + len(member) <= MAX_BYTES:
-            members.append(member)
-            size += 1 + len(member)
-    return ",".join(members)
+def joined(*headers: str) -> str:
+    """One header. What comes first is kept first, as a hop may drop members from the end."""
+    return ",".join(members_in(headers).values())

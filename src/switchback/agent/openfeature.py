@@ -2,7 +2,7 @@
 
 `track` carries no arm, and evaluating again could give another. So each evaluation's metadata names the
 request that it pinned, and `track` records under the one that its context names. Under the middleware, both
-use the request being served, and no name is needed.
+use the request being served, and no name is needed, until its response has ended.
 """
 
 import logging
@@ -19,7 +19,7 @@ from openfeature.provider import AbstractProvider, Metadata
 from openfeature.track import TrackingEventDetails
 
 from switchback.agent.flags import find_flag
-from switchback.agent.middleware import running
+from switchback.agent.visit import open_visit
 from switchback.node.request import Request
 from switchback.node.sdk import Node
 
@@ -82,7 +82,7 @@ class SwitchbackProvider(AbstractProvider):
             request = self._pinned.pop(name, None)
         if request:
             request.record(**metrics)
-        elif not name and (visit := running.get()):
+        elif not name and (visit := open_visit()):
             visit.metrics.update(metrics)
         else:
             self.untracked += 1
@@ -92,11 +92,13 @@ class SwitchbackProvider(AbstractProvider):
     def _resolve(
         self, key: str, default: Any, context: EvaluationContext | None, kinds: tuple[type, ...]
     ) -> FlagResolutionDetails[Any]:
-        name, visit = _named(context), running.get()
+        name, visit = _named(context), open_visit()
         known = self._pinned.get(name) or (visit.request if visit else None)
         request = known or self._node.begin()
-        stamped = {stamp.experiment for stamp in request.stamps}
-        flag = find_flag(key, request.stamps, lambda e: request.settings(e) or ({} if e in stamped else None))
+        granted = request.experiments
+        flag = find_flag(
+            key, request.stamps, lambda each: request.settings(each) if each in granted else None
+        )
         if flag is None:
             return _error(default, ErrorCode.FLAG_NOT_FOUND, "no current experiment has this name or setting")
         if type(flag.value) not in kinds:

@@ -1,0 +1,99 @@
+"""The request that the middleware is serving, and how an app's code finds it.
+
+It is found through a context variable. A context outlives its request: a task that a handler starts inherits
+it, and asyncio can hand it to a connection's later requests. So a visit knows when it has ended, and from
+then on holds no arm.
+"""
+
+import sys
+import time
+from contextvars import ContextVar
+
+from switchback.agent.baggage import StampCarrier, joined
+from switchback.errors import InputError
+from switchback.node.request import Request
+from switchback.node.sdk import Node
+from switchback.node.stamper import Settings
+
+running: ContextVar["Visit | None"] = ContextVar("switchback", default=None)
+
+
+class Visit:
+    """The request being served. A caller's signed stamps can exclude it as mixed, but not change its arm."""
+
+    __slots__ = (
+        "_baggage",
+        "_began_ns",
+        "_carrier",
+        "_token",
+        "client_left",
+        "ended",
+        "metrics",
+        "node",
+        "request",
+        "status",
+    )
+
+    def __init__(self, node: Node, carrier: StampCarrier, baggage: str) -> None:
+        self.node = node
+        self.request = node.begin()
+        self.metrics: dict[str, float] = {}
+        """Add your own. They are recorded with `latency_ms` and `error`, and can replace them."""
+        self.status = 0
+        """Of the response that the client got. 0 until there is one."""
+        self.client_left = False
+        """Whatever the app does after that is no error: frameworks cancel the handler, or raise in it."""
+        self.ended = False
+        self._carrier = carrier
+        self._baggage = baggage
+        self._token = self.request.token
+        """As this node applied it. Passing a caller's doubt on would let an outsider keep it circling."""
+        self._began_ns = time.perf_counter_ns()
+        if carrier.key in baggage and (token := carrier.token_in(baggage, self._now_us())) is not None:
+            self.request.merge(token)
+
+    def arm(self, experiment: str) -> str:
+        return self._deciding().arm(experiment)
+
+    def settings(self, experiment: str) -> Settings:
+        return self._deciding().settings(experiment)
+
+    def baggage(self) -> str:
+        """The `baggage` header for a call to another service."""
+        member = self._carrier.member(self.node.begin().token if self.ended else self._token, self._now_us())
+        if "opentelemetry.propagate" not in sys.modules:
+            return joined(member, self._baggage)
+        from switchback.agent.telemetry import telemetry_baggage
+
+        return joined(member, telemetry_baggage(), self._baggage)
+
+    def finish(self, failed: bool) -> None:
+        """Only the first call counts. `failed` says that the app raised, or left its response unfinished."""
+        self.ended = True
+        latency_ms = (time.perf_counter_ns() - self._began_ns) / 1e6
+        error = self.status >= 500 or (failed and not self.client_left)
+        metrics = {"latency_ms": latency_ms, "error": error}
+        for name, value in list(self.metrics.items()):
+            metrics[str(name)] = value
+        self.request.record(**metrics)
+
+    def _deciding(self) -> Request:
+        return self.node.begin() if self.ended else self.request
+
+    def _now_us(self) -> int:
+        now = self.node.now()
+        return now.middle_us if now else time.time_ns() // 1000
+
+
+def current() -> Visit:
+    if (visit := running.get()) is None:
+        raise InputError(
+            "No request is being measured here. Wrap the app in the middleware, and check `skip`."
+        )
+    return visit
+
+
+def open_visit() -> Visit | None:
+    """The request being served, unless its response has ended."""
+    visit = running.get()
+    return None if visit is None or visit.ended else visit

@@ -1,0 +1,133 @@
+"""The same few routes in each framework, under the middleware, for real app servers to load.
+
+The node is a stand-in that appends each measurement to the file that `MEASUREMENTS` names.
+"""
+
+import asyncio
+import json
+import os
+import time
+from types import SimpleNamespace
+
+from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware, current
+
+PAUSE_S = 0.3
+
+
+class ListeningNode:
+    cluster = "a"
+    config = SimpleNamespace(node_token="secret")
+
+    def __init__(self, write=None):
+        self.rows = []
+        self._write = write or self.rows.append
+
+    def now(self):
+        return None
+
+    def begin(self):
+        recorded = []
+
+        def record(**metrics):
+            if not recorded:
+                recorded.append(metrics)
+                self._write(metrics)
+
+        return SimpleNamespace(record=record, token=b"stamps")
+
+
+def _append(metrics):
+    with open(os.environ["MEASUREMENTS"], "a") as file:
+        file.write(json.dumps(metrics) + "\n")
+
+
+def _wrapped(middleware, app):
+    return middleware(app, ListeningNode(_append), skip=["/health"]) if "MEASUREMENTS" in os.environ else app
+
+
+def _note(name):
+    if "MEASUREMENTS" in os.environ and name != "health":
+        current().metrics[name] = 1
+    if name == "crash":
+        raise RuntimeError("planted")
+
+
+def _chunks():
+    yield b"one"
+    time.sleep(PAUSE_S)
+    yield b"two"
+
+
+async def _async_chunks():
+    yield b"one"
+    await asyncio.sleep(PAUSE_S)
+    yield b"two"
+
+
+def _plain():
+    def app(environ, start_response):
+        _note(name := environ["PATH_INFO"][1:])
+        start_response("200 OK", [("Content-Type", "text/plain")])
+        if name == "file" and "wsgi.file_wrapper" in environ:
+            return environ["wsgi.file_wrapper"](open(__file__, "rb"))
+        return _chunks() if name in ("stream", "leave") else [b"whole"]
+
+    return _wrapped(WsgiMiddleware, app)
+
+
+def _flask():
+    import flask
+
+    app = flask.Flask(__name__)
+
+    @app.route("/<name>")
+    def view(name):
+        _note(name)
+        if name == "file":
+            return flask.send_file(__file__)
+        return _chunks() if name in ("stream", "leave") else "whole"
+
+    app.wsgi_app = _wrapped(WsgiMiddleware, app.wsgi_app)
+    return app
+
+
+def _starlette():
+    from starlette.applications import Starlette
+    from starlette.responses import FileResponse, PlainTextResponse, StreamingResponse
+    from starlette.routing import Route
+
+    async def view(request):
+        _note(name := request.path_params["name"])
+        if name == "leave":
+            await request.body()  # Raises, as the client hangs up before it has sent it.
+        if name == "file":
+            return FileResponse(__file__)
+        return StreamingResponse(_async_chunks()) if name == "stream" else PlainTextResponse("whole")
+
+    return _wrapped(AsgiMiddleware, Starlette(routes=[Route("/{name}", view)]))
+
+
+def _django(is_async):
+    from django.conf import settings
+    from django.core.asgi import get_asgi_application
+    from django.core.wsgi import get_wsgi_application
+    from django.http import FileResponse, HttpResponse, StreamingHttpResponse
+    from django.urls import path
+
+    def view(request, name):
+        _note(name)
+        if name == "file":
+            return FileResponse(open(__file__, "rb"))
+        if name in ("stream", "leave"):
+            return StreamingHttpResponse(_async_chunks() if is_async else _chunks())
+        return HttpResponse("whole")
+
+    settings.configure(ROOT_URLCONF=(path("<name>", view),), ALLOWED_HOSTS=["*"], SECRET_KEY="unused")
+    if is_async:
+        return _wrapped(AsgiMiddleware, get_asgi_application())
+    return _wrapped(WsgiMiddleware, get_wsgi_application())
+
+
+if framework := os.environ.get("FRAMEWORK"):
+    makers = {"plain": _plain, "flask": _flask, "starlette": _starlette}
+    app = makers[framework]() if framework in makers else _django(framework == "django-asgi")

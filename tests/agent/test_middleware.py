@@ -1,0 +1,191 @@
+"""The middleware against the ASGI, WSGI and baggage standards, with no server."""
+
+import asyncio
+import contextlib
+import io
+from urllib.parse import quote_plus
+from wsgiref.util import FileWrapper
+
+import httpx
+import pytest
+import requests
+from opentelemetry import baggage, context, propagate
+from opentelemetry.instrumentation.requests import RequestsInstrumentor
+
+from switchback.agent.baggage import FRESH_US, MAX_BYTES, MAX_MEMBERS, StampCarrier
+from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware, current
+from tests.agent.sample_apps import ListeningNode
+
+START = {"type": "http.response.start", "status": 200}
+BODY = {"type": "http.response.body"}
+
+
+@pytest.fixture
+def node():
+    return ListeningNode()
+
+
+def ask(app, send=None, **scope):
+    async def receive():
+        return {"type": "http.disconnect"}
+
+    scope = {"type": "http", "path": "/", "headers": []} | scope
+    asyncio.run(app(scope, receive, send or (lambda _: asyncio.sleep(0))))
+
+
+async def answer(scope, receive, send):
+    await send(START)
+    await send(BODY)
+
+
+@pytest.mark.parametrize(
+    "messages",
+    [
+        [START, BODY | {"more_body": True}, BODY],
+        [START, {"type": "http.response.pathsend"}],
+        [
+            START,
+            {"type": "http.response.zerocopysend", "more_body": True},
+            {"type": "http.response.zerocopysend"},
+        ],
+        [START | {"trailers": True}, BODY, {"type": "http.response.trailers"}],
+        [{"type": "http.response.early_hint"}, START, BODY],
+    ],
+)
+def test_an_asgi_measurement_ends_with_the_last_message(node, messages):
+    async def app(scope, receive, send):
+        for message in messages:
+            assert not node.rows
+            await send(message)
+        assert len(node.rows) == 1
+        raise KeyError("in background work")
+
+    with pytest.raises(KeyError):
+        ask(AsgiMiddleware(app, node))
+    assert [row["error"] for row in node.rows] == [False]
+
+
+@pytest.mark.parametrize("messages", [[], [START], [START, BODY | {"more_body": True}]])
+@pytest.mark.parametrize("client_left", [False, True])
+def test_an_unfinished_response_is_an_error_unless_the_client_left(node, messages, client_left):
+    async def app(scope, receive, send):
+        for message in messages:
+            await send(message)
+        if client_left:
+            await receive()
+
+    ask(AsgiMiddleware(app, node))
+    assert [row["error"] for row in node.rows] == [not client_left]
+
+
+def test_a_write_to_a_client_that_left_is_no_error(node):
+    def broken(_):
+        raise BrokenPipeError
+
+    with pytest.raises(BrokenPipeError):
+        ask(AsgiMiddleware(answer, node), broken)
+    with pytest.raises(BrokenPipeError):
+        WsgiMiddleware(lambda _, start: start("200 OK", [])(b"x"), node)({}, lambda *_: broken)
+    assert [row["error"] for row in node.rows] == [False, False]
+
+
+@pytest.mark.parametrize(
+    ("root_path", "path", "measured"),
+    [
+        ("/api", "/api/health", 0),
+        ("/api", "/health", 0),
+        ("/he", "/health", 0),
+        ("/api", "/api/x", 1),
+        ("", "/", 1),
+    ],
+)
+def test_skip_names_the_apps_own_paths(node, root_path, path, measured):
+    ask(AsgiMiddleware(answer, node, skip="/health"), root_path=root_path, path=path)
+    assert len(node.rows) == measured
+
+
+def test_skip_matches_a_wsgi_path_that_is_not_ascii(node):
+    environ = {"PATH_INFO": "/santé".encode().decode("latin-1")}
+    list(WsgiMiddleware(lambda *_: [], node, skip=["/santé"])(environ, None))
+    assert not node.rows
+
+
+def test_an_app_that_is_wrapped_twice_is_measured_once(node):
+    def wsgi(environ, start_response):
+        start_response("200 OK", [])
+        return [b""]
+
+    ask(AsgiMiddleware(AsgiMiddleware(answer, node), node))
+    list(WsgiMiddleware(WsgiMiddleware(wsgi, node), node)({}, lambda *_: None))
+    assert len(node.rows) == 2
+
+
+def test_the_server_gets_its_own_file_wrapper_back_and_closing_it_ends_the_request(node):
+    made = FileWrapper(file := io.BytesIO(b"text"))
+    body = WsgiMiddleware(lambda *_: made, node)({"wsgi.file_wrapper": FileWrapper}, None)
+    assert body is made and not node.rows
+    body.close()
+    assert file.closed and len(node.rows) == 1
+
+
+def test_a_list_stays_a_list_and_ends_when_it_is_sent(node):
+    body = WsgiMiddleware(lambda *_: [b"a"], node)({}, None)
+    assert body == [b"a"] and not node.rows
+    body.close()
+    assert len(node.rows) == 1
+
+
+def test_only_a_fresh_member_of_our_own_is_believed():
+    carrier = StampCarrier("eu:1", "secret")
+    member = carrier.member(b"\xff\xfe", 1000)
+    key, _, value = member.partition("=")
+    for header in (member, f"a=1, {key} = {value} ,b=2", f"{key}={quote_plus(value)}"):
+        assert carrier.token_in(header, 2000) == b"\xff\xfe"
+    assert carrier.token_in(member, 1001 + FRESH_US) is None
+    assert carrier.token_in(member.replace("__4", "__8"), 1000) is None
+    assert carrier.token_in(member.replace("signed=1000", "signed=1001"), 1000) is None
+    assert StampCarrier("eu:1", "another").token_in(member, 1000) is None
+
+
+def passed_on(node, incoming):
+    return WsgiMiddleware(lambda *_: [current().baggage()], node)({"HTTP_BAGGAGE": incoming}, None)[0]
+
+
+def test_a_caller_cannot_break_an_outgoing_call(node):
+    header = passed_on(node, "user = a%20b;p=1;q, name=é,x=a\r\n b,=,switchback.a=old ,switchback.us=QQ")
+    assert header.split(",")[1:] == ["user = a%20b;p=1;q", "switchback.us=QQ"]
+    httpx.Request("GET", "http://127.0.0.1/", headers={"baggage": header})
+    assert passed_on(node, ",".join(f"k{n}=1" for n in range(500))).count(",") == MAX_MEMBERS - 1
+    full = passed_on(node, ",".join(f"k{n}={'x' * 195}" for n in range(41)))
+    assert MAX_BYTES - 200 < len(full) <= MAX_BYTES < 8000
+
+
+def test_our_member_travels_beside_those_of_opentelemetry(node):
+    sent = []
+
+    class Capture(requests.adapters.BaseAdapter):
+        def send(self, request, **_):
+            sent.append(request.headers["baggage"])
+            raise requests.ConnectionError
+
+    def app(environ, start_response):
+        (session := requests.Session()).mount("http://", Capture())
+        headers = {"baggage": current().baggage()}
+        token = context.attach(baggage.set_baggage("switchback.a", "old", baggage.set_baggage("user", "ann")))
+        for given in (headers, {}):
+            with contextlib.suppress(requests.ConnectionError):
+                session.get("http://127.0.0.1/", headers=given)
+        sent.append(current().baggage())
+        context.detach(token)
+        return []
+
+    before = propagate.get_global_textmap()
+    RequestsInstrumentor().instrument()
+    try:
+        WsgiMiddleware(app, node)({"HTTP_BAGGAGE": "trip=7"}, None)
+    finally:
+        RequestsInstrumentor().uninstrument()
+        propagate.set_global_textmap(before)
+    for ours, *others in (sent[0].split(","), sent[2].split(",")):
+        assert ours.startswith("switchback.a=") and ";signed=" in ours and others == ["user=ann", "trip=7"]
+    assert sent[1] == "user=ann,switchback.a=old"
