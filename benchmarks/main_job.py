@@ -1,8 +1,10 @@
 """The main job at Farepath's size: three servers, the stand-in fleet, and one server killed midway.
 
     python benchmarks/main_job.py [--seconds 300] [--no-kill] [--json]
+    python benchmarks/main_job.py --changing [--treatment kills-nodes|shared-database|fails-fast]
 
-It fails unless every cluster's sealed blocks add up to what its nodes recorded.
+It fails unless every cluster's sealed blocks add up to what its nodes recorded. With `--changing` no server
+is killed. Instead the fleet is redeployed and loses machines, and the verdict is judged too.
 """
 
 import argparse
@@ -20,6 +22,7 @@ from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
+import changing_job
 import psutil
 
 from switchback.cli.client import Client
@@ -113,7 +116,7 @@ def spread(values: list[float]) -> dict[str, float]:
 
 
 def run(options: argparse.Namespace, install: Install) -> dict:
-    seed = int.from_bytes(os.urandom(4))
+    seed = options.seed
     start_s = int(time.time()) + 3
     file = install.folder / "eviction.toml"
     file.write_text(
@@ -132,7 +135,8 @@ def run(options: argparse.Namespace, install: Install) -> dict:
 
     meter = Meter(install)
     sizes = [f"--{name}={getattr(options, name)}" for name in ("clusters", "nodes", "rate")]
-    command = [*COMMAND, "fleet", *sizes, f"--duration={options.seconds}s", f"--seed={seed}", "--json"]
+    command = [*COMMAND, "fleet", *sizes, f"--duration={options.seconds}s", f"--seed={seed}"]
+    command += [f"--cache-keys={options.cache_keys}", "--steady", "--json"]
     kill_s, killed = time.time() + options.seconds / 2, None
     with tempfile.TemporaryFile() as output, subprocess.Popen(command, stdout=output) as process:
         while process.poll() is None:
@@ -182,6 +186,13 @@ def run(options: argparse.Namespace, install: Install) -> dict:
     }
 
 
+def run_changing(options: argparse.Namespace, install: Install) -> dict:
+    meter = Meter(install)
+    figures = changing_job.run(options, Client(install.config), meter.sample)
+    cpu_s = meter.cpu_s("etcd") + meter.cpu_s("server")
+    return figures | {"cpu_s_per_million": cpu_s / figures["recorded"] * 1e6}
+
+
 def show(figures: dict) -> None:
     def seconds(delays: dict[str, float] | None) -> str:
         return ", ".join(f"{name} {value:.2f} s" for name, value in delays.items()) if delays else "none"
@@ -222,18 +233,32 @@ def main() -> None:
     parser.add_argument("--no-kill", dest="kill", action="store_false")
     parser.add_argument("--keep", type=Path, help="use this folder for the install, and leave it afterwards")
     parser.add_argument("--json", action="store_true")
+    parser.add_argument("--seed", type=int, default=int.from_bytes(os.urandom(4)))
+    parser.add_argument("--cache-keys", type=int, default=5000, help="fewer settle sooner, for a low rate")
+    changing = parser.add_argument_group("on a fleet that changes")
+    changing.add_argument("--changing", action="store_true")
+    changing.add_argument("--deploys", type=int, default=3)
+    changing.add_argument("--vanish", type=float, default=0.05, help="the share of the machines")
+    changing.add_argument("--treatment", choices=changing_job.TREATMENTS, default="lfu")
     options = parser.parse_args()
-    sdk_us = sdk_cost_us()
+    if options.treatment != "lfu" and not options.changing:
+        parser.error("--treatment needs --changing")
+    sdk_us = None if options.changing else sdk_cost_us()
     with tempfile.TemporaryDirectory() as folder:
         install = Install(options.keep or folder)
         os.environ[CONFIG_VARIABLE] = str(install.config_path)
         install.up(3)
         try:
-            figures = {**run(options, install), "sdk_us_per_request": sdk_us}
+            if options.changing:
+                figures = run_changing(options, install)
+            else:
+                figures = {**run(options, install), "sdk_us_per_request": sdk_us}
         finally:
             install.down()
-    print(json.dumps(figures)) if options.json else show(figures)
-    if not figures["totals_match"]:
+    print(json.dumps(figures)) if options.json else (changing_job.show if options.changing else show)(figures)
+    if problems := figures.get("problems"):
+        sys.exit("\n".join([f"Problems: {len(problems)}", *problems[:10], *problems[10:][-5:]]))
+    if not figures.get("totals_match", True):
         sys.exit("The sealed totals differ from what the nodes recorded.")
 
 

@@ -6,7 +6,7 @@ measurement cannot hide behind a repeated one.
 
 import subprocess
 import sys
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import pairwise
 
@@ -14,21 +14,16 @@ import msgspec
 
 from scenarios.findings import Finding, none_of
 from scenarios.load import Load
-from scenarios.reader import Key, Reader
+from scenarios.reader import Reader
 from switchback.cli.client import Client, segment
 from switchback.cli.scans import AuditReport
+from switchback.fleet.reconcile import by_block, figures_differ, recorded_figures, sealed_figures, total
 from switchback.fleet.report import Row
-from switchback.fleet.tally import LATENCY_UNITS_PER_MS
 from switchback.fleet.witness import Diary
 from switchback.schedule.experiment import Experiment
-from switchback.server.reports.views import SealedBlock
 from switchback.wire.stamp import Status
 
 _ARMS = {"C": "control", "T": "treatment"}
-
-
-def total(seal: SealedBlock) -> int:
-    return seal.counts.included + seal.counts.washout + seal.counts.excluded
 
 
 def stored(reader: Reader) -> Counter[str]:
@@ -55,15 +50,6 @@ def audit(name: str, reader: Reader) -> Iterator[Finding]:
     report = msgspec.json.decode(result.stdout, type=AuditReport)
     yield none_of("problems that the audit found", [str(problem) for problem in report.problems])
     yield Finding("measurements that the audit recounted", report.measurements, at_least=sealed)
-
-
-def category(row: Row) -> str:
-    """`included`, `washout`, or the reason for which it is excluded."""
-    if row.status != "confirmed":
-        return row.status or "no_stamp"
-    if row.stamp_block != row.block:
-        return "mixed"
-    return "included" if row.kept else "washout"
 
 
 def labels(
@@ -122,17 +108,10 @@ def seals(
 
     If it is excluded wherever it falls, then all the block's other figures must still be exact.
     """
-    sure: defaultdict[Key, list[Row]] = defaultdict(list)
-    unsure: defaultdict[Key, list[Row]] = defaultdict(list)
-    for row in record:
-        if row.unsure_until_block is None:
-            sure[row.cluster, row.block].append(row)
-        else:
-            for block in range(row.block, row.last_block + 1):
-                unsure[row.cluster, block].append(row)
+    sure, unsure = by_block(record)
     problems, exact = [f"{key} was never sealed" for key in sure.keys() - reader.seals.keys()], 0
     for key, seal in list(reader.seals.items()):
-        expected, shown, late = _expected(sure[key]), _shown(seal), reader.late[key]
+        expected, shown, late = recorded_figures(sure[key]), sealed_figures(seal), reader.late[key]
         spare = total(seal) + late - sum(row.count for row in sure[key])
         if seal.arm != _ARMS[arms[seal.cluster][seal.block]]:
             problems.append(f"{key} has the wrong arm")
@@ -140,7 +119,7 @@ def seals(
             problems.append(f"{key} was sealed without {late} measurements, and names {seal.missing[:2]}")
         elif not 0 <= spare <= sum(row.count for row in unsure[key]) or "wrong_stamp" in shown:
             problems.append(f"{key} has {shown} and {late} late, for {expected}")
-        elif not late and _differs(shown, expected, unsure[key]):
+        elif not late and figures_differ(shown, expected, unsure[key]):
             problems.append(f"{key} has {shown}, for {expected}")
         exact += bool(expected) and shown == expected
     yield none_of("seals that differ from the clients' record when first read", problems)
@@ -148,27 +127,3 @@ def seals(
         f"seals equal to it in every count and sum, of {sum(map(bool, sure.values()))}", exact, at_least=1
     )
     yield none_of(f"seals that changed or vanished, in {reader.reads:,} reads", reader.problems)
-
-
-def _differs(shown: Mapping[str, float], expected: Mapping[str, float], unsure: Sequence[Row]) -> bool:
-    names = {*shown, *expected}
-    loose = names if any(row.status == "confirmed" for row in unsure) else set(map(category, unsure))
-    gaps = {name: shown.get(name, 0) - expected.get(name, 0) for name in names}
-    return any(gap < 0 or (gap > 0 and name not in loose) for name, gap in gaps.items())
-
-
-def _expected(rows: Sequence[Row]) -> dict[str, float]:
-    counts: Counter[str] = Counter()
-    for row in rows:
-        counts[kind := category(row)] += row.count
-        for window in {"included": ("included", "confirmed"), "washout": ("confirmed",)}.get(kind, ()):
-            counts[f"{window} latency_ms"] += row.latency_units
-            counts.update({f"{window} {metric}": round(row.sums[metric]) for metric in ("hit", "error")})
-    return {k: n / LATENCY_UNITS_PER_MS if k.endswith("_ms") else n for k, n in counts.items() if n}
-
-
-def _shown(seal: SealedBlock) -> dict[str, float]:
-    figures: dict[str, float] = {"included": seal.counts.included, "washout": seal.counts.washout}
-    for metric, totals in seal.metrics.items():
-        figures |= {f"included {metric}": totals.sum, f"confirmed {metric}": totals.confirmed_sum}
-    return {name: value for name, value in (figures | seal.excluded).items() if value}

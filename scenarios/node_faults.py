@@ -10,11 +10,12 @@ from pathlib import Path
 
 import numpy as np
 
-from scenarios import judge, network
+from scenarios import network
 from scenarios.findings import Finding, none_of, seconds
 from scenarios.network import FAR, NODES, SERVERS
 from scenarios.stage import NAME, Stage
 from switchback.clock import SECOND_US
+from switchback.fleet.reconcile import category
 from switchback.fleet.report import rows
 from switchback.fleet.witness import Diary, wall_us
 from switchback.wire.stamp import Status
@@ -56,7 +57,7 @@ def flip_skew(stage: Stage) -> None:
                 by_clock_us[new.block].append(change.lag_us)
                 seen_us[new.block].append(change.by_us)
     kept = [row for row in rows(healthy.fleet.tally) if row.kept and first <= row.block < last]
-    excluded = sum(row.count for row in kept if judge.category(row) != "included")
+    excluded = sum(row.count for row in kept if category(row) != "included")
     outlived = [
         row for row in rows(sick.fleet.tally) if row.stamp_block not in (None, row.block) and row.kept
     ]

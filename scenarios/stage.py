@@ -62,6 +62,7 @@ class Stage:
             rate=size.rate,
             duration_s=1e6,
             flush_s=300,
+            steady=True,
             witness=True,
             spool_dir=str(folder / "spools"),
         )

@@ -84,6 +84,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             start_us=self.at_us(LOAD_FROM),
             duration_s=(LOAD_TO - LOAD_FROM) * block_s,
             autoscale_s=0,
+            steady=True,
             clock_spread_s=self.skew_s,
             late_nodes=self.joiners,
             late_after_s=(JOIN - LOAD_FROM) * block_s,

@@ -6,13 +6,14 @@ from statistics import fmean
 
 import msgspec
 
-from scenarios import judge, outside
+from scenarios import outside
 from scenarios.findings import Finding, Outcome, none_of
 from scenarios.large import timings
 from scenarios.large.gathered import Gathered
 from scenarios.large.plan import BLOCKS, Plan
 from scenarios.large.records import Observed
 from switchback.fleet import layout
+from switchback.fleet.reconcile import category, total
 from switchback.fleet.report import Row
 
 
@@ -83,14 +84,14 @@ def _fleet(plan: Plan, run: Gathered) -> Iterator[Finding]:
 
 
 def _excluded_percent(rows: Sequence[Row]) -> float:
-    excluded = sum(row.count for row in rows if judge.category(row) != "included")
+    excluded = sum(row.count for row in rows if category(row) != "included")
     return 100 * excluded / max(1, sum(row.count for row in rows))
 
 
 def _promises(plan: Plan, run: Gathered, observed: Observed) -> Iterator[Finding]:
     evidence = observed.evidence
     record = outside.inside(evidence.history, [row for each in run.machines.values() for row in each.rows])
-    sealed = max(1, sum(map(judge.total, evidence.seals)))
+    sealed = max(1, sum(map(total, evidence.seals)))
     reasons = sum((Counter(seal.excluded) for seal in evidence.seals), Counter[str]())
     kept = [row for row in record if row.kept]
     cpu_s = sum(

@@ -78,9 +78,9 @@ def test_a_cache_node_follows_settings_and_refuses_bad_ones_whole():
     for bad in ({"policy": "random"}, {"policy": ["lru"]}, {"policy": "sieve", "pool_size": True}):
         with pytest.raises(InputError):
             node.on_flip("eviction", "control", bad)
-    assert (node.cache.policy, node.pool_size) == (Policy.LFU, 24)
+    assert (node.cache.policy, node.settings.pool_size) == (Policy.LFU, 24)
     node.on_flip("eviction", "control", {})
-    assert (node.cache.policy, node.pool_size) == (Policy.LRU, 24)
+    assert (node.cache.policy, node.settings.pool_size) == (Policy.LRU, 24)
 
 
 def test_an_unknown_policy_names_the_known_ones():

@@ -10,6 +10,7 @@ from collections import Counter
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 
@@ -18,11 +19,14 @@ from switchback.cli.client import Client
 from switchback.cli.fleet import read_histories
 from switchback.deploy.ports import free_ports
 from switchback.errors import SwitchbackError
+from switchback.fleet.reconcile import reconcile
+from switchback.fleet.replay import full_launch
 from switchback.fleet.report import rows
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.supervisor import Fleet
 from switchback.fleet.tally import LATENCY_UNITS_PER_MS
 from switchback.schedule.experiment import Experiment, Metric
+from tests.waiting import until
 
 COMMAND = [str(Path(sys.executable).with_name("switchback")), "fleet", "--json"]
 SMALL = {"clusters": 2, "nodes": 6, "rate": 3000, "duration_s": 600, "cache_keys": 200}
@@ -33,10 +37,10 @@ def open_fleet(install, **options):
     return Fleet(spec, install.config, partial(read_histories, install.config))
 
 
-def create(name, control, treatment, block_us=1_000_000, blocks=4):
+def create(name, control, treatment, block_us=1_000_000, blocks=4, weights=None, **more):
     experiment = Experiment(
         name=name,
-        weights={"cache-01": 2, "cache-02": 1},
+        weights=weights or {"cache-01": 2, "cache-02": 1},
         start_us=time.time_ns() // 1000 + 3_000_000,
         block_us=block_us,
         washout_us=300_000,
@@ -46,6 +50,7 @@ def create(name, control, treatment, block_us=1_000_000, blocks=4):
         metrics={"hit": Metric("higher"), "latency_ms": Metric("lower"), "error": Metric("lower")},
         control=control,
         treatment=treatment,
+        **more,
     )
     Client().post("/v1/experiments", {"experiment": experiment})
     return experiment
@@ -76,7 +81,7 @@ def test_seals_equal_the_clients_record_under_wrong_clocks_and_late_nodes(one_se
     options = {"processes": 2, "clock_spread_s": 2, "clock_step_s": 1, "late_nodes": 4, "late_after_s": 1}
     with open_fleet(one_server, autoscale_s=0, **options) as fleet:
         eviction = create("eviction", {"policy": "lru"}, {"policy": "sieve"})
-        colour = create("colour", {}, {"button": "red"}, block_us=1_500_000, blocks=2)
+        colour = create("colour", {"button": "blue"}, {"button": "red"}, block_us=1_500_000, blocks=2)
         report, seals = run_until_sealed(fleet, eviction, colour)
     assert report.recorded == report.acknowledged == report.offered - report.shed
     assert (report.nodes.start, report.nodes.end, report.unserved) == (6, 10, 0)
@@ -127,6 +132,57 @@ def test_a_small_pool_makes_the_autoscaler_add_nodes_and_then_close_them(one_ser
     assert report.nodes.opened > 20
     assert report.nodes.retired > 0
     assert report.recorded == report.acknowledged
+
+
+QUICK = {"lease_us": 6_000_000, "missing_after_us": 6_000_000}
+
+
+def test_seals_are_exact_but_for_the_machines_that_vanish_among_deploys(one_server):
+    with open_fleet(one_server, nodes=12, duration_s=14, deploys=2, vanish=0.25, autoscale_s=0) as fleet:
+        experiment = create("eviction", {"policy": "lru"}, {"policy": "lfu"}, blocks=12, **QUICK)
+        report = fleet.run()
+    seals = until(lambda: len(found := list(sealed_blocks(Client(), experiment.name))) == 24 and found)
+    assert (report.nodes.deployed, report.nodes.vanished, report.nodes.end) == (24, 3, 12)
+    assert report.recorded == report.acknowledged + report.lost and report.spool_dir is None
+    assert not any(
+        path.is_file() and path.stat().st_size for path in Path(fleet.spec.spool_dir).glob("*/*/*/*")
+    )
+    record, lost = rows(fleet.tally), report.lost_nodes
+    found = reconcile(record, seals, lost)
+    assert not found.problems and found.exact and found.naming and found.short <= report.lost
+    assert reconcile(record, seals, []).problems
+    whole = next(seal for seal in seals if seal.counts.included and not seal.missing)
+    counts = msgspec.structs.replace(whole.counts, included=whole.counts.included - 1)
+    assert reconcile(record, [msgspec.structs.replace(whole, counts=counts)], lost).problems
+
+
+def test_a_treatment_can_crash_nodes_and_fail_requests_fast(one_server):
+    control = {"crashes_per_hour": 0, "fail_share": 0.0}
+    with open_fleet(one_server, nodes=12, deploys=0, autoscale_s=0) as fleet:
+        treatment = {"crashes_per_hour": 1800, "fail_share": 0.72}
+        experiment = create("harm", control, treatment, 2_000_000, auto_halt=False, **QUICK)
+        report, seals = run_until_sealed(fleet, experiment)
+    assert report.nodes.crashed == len(report.lost_nodes) > 0
+    assert min(node.at_us for node in report.lost_nodes) > experiment.start_us
+    for arm, settings in (("control", control), ("treatment", treatment)):
+        for metric, truth in full_launch(fleet.spec, settings).items():
+            assert mean(seals["harm"], arm, metric) == pytest.approx(truth, rel=0.25, abs=0.01)
+
+
+def mean(seals, arm, metric):
+    totals = [seal.metrics[metric] for seal in seals if seal.arm == arm]
+    return sum(each.sum for each in totals) / sum(each.count for each in totals)
+
+
+def test_the_shared_database_slows_a_cluster_that_is_in_no_experiment(one_server):
+    costly = {"query_cost": 10.0}
+    with open_fleet(one_server, clusters=3, processes=2) as fleet:
+        create("costly", costly, costly, blocks=600)
+        watching = create("watching", {}, {}, blocks=8, weights={"cache-03": 1})
+        fleet.run(lambda _: len(list(sealed_blocks(Client(), watching.name))) == 8 and fleet.stop())
+    last = list(sealed_blocks(Client(), watching.name))[-2:]
+    alone, launched = (full_launch(fleet.spec, each)["latency_ms"] for each in ({}, costly))
+    assert 5 * alone < mean(last, "control", "latency_ms") < launched
 
 
 def test_nodes_can_have_a_process_each(one_server):

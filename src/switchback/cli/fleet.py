@@ -59,6 +59,15 @@ def _addresses(_: click.Context, __: click.Parameter, text: str | None) -> tuple
     return expand_addresses(text or "")
 
 
+def _share(_: click.Context, option: click.Parameter, text: str | None) -> float | None:
+    if text is None:
+        return None
+    try:
+        return float(text.removesuffix("%")) / (100 if text.endswith("%") else 1)
+    except ValueError:
+        raise InputError(f"--{option.name} takes a share, such as 5% or 0.05, not {text!r}.") from None
+
+
 _duration = partial(click.option, metavar="TIME", callback=_seconds)
 
 
@@ -70,6 +79,11 @@ _duration = partial(click.option, metavar="TIME", callback=_seconds)
 @click.option("--seed", type=int, help="Of the traffic. Default: 0.")
 @_duration("--day", "day_s", help="The length of the daily cycle. Default: 24h.")
 @_duration("--autoscale", "autoscale_s", help="How far back the autoscaler looks; 0 is off. Default: 10s.")
+@click.option("--deploys", type=int, help="Replace every app node this many times. Default: three a day.")
+@click.option(
+    "--vanish", metavar="SHARE", callback=_share, help="Of machines, with their disks. Default: 5% a day."
+)
+@click.option("--steady", is_flag=True, help="No deploys, no lost machines, and scale-in waits for answers.")
 @click.option("--cache-keys", type=int, help="What each cache node holds. Default: 5000.")
 @click.option("--processes", type=int, help="Default: one for each 100,000 requests a second.")
 @click.option("--one-each", is_flag=True, help="Give every node a process of its own.")
@@ -144,10 +158,13 @@ def _show(report: FleetReport) -> None:
     nodes = report.nodes
     say(
         f"Recorded {report.recorded:,} measurements in {report.duration_s:g} s: "
-        f"{report.acknowledged:,} acknowledged, {report.late:,} late, {report.dropped:,} dropped.\n"
+        f"{report.acknowledged:,} acknowledged, {report.late:,} late, {report.dropped:,} dropped, "
+        f"{report.lost:,} lost with their node's disk.\n"
         f"Offered {report.offered_rate:,.0f} requests a second, and achieved {report.achieved_rate:,.0f}: "
         f"{report.shed:,} shed, {report.unserved:,} without an answer from their cache.\n"
-        f"App nodes: {nodes.least:,} to {nodes.most:,}. Cache nodes: {nodes.cache:,}. "
+        f"App nodes: {nodes.least:,} to {nodes.most:,}. {nodes.deployed:,} were replaced by deploys, "
+        f"{nodes.retired:,} scaled in, {nodes.vanished:,} vanished and {nodes.crashed:,} crashed.\n"
+        f"Cache nodes: {nodes.cache:,}. "
         f"Processes: {report.processes:,}, using {report.cores:.1f} cores."
     )
     by_experiment: defaultdict[str, Counter[str]] = defaultdict(Counter)

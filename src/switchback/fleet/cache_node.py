@@ -11,17 +11,17 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from switchback.errors import FormatError, InputError
-from switchback.fleet.cache import Cache, Policy, parse_policy
-from switchback.fleet.latency import Queueing, pool_queueing
+from switchback.errors import FormatError
+from switchback.fleet.cache import Cache, parse_policy
+from switchback.fleet.latency import BACKEND_MS, Conditions, DatabaseUse, Queueing, pool_queueing
 from switchback.fleet.layout import CachePlan
 from switchback.fleet.protocol import Reply, read_request
+from switchback.fleet.settings import CacheSettings, read_settings
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.traffic import scramble
 
 WARMING_TURNOVERS = 4
 POOL_WINDOW_S = 0.5
-MAX_POOL_SIZE = 1000
 
 
 def cache_of(keys: NDArray[np.int64], cache_nodes: int) -> NDArray[np.int64]:
@@ -47,25 +47,27 @@ def keys_file(folder: str, plan: CachePlan) -> Path:
 class CacheNode:
     def __init__(self, spec: FleetSpec, plan: CachePlan) -> None:
         self.cache = warm_cache(spec, plan)
-        self.pool_size: int | None = None
+        self.settings = CacheSettings()
+        self.backend_ms = BACKEND_MS
         self.clients = 0
         self._served = keys_file(spec.keys_dir, plan).open("wb", buffering=0) if spec.keys_dir else None
         self._rate = plan.cluster.rate / plan.cluster.cache_nodes
-        self._settings: dict[str, Mapping[str, Any]] = {}
+        self._given: dict[str, Mapping[str, Any]] = {}
         self._queueing = Queueing()
         self._misses = 0
         self._counting_since_s = time.monotonic()
 
     def on_flip(self, experiment: str, arm: str, settings: Mapping[str, Any]) -> None:
-        """Apply `policy` and `pool_size`. One that no experiment sets has its default."""
-        wanted = {**self._settings, experiment: settings}
+        """A setting that no experiment sets has its default."""
+        wanted = {**self._given, experiment: settings}
         others = [each for name, each in wanted.items() if name != experiment]
         merged = {key: value for each in (*others, settings) for key, value in each.items()}
-        policy = parse_policy(merged["policy"]) if "policy" in merged else Policy.LRU
-        size = merged.get("pool_size")
-        if size is not None and not (type(size) is int and 1 <= size <= MAX_POOL_SIZE):
-            raise InputError(f"pool_size must be a whole number from 1 to {MAX_POOL_SIZE}, not {size!r}.")
-        self._settings, self.cache.policy, self.pool_size = wanted, policy, size
+        self.settings = read_settings(merged)
+        self._given, self.cache.policy = wanted, parse_policy(self.settings.policy)
+
+    @property
+    def database_use(self) -> DatabaseUse:
+        return DatabaseUse(self._rate, self.settings.query_cost)
 
     async def serve(
         self, token: Callable[[], bytes], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -75,20 +77,22 @@ class CacheNode:
         with contextlib.closing(writer), contextlib.suppress(OSError, EOFError, FormatError):
             while True:
                 keys = await read_request(reader)
-                before = token()
+                before, settings = token(), self.settings
                 hits = bytes(self.cache.serve(keys))
                 if self._served:
                     self._served.write(array("q", keys))
                 if writer.is_closing():
                     break
-                writer.write(Reply(hits, (before, token()), self._queue(hits.count(0))).encode())
+                queueing = self._queue(hits.count(0))
+                conditions = Conditions(self.backend_ms, settings.fail_share, settings.crashes_per_hour)
+                writer.write(Reply(hits, (before, token()), queueing, conditions).encode())
                 await writer.drain()
         self.clients -= 1
 
     def _queue(self, misses: int) -> Queueing:
         self._misses += misses
         if (elapsed_s := time.monotonic() - self._counting_since_s) >= POOL_WINDOW_S:
-            self._queueing = pool_queueing(self.pool_size, self._misses / elapsed_s / self._rate)
+            self._queueing = pool_queueing(self.settings.pool_size, self._misses / elapsed_s / self._rate)
             self._misses = 0
             self._counting_since_s += elapsed_s
         return self._queueing

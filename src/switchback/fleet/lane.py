@@ -9,8 +9,9 @@ import asyncio
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
+from itertools import dropwhile
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,13 +20,14 @@ import switchback
 from switchback.clock import SECOND_US, Interval
 from switchback.fleet import autoscaler
 from switchback.fleet.cache_node import cache_of
-from switchback.fleet.latency import Queueing, draw_latency
+from switchback.fleet.latency import Conditions, Queueing, draw_latency
 from switchback.fleet.layout import LanePlan
 from switchback.fleet.messages import Staffing
 from switchback.fleet.nodes import POLL_S, FleetTime, Nodes
 from switchback.fleet.protocol import MAX_KEYS, Link, Reply
 from switchback.fleet.spec import TICK_S, FleetSpec
 from switchback.fleet.tally import Tally
+from switchback.fleet.turnover import Cause, replacements
 
 MAX_LAG_S = 2.0
 LOAD_WINDOW_TICKS = 10
@@ -58,6 +60,11 @@ class Lane:
         self._traffic = spec.traffic(self.cluster.number, self.cluster.cache_nodes)
         self._random = np.random.default_rng([spec.seed, spec.index, self.cluster.number, plan.number])
         self._running: list[switchback.Node] = []
+        self._seats: list[int] = []
+        """Of the running nodes."""
+        self._generations: Counter[int] = Counter()
+        self._changing: set[asyncio.Task[None]] = set()
+        self._conditions = Conditions()
         self._unrecorded: set[object] = set()
         self._gathered: list[NDArray[np.int64]] = []
         self._resize(staffing.nodes)
@@ -67,17 +74,25 @@ class Lane:
         self.load_per_s = self.cluster.rate * (self._span[1] - self._span[0])
 
     async def run(self, start_s: float, tasks: asyncio.TaskGroup) -> list[asyncio.Task[None]]:
-        """Returns when every request is recorded, with the tasks that are still retiring nodes."""
+        """Returns when every request is recorded, with the tasks that are still changing nodes."""
         start_s += TICK_S * self._random.random()
-        retiring: list[asyncio.Task[None]] = []
+        planned = dropwhile(lambda each: each.tick < self._first_tick, replacements(self._spec, self._plan))
+        upcoming = next(planned, None)
         tick, turn = self._first_tick, int(self._random.integers(self._spec.batch_ticks))
         while tick < self.end_tick:
             due_s = start_s + tick * TICK_S
             await asyncio.sleep(max(0, due_s - time.monotonic()))
             if self.staffing.nodes != self._size and tick >= self.staffing.from_tick:
                 self._send()
-                retiring = [task for task in retiring if not task.done()]
-                retiring += (tasks.create_task(self._retire(n)) for n in self._resize(self.staffing.nodes))
+                for node in self._resize(self.staffing.nodes):
+                    self._change(tasks, self._remove(node, "scale_in"))
+            while upcoming and upcoming.tick <= tick:
+                if (seat := upcoming.seat_among(self._size)) in self._seats:
+                    self._change(tasks, self._replace(seat, upcoming.cause))
+                upcoming = next(planned, None)
+            if rate := self._conditions.crashes_per_hour:
+                for index in np.flatnonzero(self._random.random(len(self._seats)) < rate * TICK_S / 3600):
+                    self._change(tasks, self._replace(self._seats[index], "crashed"))
             self._arrive(tick, in_time=time.monotonic() - due_s < MAX_LAG_S)
             tick += 1
             if tick % self._spec.batch_ticks == turn or sum(map(len, self._gathered)) >= FULL_BATCH_KEYS:
@@ -86,7 +101,7 @@ class Lane:
                 self.load_per_s, self._window_load = self._window_load / (LOAD_WINDOW_TICKS * TICK_S), 0.0
         self._send()
         await self._settle()
-        return retiring
+        return list(self._changing)
 
     def watch(self) -> None:
         """Call often: it follows the nodes' clocks, and notices a cache node that has gone silent."""
@@ -96,21 +111,44 @@ class Lane:
 
     def _resize(self, size: int) -> list[switchback.Node]:
         """Returns the nodes that get no more requests."""
-        numbers = self._plan.nodes(size)
-        machine = f"{self._spec.index}-" if self._spec.machines else ""
-        for number in numbers[len(self._running) :]:
-            node = self._nodes.open(self.cluster.name, f"{self.cluster.name}-app-{machine}{number}", "app")
-            self._running.append(node)
-            self.counts["opened"] += 1
+        numbers, before = self._plan.nodes(size), len(self._running)
+        self._running += map(self._open, numbers[len(self._running) :])
         self._running, leaving = self._running[: len(numbers)], self._running[len(numbers) :]
-        self.counts["retired"] += len(leaving)
+        self._seats = numbers
+        self.counts["opened"] += max(0, len(numbers) - before)
+        self.counts["scale_in"] += len(leaving)
         weights = self._plan.group.weights_at(size)[numbers]
         self._size, self._span, self._odds = size, self._plan.span(size), weights / (weights.sum() or 1)
         return leaving
 
-    async def _retire(self, node: switchback.Node) -> None:
+    def _open(self, seat: int) -> switchback.Node:
+        machine = f"{self._spec.index}-" if self._spec.machines else ""
+        generation = f".{self._generations[seat]}" if self._generations[seat] else ""
+        name = f"{self.cluster.name}-app-{machine}{seat}{generation}"
+        return self._nodes.open(self.cluster.name, name, "app")
+
+    def _change(self, tasks: asyncio.TaskGroup, work: Coroutine[None, None, None]) -> None:
+        self._changing.add(task := tasks.create_task(work))
+        task.add_done_callback(self._changing.discard)
+
+    async def _replace(self, seat: int, cause: Cause) -> None:
+        """A deploy moves the traffic once the new node is ready. After a death it cannot wait for that."""
+        self._generations[seat] += 1
+        node = self._open(seat)
+        if cause == "deploy":
+            await node.wait_ready_async(None)
+        if seat in self._seats:
+            index = self._seats.index(seat)
+            node, self._running[index] = self._running[index], node
+            self._fleet_time = FleetTime(self._running, self._spec.true_us)
+            self.counts.update(("opened", cause))
+            await self._remove(node, cause)
+        else:
+            await self._remove(node, "scale_in")
+
+    async def _remove(self, node: switchback.Node, cause: Cause) -> None:
         await self._settle()
-        await self._nodes.retire(node)
+        await self._nodes.remove(node, cause)
 
     async def _settle(self) -> None:
         """Wait for the requests that are in flight now."""
@@ -177,11 +215,14 @@ class Lane:
             self.counts["unserved"] += len(requests)
             reply = Reply(bytes(len(requests)), (b"", b""), Queueing(refused=1.0))
         else:
+            self._conditions = reply.conditions
             for token in dict.fromkeys(reply.tokens):
                 for request in requests:
                     request.merge(token)
         hits = np.frombuffer(reply.hits, np.uint8)
-        latency_ms, errors = draw_latency(hits, self.staffing.utilization, reply.queueing, self._random)
+        latency_ms, errors = draw_latency(
+            hits, self.staffing.utilization, reply.queueing, reply.conditions, self._random
+        )
         values = zip(requests, latency_ms.tolist(), reply.hits, errors.tobytes(), strict=True)
         for request, latency, hit, error in values:
             request.record(latency_ms=latency, hit=hit, error=error)

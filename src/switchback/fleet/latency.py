@@ -1,9 +1,10 @@
 """How long a request takes: work in the app node, and on a miss a trip to the backend through a pool.
 
-Nothing here knows an arm. An experiment can reach latency only through what the cache held, the size of
-the pool, and the number of nodes that the autoscaler keeps.
+Nothing here knows an arm. An experiment can reach latency only through what the cache held, its settings,
+the load on the database behind all the caches, and the number of nodes that the autoscaler keeps.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +13,8 @@ from numpy.typing import NDArray
 APP_MS = 1.0
 """On an idle node. It grows as 1 / (1 - utilization)."""
 BACKEND_MS = 12.0
+"""While every cluster's `query_cost` is 1."""
+FAILURE_MS = 0.2
 TIMEOUT_MS = 2000.0
 FASTEST_MS = 1 / 16
 NOISE = 0.35
@@ -29,6 +32,27 @@ class Queueing(NamedTuple):
     """On average."""
     refused: float = 0.0
     """The share that finds the queue full."""
+
+
+class Conditions(NamedTuple):
+    """What a cache node's replies do to requests and app nodes, apart from its pool."""
+
+    backend_ms: float = BACKEND_MS
+    fail_share: float = 0.0
+    crashes_per_hour: float = 0.0
+
+
+class DatabaseUse(NamedTuple):
+    """By one cache node."""
+
+    rate: float
+    query_cost: float
+
+
+def database_ms(uses: Sequence[DatabaseUse]) -> float:
+    """One database is behind all the caches, so each waits for the work that all of them make."""
+    rate = sum(use.rate for use in uses)
+    return BACKEND_MS * (sum(use.rate * use.query_cost for use in uses) / rate if rate else 1)
 
 
 def pool_queueing(size: int | None, miss_load: float) -> Queueing:
@@ -51,13 +75,20 @@ def work_ms(utilization: float) -> float:
 
 
 def draw_latency(
-    hits: NDArray[np.uint8], utilization: float, queueing: Queueing, random: np.random.Generator
+    hits: NDArray[np.uint8],
+    utilization: float,
+    queueing: Queueing,
+    conditions: Conditions,
+    random: np.random.Generator,
 ) -> tuple[NDArray[np.float32], NDArray[np.uint8]]:
     """Each request's latency in milliseconds, and whether it failed."""
     count, missed = len(hits), hits == 0
     noise = np.exp(NOISE * random.standard_normal(count) - NOISE**2 / 2)
-    latency_ms = (work_ms(utilization) + BACKEND_MS * missed) * noise
+    latency_ms = (work_ms(utilization) + conditions.backend_ms * missed) * noise
     if queueing.wait_ms:
         latency_ms += missed * random.exponential(queueing.wait_ms, count)
     errors = missed & (random.random(count) < BACKEND_ERRORS + queueing.refused)
+    if conditions.fail_share:
+        failed = random.random(count) < conditions.fail_share
+        latency_ms, errors = np.where(failed, FAILURE_MS * noise, latency_ms), errors | failed
     return latency_ms.clip(FASTEST_MS, TIMEOUT_MS).astype(np.float32), errors.view(np.uint8)

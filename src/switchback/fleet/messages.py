@@ -9,7 +9,9 @@ from collections import Counter
 import msgspec
 
 from switchback.config import ClientConfig
+from switchback.fleet.latency import DatabaseUse
 from switchback.fleet.layout import CachePlan, ProcessPlan
+from switchback.fleet.report import LostNode
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.tally import Tally
 from switchback.fleet.witness import Diary
@@ -34,6 +36,8 @@ class Orders(msgspec.Struct, frozen=True):
     """By cluster."""
     histories: list[History] | None
     """None if they have not changed."""
+    backend_ms: float
+    """How long the shared database takes now."""
 
 
 class Setup(msgspec.Struct, frozen=True):
@@ -50,7 +54,8 @@ class Setup(msgspec.Struct, frozen=True):
 
 class Status(msgspec.Struct, frozen=True):
     counts: Counter[str] = msgspec.field(default_factory=Counter)
-    """Running totals: those of the SDK, and `offered`, `shed`, `unserved`, `untimed`, `opened`, `retired`."""
+    """Running totals: those of the SDK, of requests, and of nodes. `report` names them all."""
+    database_uses: list[DatabaseUse] = []
     loads: dict[str, float] = {}
     """By cluster, a second: see `autoscaler.load`."""
     node_problems: list[str] = []
@@ -69,3 +74,4 @@ class Outcome(msgspec.Struct, frozen=True):
     status: Status
     tally: Tally
     diaries: list[Diary]
+    lost_nodes: list[LostNode]

@@ -1,20 +1,30 @@
-"""The SDK nodes of one process: opening them, closing them, and adding up what they report."""
+"""The SDK nodes of one process: opening them, ending them, and adding up what they report.
+
+They spool to one folder. A node that leaves has its spool deleted, so no other finds it: to each, the disk
+is as good as its own, and fresh.
+"""
 
 import asyncio
 import random
+import shutil
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
 from typing import Any, Literal
 
 import switchback
 from switchback.clock import SECOND_US, Interval, SystemClock, drift_us
 from switchback.config import ClientConfig
+from switchback.fleet.report import LostNode
 from switchback.fleet.spec import FleetSpec
+from switchback.fleet.turnover import Cause
 from switchback.fleet.witness import Diary, Witness
 
 COUNTERS = ("recorded", "acknowledged", "late", "dropped")
 POLL_S = 0.05
+SPOOL_BYTES = 1 << 40
+"""The bound is for a folder, and this one stands for many machines' disks."""
 CUT_DELAY_US = 4 * SECOND_US
 """The SDK turns its monotonic clock into fleet time a second or so after `record`."""
 
@@ -57,7 +67,10 @@ class Nodes:
         self.slowest_join_s = 0.0
         self.witness = Witness(spec.true_us, spec.look_s) if spec.witness else None
         self.joining: dict[switchback.Node, asyncio.Task[None]] = {}
-        self._open: set[switchback.Node] = set()
+        self.lost: list[LostNode] = []
+        self._open: dict[switchback.Node, str] = {}
+        """With their names."""
+        self._leaving: dict[switchback.Node, asyncio.Task[None]] = {}
         self._closed: Counter[str] = Counter()
 
     def open(
@@ -75,11 +88,12 @@ class Nodes:
             name=name,
             role=role,
             spool_dir=self._spool_dir,
+            spool_bytes=SPOOL_BYTES,
             metric_types={"latency_ms": "float32"},
             on_flip=on_flip,
             clock=skew if spec.clock_spread_s else None,
         )
-        self._open.add(node)
+        self._open[node] = name
         if self.witness:
             self.witness.watch(node, Diary(cluster, name, role, opened_us))
         self.joining[node] = asyncio.create_task(self._join(node, time.monotonic()))
@@ -95,12 +109,18 @@ class Nodes:
             counts.update(_counts(node))
         return counts
 
-    async def retire(self, node: switchback.Node) -> None:
-        """Close a node once all that it recorded has been answered, however long an outage makes that."""
-        await node.flush_async(None)
-        await self._close(node)
+    async def remove(self, node: switchback.Node, cause: Cause) -> None:
+        """If this is cancelled, `close_all` sees to the node."""
+        if self._spec.steady and cause == "scale_in":
+            await node.flush_async(None)
+            self._leaving[node] = asyncio.create_task(self._close(node))
+        else:
+            self._leaving[node] = asyncio.create_task(self._take_away(node, cause))
+        await asyncio.shield(self._leaving[node])
+        del self._leaving[node]
 
     async def close_all(self) -> None:
+        await asyncio.gather(*self._leaving.values())
         await asyncio.gather(*map(self._close, list(self._open)))
 
     async def _join(self, node: switchback.Node, opened_s: float) -> None:
@@ -112,8 +132,39 @@ class Nodes:
         if self.witness:
             self.witness.forget(node)
         await node.close_async(self._spec.flush_s)
-        self._open.remove(node)
+        del self._open[node]
         self._closed.update(_counts(node))
+
+    async def _take_away(self, node: switchback.Node, cause: Cause) -> None:
+        if self.witness:
+            self.witness.forget(node)
+        at_us = self._spec.true_us()
+        if cause in ("vanished", "crashed"):
+            self._delete_spool(node)  # While the node holds its lock, so that no other can adopt it.
+            await node.vanish_async()
+            closed = False
+        else:
+            closed = await node.close_as_at_exit_async()
+        name, stats = self._open.pop(node), node.stats()
+        self._closed.update(_counts(node))
+        if not closed:
+            self._delete_spool(node)
+            self._closed["lost"] += (lost := stats.recorded - stats.acknowledged - stats.late - stats.dropped)
+            self.lost.append(
+                LostNode(
+                    cluster=node.cluster,
+                    node=name,
+                    stream=stats.stream,
+                    cause=cause,
+                    at_us=at_us,
+                    recorded=stats.recorded,
+                    lost=lost,
+                )
+            )
+
+    def _delete_spool(self, node: switchback.Node) -> None:
+        for spool in Path(self._spool_dir).glob(f"*/{node.cluster}/*{node.stats().stream}"):
+            shutil.rmtree(spool, ignore_errors=True)
 
 
 def _counts(node: switchback.Node) -> dict[str, int]:

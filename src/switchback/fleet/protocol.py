@@ -1,7 +1,8 @@
 """Between app nodes and a cache node: batches of keys, answered in order, with many in flight.
 
     request   u32 count, then count 64-bit keys
-    reply     u32 count, u16 and u16 token lengths, f32 wait_ms, f32 refused, the tokens, a byte for each hit
+    reply     u32 count, u16 and u16 token lengths, two f32 of `Queueing`, three of `Conditions`, the tokens,
+              a byte for each hit
 
 All are little-endian. The tokens are the cache node's stamps from before and after it served the batch.
 """
@@ -17,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from switchback.errors import FormatError
-from switchback.fleet.latency import Queueing
+from switchback.fleet.latency import Conditions, Queueing
 
 MAX_KEYS = 16_384
 """In one batch."""
@@ -28,16 +29,17 @@ CONNECT_TIMEOUT_S = 30.0
 RECONNECT_S = 0.25
 
 _REQUEST = struct.Struct("<I")
-_REPLY = struct.Struct("<IHHff")
+_REPLY = struct.Struct("<IHH5f")
 
 
 class Reply(NamedTuple):
     hits: bytes
     tokens: tuple[bytes, bytes]
     queueing: Queueing
+    conditions: Conditions = Conditions()
 
     def encode(self) -> bytes:
-        header = _REPLY.pack(len(self.hits), *map(len, self.tokens), *self.queueing)
+        header = _REPLY.pack(len(self.hits), *map(len, self.tokens), *self.queueing, *self.conditions)
         return b"".join((header, *self.tokens, self.hits))
 
 
@@ -107,12 +109,13 @@ class Link:
             await asyncio.sleep(RECONNECT_S)
 
     async def _read_reply(self, reader: asyncio.StreamReader) -> Reply:
-        count, before, after, wait_ms, refused = _REPLY.unpack(await reader.readexactly(_REPLY.size))
+        header = await reader.readexactly(_REPLY.size)
+        count, before, after, wait_ms, refused, *conditions = _REPLY.unpack(header)
         if not self._in_flight or count != self._in_flight[0].count_keys:
             raise FormatError("a reply does not match its request")
         body = await reader.readexactly(before + after + count)
         tokens = body[:before], body[before : before + after]
-        return Reply(body[before + after :], tokens, Queueing(wait_ms, refused))
+        return Reply(body[before + after :], tokens, Queueing(wait_ms, refused), Conditions(*conditions))
 
     def _finish(self, reply: Reply | None) -> None:
         sent = self._in_flight.popleft()

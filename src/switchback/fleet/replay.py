@@ -1,19 +1,30 @@
 """What no live fleet can know: the same traffic again, under always-control and always-treatment."""
 
-from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from switchback.fleet import autoscaler, layout
-from switchback.fleet.cache import Policy
+from switchback.fleet.cache import Policy, parse_policy
 from switchback.fleet.cache_node import cache_of, keys_file, warm_cache
-from switchback.fleet.latency import BACKEND_ERRORS, BACKEND_MS, pool_queueing, work_ms
+from switchback.fleet.latency import (
+    BACKEND_ERRORS,
+    BACKEND_MS,
+    FAILURE_MS,
+    DatabaseUse,
+    database_ms,
+    pool_queueing,
+    work_ms,
+)
+from switchback.fleet.settings import read_settings
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.traffic import scramble
 
 CHUNK_REQUESTS = 50_000
+LAUNCH_TURNOVERS = 40
+"""A full launch serves this many requests for each key of a cache to settle, and as many to be measured."""
 LRU_MISS_RATE = 0.486
 """Of the default cache and traffic. A pool near saturation is sensitive to the third digit."""
 
@@ -36,13 +47,16 @@ def treated(sessions: NDArray[np.int64], spec: FleetSpec) -> NDArray[np.int64]:
     return scramble(sessions, spec.seed + 1) & 1
 
 
-def replay(spec: FleetSpec, cluster: layout.Cluster, control: Policy, treatment: Policy) -> Replayed:
-    """Serve the run's requests to a cluster, with its sessions split between two policies.
+def replay(
+    spec: FleetSpec, cluster: layout.Cluster, control: Policy, treatment: Policy, count: int | None = None
+) -> Replayed:
+    """Serve the run's requests to a cluster, or `count` of them, with sessions split between two policies.
 
     All sessions share the caches. Give one policy twice for a full launch of it.
     """
     caches = [warm_cache(spec, layout.CachePlan(cluster, number)) for number in range(cluster.cache_nodes)]
-    traffic, count = spec.traffic(cluster.number, cluster.cache_nodes), spec.arrived(cluster.rate, spec.ticks)
+    traffic = spec.traffic(cluster.number, cluster.cache_nodes)
+    count = count or spec.arrived(cluster.rate, spec.ticks)
     replayed = Replayed(np.empty(count, np.uint8), np.empty(count, np.int64))
     for first in range(0, count, CHUNK_REQUESTS):
         keys, sessions = traffic.requests(first, min(CHUNK_REQUESTS, count - first))
@@ -59,6 +73,26 @@ def hit_rate(spec: FleetSpec, policy: Policy) -> float:
     """Of the whole fleet, with that policy always on."""
     runs = [replay(spec, cluster, policy, policy).hits for cluster in layout.clusters(spec)]
     return float(np.concatenate(runs).mean())
+
+
+def full_launch(spec: FleetSpec, given: Mapping[str, Any]) -> dict[str, float]:
+    """The mean of each metric at the stated rate, once every cluster has settled on these settings."""
+    settings, means = read_settings(given), np.zeros(3)
+    backend_ms = database_ms([DatabaseUse(spec.rate, settings.query_cost)])
+    for cluster in (clusters := layout.clusters(spec)):
+        miss = 1 - _settled_hit_rate(spec, cluster, parse_policy(settings.policy))
+        wait_ms, refused = pool_queueing(settings.pool_size, miss)
+        latency_ms = work_ms(autoscaler.TARGET_UTILIZATION) + miss * (backend_ms + wait_ms)
+        served = np.array([latency_ms, 1 - miss, miss * min(1.0, BACKEND_ERRORS + refused)])
+        failed = np.array([FAILURE_MS, 1 - miss, 1])
+        means += cluster.rate * (served + settings.fail_share * (failed - served))
+    means /= sum(cluster.rate for cluster in clusters)
+    return dict(zip(("latency_ms", "hit", "error"), means.tolist(), strict=True))
+
+
+def _settled_hit_rate(spec: FleetSpec, cluster: layout.Cluster, policy: Policy) -> float:
+    count = 2 * LAUNCH_TURNOVERS * spec.cache_keys * cluster.cache_nodes
+    return float(replay(spec, cluster, policy, policy, count).hits[count // 2 :].mean())
 
 
 def served_hits(spec: FleetSpec, plan: layout.CachePlan, policy: Policy) -> tuple[int, int]:

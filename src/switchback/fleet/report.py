@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from switchback.fleet.tally import LATENCY_UNITS_PER_MS, Cell, Sums, Tally
+from switchback.fleet.turnover import Cause
 from switchback.schedule.versions import History
 
 
@@ -62,7 +63,25 @@ class NodeCounts(msgspec.Struct, frozen=True, kw_only=True):
     end: int
     opened: int
     retired: int
+    """Scaled in. With the next three, these are all that left before the end."""
+    deployed: int
+    vanished: int
+    crashed: int
     cache: int
+
+
+class LostNode(msgspec.Struct, frozen=True, kw_only=True):
+    """One whose disk went while its stream was open. Seals may name these as missing, and no others."""
+
+    cluster: str
+    node: str
+    stream: str
+    cause: Cause
+    """If that is an orderly stop, no server answered in the time that the stop allows."""
+    at_us: int
+    recorded: int
+    lost: int
+    """Never answered. The servers have none of them, or those whose answer was on its way."""
 
 
 class FleetReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -72,6 +91,8 @@ class FleetReport(msgspec.Struct, frozen=True, kw_only=True):
     acknowledged: int
     late: int
     dropped: int
+    lost: int
+    """Unanswered when their node's disk went: see `lost_nodes`."""
     unanswered: int
     """Still in the spools when the nodes gave up waiting."""
     offered: int
@@ -94,6 +115,7 @@ class FleetReport(msgspec.Struct, frozen=True, kw_only=True):
     cores: float
     spool_dir: str | None
     """Where the unanswered measurements are."""
+    lost_nodes: list[LostNode]
     by_cluster: dict[str, int]
     accounts: list[Account]
 

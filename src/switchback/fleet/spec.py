@@ -28,6 +28,8 @@ _LIMITS = {
     "seed": (0, 2**63),
     "day_s": (1, 1e8),
     "autoscale_s": (0, 1e8),
+    "deploys": (0, 100_000),
+    "vanish": (0, 1),
     "cache_keys": (50, 1_000_000),
     "processes": (1, 4096),
     "clock_spread_s": (0, 1e8),
@@ -54,6 +56,12 @@ class FleetSpec(msgspec.Struct, frozen=True, kw_only=True):
     day_s: float = 86_400
     autoscale_s: float = 10
     """How far back the autoscaler looks. 0 turns it off."""
+    deploys: int | None = None
+    """How many times every app node is replaced in the run. None is a real fleet's pace: see `turnover`."""
+    vanish: float | None = None
+    """The share of `nodes` that vanishes with its disks in the run. None is a real fleet's pace."""
+    steady: bool = False
+    """No node is deployed or vanishes, and one that is scaled in first waits for all its answers."""
     cache_keys: int = CASE_A_KEYS
     """In each cache node. The traffic's working set and the fading of counts scale with it."""
     processes: int | None = None
@@ -105,6 +113,8 @@ class FleetSpec(msgspec.Struct, frozen=True, kw_only=True):
                 raise InputError(f"The fleet's {name} must be from {low:,} to {high:,.0f}, not {value}.")
         if self.nodes < self.clusters:
             raise InputError(f"{self.clusters} clusters need at least as many nodes, not {self.nodes}.")
+        if self.steady and (self.deploys or self.vanish):
+            raise InputError("A steady fleet has no deploys and loses no machines. Give one or the other.")
         if self.one_each and self.processes is not None:
             raise InputError("Give either a number of processes or one process for each node, not both.")
         if not 0 <= self.index < max(1, len(self.machines)):

@@ -22,6 +22,7 @@ from switchback.errors import InputError, SwitchbackError, UnavailableError
 from switchback.fleet import layout, report
 from switchback.fleet.autoscaler import Autoscaler
 from switchback.fleet.child import Child
+from switchback.fleet.latency import database_ms
 from switchback.fleet.messages import NOTICE_TICKS, Orders, Setup, Staffing, Status
 from switchback.fleet.spec import TICK_S, FleetSpec
 from switchback.fleet.tally import Tally
@@ -157,7 +158,8 @@ class Fleet:
         return max(0, int((time.monotonic() - self._start_s) / TICK_S) + NOTICE_TICKS)
 
     def _orders(self) -> Orders:
-        return Orders(self._start_s, self._end_tick, self._staffing, self._histories)
+        backend_ms = database_ms([use for status in self._statuses() for use in status.database_uses])
+        return Orders(self._start_s, self._end_tick, self._staffing, self._histories, backend_ms)
 
     def _spawn(self, listeners: Mapping[layout.CachePlan, int]) -> None:
         """Start every process that has a node to run."""
@@ -231,7 +233,7 @@ class Fleet:
         return sum(staffing.nodes for staffing in self._staffing.values())
 
     def _statuses(self) -> list[Status]:
-        return [child.status for child in self._children.values() if child.status]
+        return [child.status for child in list(self._children.values()) if child.status]
 
     def _counts(self) -> Counter[str]:
         return sum((status.counts for status in self._statuses()), Counter())
@@ -246,7 +248,8 @@ class Fleet:
         finally:
             for child in self._children.values():
                 child.kill()
-        if self.spec.spool_dir is None and not any(p.is_file() for p in Path(self._spool_dir).rglob("*")):
+        spooled = (path.is_file() for path in Path(self._spool_dir).rglob("[!.]*"))
+        if self.spec.spool_dir is None and not any(spooled):
             shutil.rmtree(self._spool_dir)
 
     def _report(self, start_s: float) -> report.FleetReport:
@@ -255,11 +258,15 @@ class Fleet:
         taken_s = max(duration_s, *(status.loaded_until_s - start_s for status in statuses), 0)
         cpu_s = sum(status.cpu_s for status in statuses)
         first, least, most = self._sizes
+        outcomes = [child.outcome for child in self._children.values() if child.outcome]
+        lost_nodes = [node for outcome in outcomes for node in outcome.lost_nodes]
+        left = counts["scale_in"] + counts["deploy"] + counts["vanished"] + counts["crashed"]
         return report.FleetReport(
             recorded=counts["recorded"],
             acknowledged=counts["acknowledged"],
             late=counts["late"],
             dropped=counts["dropped"],
+            lost=counts["lost"],
             unanswered=_unanswered(counts),
             offered=counts["offered"],
             shed=counts["shed"],
@@ -273,9 +280,12 @@ class Fleet:
                 start=first,
                 least=least,
                 most=most,
-                end=counts["opened"] - counts["retired"],
+                end=counts["opened"] - left,
                 opened=counts["opened"],
-                retired=counts["retired"],
+                retired=counts["scale_in"],
+                deployed=counts["deploy"],
+                vanished=counts["vanished"],
+                crashed=counts["crashed"],
                 cache=sum(len(plan.caches) for plan in self._plans),
             ),
             slowest_join_s=max((status.slowest_join_s for status in statuses), default=0.0),
@@ -283,13 +293,14 @@ class Fleet:
             cpu_s=cpu_s,
             cores=cpu_s / taken_s,
             spool_dir=self._spool_dir if _unanswered(counts) else None,
+            lost_nodes=sorted(lost_nodes, key=lambda node: node.at_us),
             by_cluster=dict(sorted(self.tally.by_cluster.items())),
             accounts=report.accounts(self.tally, self._histories),
         )
 
 
 def _unanswered(counts: Counter[str]) -> int:
-    return counts["recorded"] - counts["acknowledged"] - counts["late"] - counts["dropped"]
+    return counts["recorded"] - sum(counts[fate] for fate in ("acknowledged", "late", "dropped", "lost"))
 
 
 def _allow_many_files() -> None:

@@ -62,7 +62,7 @@ class Worker:
         self._node_counts = self._nodes.counts()
         diaries = self._nodes.witness.diaries if self._nodes.witness else []
         with contextlib.suppress(OSError):
-            self._supervisor.send(Outcome(self._status(), self._tally, diaries))
+            self._supervisor.send(Outcome(self._status(), self._tally, diaries, self._nodes.lost))
 
     def _make_lane(self, plan: LanePlan) -> Lane:
         setup, cluster = self._setup, plan.group.cluster
@@ -140,6 +140,8 @@ class Worker:
         self._tally.learn(orders.histories or ())
         for lane in self._lanes:
             lane.staffing = orders.staffing[lane.cluster.name]
+        for cache in self._caches:
+            cache.backend_ms = orders.backend_ms
 
     def _end_at(self, tick: int) -> None:
         self._end_tick = min(self._end_tick, tick)
@@ -153,6 +155,7 @@ class Worker:
         links = [link for lane in self._lanes for link in lane.links]
         return Status(
             counts=sum((lane.counts for lane in self._lanes), self._node_counts),
+            database_uses=[cache.database_use for cache in self._caches],
             loads=dict(loads),
             node_problems=self._nodes.problems() if self._start_s is None else [],
             unreached_caches=frozenset(link.address for link in links if not link.connected),
