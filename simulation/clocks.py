@@ -22,3 +22,6 @@ class SimulatedClock:
 
     def wall_us(self) -> int:
         return true_us() + self.wall_error_us
+
+    def boot(self) -> str:
+        return str(self.booted_us)

@@ -36,12 +36,20 @@ class Clock(Protocol):
     def wall_us(self) -> int: ...
 
 
+class ServerClock(Clock, Protocol):
+    def boot(self) -> str:
+        """Changes whenever the monotonic clock starts again. Empty if that cannot be known."""
+
+
 class SystemClock:
     def monotonic_us(self) -> int:
         return time.clock_gettime_ns(MONOTONIC_CLOCK_ID) // 1000
 
     def wall_us(self) -> int:
         return time.time_ns() // 1000
+
+    def boot(self) -> str:
+        return boot_id()
 
 
 class Interval(NamedTuple):

@@ -131,3 +131,98 @@ async def test_time_does_not_go_back_while_a_refused_request_could_still_arrive_
     assert not world.histories()
     await asyncio.sleep(15)
     assert errors_us(world)[0] < -7 * SECOND_US
+
+
+DAY_US = 24 * 3600 * SECOND_US
+
+
+def step_clocks(world, by_us):
+    for machine in world.install.machines.values():
+        machine.clock.wall_error_us += by_us
+
+
+async def long_experiment(servers):
+    world = await started(servers)
+    await world.users.write(
+        "create", world.experiment("alpha", ["cache-01"], block_us=1200 * SECOND_US, blocks=1008)
+    )
+    await asyncio.sleep(5)
+    return world
+
+
+async def restart(world, down_s=0, step_us=0, reboot=False):
+    for machine in world.install.machines.values():
+        machine.server.process.kill()
+        machine.clock.booted_us += reboot * 77 * SECOND_US
+    await asyncio.sleep(down_s)
+    step_clocks(world, step_us)
+    for machine in world.install.machines.values():
+        machine.start()
+
+
+async def has_time(world):
+    cores = [machine.server.core for machine in world.install.machines.values()]
+    await world.until("there is time", lambda: all(core.time.now() for core in cores), 30, 0.1)
+
+
+@pytest.mark.parametrize("servers", [1, 3])
+@pytest.mark.parametrize(
+    ("step_us", "lasts_s"), [(30 * DAY_US, 5), (30 * DAY_US, 100), (600 * SECOND_US, 100)]
+)
+@simulated
+async def test_clocks_that_are_ahead_skip_no_block(servers, step_us, lasts_s):
+    world = await long_experiment(servers)
+    step_clocks(world, step_us)
+    assert await worst_error_us(world, lasts_s) < 100_000
+    step_clocks(world, -step_us)
+    assert await worst_error_us(world, 5) < 100_000
+
+
+@simulated
+async def test_a_brief_step_moves_nothing_between_experiments_either():
+    world = await started(1)
+    step_clocks(world, 30 * DAY_US)
+    assert await worst_error_us(world, 5) < 10_000
+
+
+@pytest.mark.parametrize("servers", [1, 3])
+@pytest.mark.parametrize("step_us", [30 * DAY_US, 600 * SECOND_US, -DAY_US])
+@simulated
+async def test_a_restart_carries_on_by_the_monotonic_clock(servers, step_us):
+    world = await long_experiment(servers)
+    await restart(world, 60, step_us)
+    await has_time(world)
+    assert await worst_error_us(world, 30) < 100_000
+
+
+@pytest.mark.parametrize(("servers", "step_us"), [(1, 30 * DAY_US), (3, 30 * DAY_US), (1, 3600 * SECOND_US)])
+@simulated
+async def test_a_reboot_waits_out_a_clock_that_is_briefly_wrong(servers, step_us):
+    world = await long_experiment(servers)
+    await restart(world, 60, step_us, reboot=True)
+    await asyncio.sleep(5)
+    step_clocks(world, -step_us)
+    await has_time(world)
+    assert await worst_error_us(world, 5) < 100_000
+
+
+@simulated
+async def test_after_a_reboot_with_a_clock_that_stays_far_ahead_the_experiment_resumes_where_it_was():
+    world = await long_experiment(1)
+    await restart(world, 0, 30 * DAY_US, reboot=True)
+    await has_time(world)
+    assert await worst_error_us(world, 60) < 30 * SECOND_US
+
+
+@pytest.mark.parametrize("servers", [1, 3])
+@simulated
+async def test_an_operator_can_accept_a_jump_once(servers):
+    world = await long_experiment(servers)
+    step_clocks(world, 600 * SECOND_US)
+    await asyncio.sleep(3)
+    core = world.install.machines[NAMES[servers - 1]].server.core
+    await core.membership.accept(core.time.wanted_jump())
+    await asyncio.sleep(4)
+    step_clocks(world, 600 * SECOND_US)
+    await asyncio.sleep(40)
+    assert all(abs(error_us - 600 * SECOND_US) < 100_000 for error_us in errors_us(world))

@@ -25,6 +25,7 @@ COMMANDS = {
     "backup": ("backup", "Copy a running install into a folder."),
     "restore": ("backup", "Fill an empty install from a backup."),
     "status": ("status", "Show the servers and their health."),
+    "clock": ("clock", "Compare fleet time with the servers' clocks, or make it follow them."),
     "retention": ("retention", "Show or set how long raw measurements are kept."),
     "credentials": ("credentials", "Issue, list, rotate and revoke credentials."),
     "plan": ("plan", "Work out how long an experiment must run."),

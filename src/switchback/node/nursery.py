@@ -8,6 +8,7 @@ import os
 import re
 import time
 from collections import defaultdict
+from collections.abc import Set
 from itertools import count
 from pathlib import Path
 
@@ -19,7 +20,7 @@ from switchback.node.proof import MARKER, Proof, is_local, leave_marker, proof_o
 from switchback.node.surroundings import Surroundings
 from switchback.node.usage import BLOCK_BYTES, Usage
 
-__all__ = ["SPOOL_VARIABLE", "adopt_orphans", "boot_id", "new_folder", "nursery_path"]
+__all__ = ["SPOOL_VARIABLE", "adopt_orphans", "boot_id", "finish_orphans", "new_folder", "nursery_path"]
 
 SPOOL_VARIABLE = "SWITCHBACK_SPOOL"
 SEARCH_INTERVAL_S = 3.0
@@ -66,9 +67,9 @@ async def adopt_orphans(nursery: Path, surroundings: Surroundings, phase: float 
     search = _Search(nursery, surroundings)
     try:
         for number in count():
-            search.look(thorough=number % THOROUGH_EVERY == 0)
+            crowded = search.look(thorough=number % THOROUGH_EVERY == 0)
             await _recount(nursery.parent)
-            if len(search.adoptions) < MAX_ADOPTIONS:
+            if not crowded:
                 # A moment early, or else the cut's timer would come first and leave this one to wake again.
                 pause_s = SEARCH_INTERVAL_S - (loop.time() - phase + _EARLY_S) % 1
             else:
@@ -80,6 +81,17 @@ async def adopt_orphans(nursery: Path, surroundings: Surroundings, phase: float 
         raise
 
 
+async def finish_orphans(nursery: Path, surroundings: Surroundings) -> None:
+    """Return once this process has done what it can for every orphan that is there now."""
+    search, tried = _Search(nursery, surroundings), set[str]()
+    while True:
+        crowded = search.look(thorough=True, without=tried)
+        tried |= {folder.path.name for folder in search.adoptions.values()}
+        await asyncio.gather(*(task for task in asyncio.all_tasks() if task.get_name() == str(nursery)))
+        if not crowded:
+            return
+
+
 class _Search:
     def __init__(self, nursery: Path, surroundings: Surroundings) -> None:
         self.adoptions: dict[asyncio.Task[None], DiskFolder] = {}
@@ -88,8 +100,9 @@ class _Search:
         self._left: dict[str, float] = {}
         """Spools with which nothing more can be done unless they change, and when they last did."""
 
-    def look(self, thorough: bool) -> None:
-        by_process = _spools_by_process(self._nursery)
+    def look(self, thorough: bool, without: Set[str] = frozenset()) -> bool:
+        """True if it could take no more."""
+        by_process = _spools_by_process(self._nursery, without)
         self._left = {name: self._left[name] for names in by_process for name in names if name in self._left}
         for names in by_process:
             # A process's streams die together, so one lock usually tells for all of them.
@@ -97,47 +110,55 @@ class _Search:
             if self._adopt(names.pop()) or thorough:
                 for name in names:
                     self._adopt(name)
+        return len(self.adoptions) >= MAX_ADOPTIONS
 
     def _adopt(self, name: str) -> bool:
         """False if the lock was not to be had."""
         if len(self.adoptions) >= MAX_ADOPTIONS or not (folder := _claim(self._nursery / name)):
             return False
-        task = asyncio.create_task(self._finish(folder))
+        if not self._worth_reading(folder):
+            folder.release()
+            return True
+        task = asyncio.create_task(self._finish(folder), name=str(self._nursery))
         self.adoptions[task] = folder
         task.add_done_callback(lambda _: self.adoptions.pop(task).release())
         return True
 
-    async def _finish(self, folder: DiskFolder) -> None:
-        name = folder.path.name
-        pid, stream = name.split("-")
+    def _worth_reading(self, folder: DiskFolder) -> bool:
         try:
             changed_s = folder.changed_s()
             still_s = abs(time.time() - changed_s)
-            if self._left.get(name) == changed_s and still_s < ABANDONED_S:
-                return
-            proof = proof_of_death(folder, pid, stream)
-            ours = proof is Proof.DIED or is_local(folder)
-            if still_s < IN_USE_S and not ours:
-                return
-            orphan = Orphan(self._surroundings, folder, stream, boot_id(), proof)
+            if self._left.get(folder.path.name) == changed_s:
+                return time.time() - changed_s >= ABANDONED_S
+            return still_s >= IN_USE_S or is_local(folder) or proof_of_death(folder) is Proof.DIED
+        except OSError:
+            return False
+
+    async def _finish(self, folder: DiskFolder) -> None:
+        name = folder.path.name
+        try:
+            changed_s = folder.changed_s()
+            orphan = Orphan(self._surroundings, folder, name[-32:], boot_id(), proof_of_death(folder))
             delivered = await orphan.finish()
-            if (delivered and (ours or orphan.known_dead)) or still_s >= ABANDONED_S:
+            abandoned = time.time() - folder.changed_s() >= ABANDONED_S
+            if (delivered and (orphan.known_dead or is_local(folder))) or abandoned:
                 folder.destroy()
             else:
                 self._left[name] = changed_s
         except NewerFormatError as error:
-            _log.warning("Leaving the spool %s alone: %s", folder.path, error)
+            if name not in self._left:
+                _log.warning("Leaving the spool %s alone: %s", folder.path, error)
             self._left[name] = changed_s
         except Exception as error:  # The next search tries again, and other spools are not held up.
             _log.warning("Cannot deliver the spool %s just now: %r", folder.path, error)
 
 
-def _spools_by_process(nursery: Path) -> list[list[str]]:
+def _spools_by_process(nursery: Path, without: Set[str]) -> list[list[str]]:
     """Those that this process holds are left out."""
     found = defaultdict(list)
     held = {folder.path.name for folder in DiskFolder.held.copy() if folder.path.parent == nursery}
     with contextlib.suppress(OSError):
-        if names := set(os.listdir(nursery)) - held:
+        if names := set(os.listdir(nursery)) - held - without:
             make_private(nursery.parent)
         for name in sorted(names):
             if match := _SPOOL_NAME.fullmatch(name):

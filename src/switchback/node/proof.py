@@ -41,10 +41,11 @@ def leave_marker(folder: DiskFolder) -> None:
     folder.append("-".join(("home", *_home(folder))), b"")
 
 
-def proof_of_death(folder: DiskFolder, pid: str, stream: str) -> Proof:
+def proof_of_death(folder: DiskFolder) -> Proof:
     """The caller holds the folder's lock."""
     marker = next(filter(None, map(MARKER.fullmatch, folder.names())), None)
     if marker is None:
+        pid, stream = folder.path.name.split("-")
         return Proof.NONE if stream in _read(Path("/proc", pid, "maps")) else Proof.DIED_IF_SAME_BOOT
     then, now = _Home(*marker.groups()), _home(folder)
     if not now.boot or then.inode != now.inode:

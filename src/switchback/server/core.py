@@ -42,6 +42,7 @@ class Core:
         self.time = FleetTime(membership, clock, ask_time, copies_needed)
         self.catalog = Catalog(meta, self.time.now, first_tokens)
         self.time.may_rewind_to = self.catalog.at_rest_since
+        self.time.histories = lambda: self.catalog.histories.values() if self.catalog.revision else None
         self.placement = Placement(membership, self.time, self.catalog, meta, segments, clock)
         self.committer = Committer(
             self.placement, membership, self.time, self.catalog, meta, segments, credit, self.meters, clock

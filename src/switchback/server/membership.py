@@ -14,7 +14,7 @@ from typing import Literal
 
 import msgspec
 
-from switchback.clock import SECOND_US, Clock, Interval
+from switchback.clock import SECOND_US, Interval, ServerClock
 from switchback.storage.carpool import Carpool
 from switchback.storage.meta import MetaStore
 from switchback.storage.segments import Peer
@@ -22,6 +22,7 @@ from switchback.wire.frames import decode
 
 SERVERS = "servers/"
 TIME = "time"
+ACCEPTED_JUMP = "accepted-jump"
 BEAT_US = 500_000
 """The longest that a beat waits for a commit to ride with."""
 DEAD_AFTER_US = 1_500_000
@@ -39,6 +40,21 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     streams: int
     catching_up: bool = False
     offered_to: str | None = None
+
+
+class Bookmark(msgspec.Struct, frozen=True, array_like=True):
+    """Fleet time at one reading of a server's monotonic clock, to carry on from after a restart."""
+
+    boot: str
+    monotonic_us: int
+    fleet_us: int
+
+
+class Jump(msgspec.Struct, frozen=True):
+    """Of fleet time."""
+
+    from_us: int
+    by_us: int
 
 
 class Beat(msgspec.Struct, frozen=True, kw_only=True):
@@ -61,6 +77,7 @@ class Beat(msgspec.Struct, frozen=True, kw_only=True):
     shards: dict[str, Holding] = {}
     at_us: int | None = None
     """Fleet time when it was made."""
+    bookmark: Bookmark | None = None
 
 
 @dataclass
@@ -83,7 +100,7 @@ def decode_beat(data: bytes) -> Beat:
 
 
 class Membership:
-    def __init__(self, identity: Beat, meta: MetaStore, clock: Clock) -> None:
+    def __init__(self, identity: Beat, meta: MetaStore, clock: ServerClock) -> None:
         self.name = identity.name
         self.worker_of = identity.worker_of
         self.members: dict[str, Member] = {}
@@ -93,6 +110,10 @@ class Membership:
         """Servers that did not answer when last asked for the time, or said that they were cut off."""
         self.reached_us = 0
         """Fleet time at the last beat of any server that knew it."""
+        self.bookmark: Bookmark | None = None
+        """This server's latest, perhaps from before it restarted."""
+        self.accepted_jump: Jump | None = None
+        """The last that an operator accepted."""
         self._identity = identity
         self.carpool = Carpool(meta, BEAT_US / SECOND_US)
         self._clock = clock
@@ -130,6 +151,12 @@ class Membership:
     ) -> None:
         if not self.fresh:
             self._since_revision = 0
+        if now is not None:
+            self.bookmark = Bookmark(self._clock.boot(), self._clock.monotonic_us(), now.middle_us)
+        elif self._beat_us is None:
+            key = SERVERS + self.name
+            last = (await self.carpool.ride({}, [key], hurry=True)).entries.get(key)
+            self.bookmark = decode_beat(last.value).bookmark if last else None
         beat = msgspec.structs.replace(
             self._identity,
             since_revision=self._since_revision,
@@ -139,14 +166,17 @@ class Membership:
             stopped=stopped,
             shards=shards,
             at_us=now.middle_us if now else None,
+            bookmark=self.bookmark,
         )
         sent_us = self._clock.monotonic_us()
         gap_us = int(min(self.silent_us(), DEAD_AFTER_US))
         put = {SERVERS + self.name: msgspec.msgpack.encode(beat)}
         if now is not None:
             put[TIME] = str(now.middle_us).encode()
-        outcome = await self.carpool.ride(put, [SERVERS, TIME], hurry=hurry or not self.fresh)
+        outcome = await self.carpool.ride(put, [SERVERS, TIME, ACCEPTED_JUMP], hurry=hurry or not self.fresh)
         self.reached_us = int(outcome.entries[TIME].value) if TIME in outcome.entries else 0
+        if accepted := outcome.entries.get(ACCEPTED_JUMP):
+            self.accepted_jump = msgspec.json.decode(accepted.value, type=Jump)
         self._beat_us = sent_us
         self._since_revision = self._since_revision or outcome.revision
         members = {}
@@ -167,6 +197,9 @@ class Membership:
             members[name] = member
         self.members = members
         self.servers = {name: member for name, member in members.items() if not member.beat.worker_of}
+
+    async def accept(self, jump: Jump) -> None:
+        await self.carpool.ride({ACCEPTED_JUMP: msgspec.json.encode(jump)}, [], hurry=True)
 
     def _is_unanswering(self, beat: Beat) -> bool:
         return (beat.worker_of or beat.name) in self.unanswering
