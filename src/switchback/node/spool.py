@@ -48,6 +48,8 @@ class Spool:
         self.backlog = Backlog(folder, limit_bytes * 13 // 16)
         self.acknowledged = self.late = self.dropped = 0
         self.grants: tuple[ExperimentGrant, ...] = ()
+        self._unproven = 0
+        """Acknowledged in answers that were cut short, which have no checksum, since the last whole one."""
         self._fix: Fix | None = None
         self._share_bytes = limit_bytes // 16
         folder.limit_bytes = limit_bytes
@@ -180,6 +182,7 @@ class Spool:
     def answer(self, ack: Ack) -> None:
         """Only batches that the chain of checksums leads back to are known to be stored."""
         late = {answer.seq: answer.count for answer in ack.late}
+        acknowledged_before = self.acknowledged
         unchecked = self._checksum_before(ack.next_seq) is None
         while (entry := self.backlog.first()) and entry.seq < ack.next_seq:
             if unchecked or entry.seq < ack.unbroken_from:
@@ -189,6 +192,10 @@ class Spool:
             self.late += late_count
             self.acknowledged += entry.count - late_count
             self.backlog.remove(entry)
+        if ack.checksum is not None:
+            self._unproven = 0
+        elif late:
+            self._unproven += self.acknowledged - acknowledged_before
         if not self.backlog.entries and self.backlog.room_bytes < 8 * self._share_bytes:
             self.log([])  # The newest record is always kept, so make it a small one.
 
@@ -201,6 +208,8 @@ class Spool:
         floor_us = first.floor_us if first else old.watermark_us or 0
         from_us = min(max(floor_us - self._offset_us, self.origin.born_us), now_us)
         dropped_before = self.dropped
+        self.acknowledged -= self._unproven
+        self.dropped, self._unproven = self.dropped + self._unproven, 0
         while entry := self.backlog.first():
             self.discard(entry)
         self.origin = msgspec.structs.replace(self.origin, stream=stream, born_us=from_us)

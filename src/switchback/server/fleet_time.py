@@ -175,7 +175,7 @@ class FleetTime:
         reached_us, bookmark = self._membership.reached_us, self._membership.bookmark
         if (
             bookmark
-            and bookmark.boot == self._clock.boot() != ""
+            and bookmark.boot == self._membership.boot != ""
             and abs(reached_us - bookmark.fleet_us) < _START_AGREE_US  # Or else the others ran on without us.
         ):
             return max(reached_us, bookmark.fleet_us + now_us - bookmark.monotonic_us)

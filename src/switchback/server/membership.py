@@ -16,6 +16,7 @@ import msgspec
 
 from switchback.clock import SECOND_US, Interval, ServerClock
 from switchback.storage.carpool import Carpool
+from switchback.storage.log import FORMAT
 from switchback.storage.meta import MetaStore
 from switchback.storage.segments import Peer
 from switchback.wire.frames import decode
@@ -78,6 +79,8 @@ class Beat(msgspec.Struct, frozen=True, kw_only=True):
     at_us: int | None = None
     """Fleet time when it was made."""
     bookmark: Bookmark | None = None
+    log_format: int = 1
+    """The newest format of a shard's log that it can read."""
 
 
 @dataclass
@@ -120,6 +123,10 @@ class Membership:
         self._beat_us: int | None = None
         self._since_revision = 0
 
+    @property
+    def boot(self) -> str:
+        return self._clock.boot()
+
     def silent_us(self) -> float:
         """How long ago our last beat was sent."""
         return float("inf") if self._beat_us is None else self._clock.monotonic_us() - self._beat_us
@@ -152,7 +159,7 @@ class Membership:
         if not self.fresh:
             self._since_revision = 0
         if now is not None:
-            self.bookmark = Bookmark(self._clock.boot(), self._clock.monotonic_us(), now.middle_us)
+            self.bookmark = Bookmark(self.boot, self._clock.monotonic_us(), now.middle_us)
         elif self._beat_us is None:
             key = SERVERS + self.name
             last = (await self.carpool.ride({}, [key], hurry=True)).entries.get(key)
@@ -167,6 +174,7 @@ class Membership:
             shards=shards,
             at_us=now.middle_us if now else None,
             bookmark=self.bookmark,
+            log_format=FORMAT,
         )
         sent_us = self._clock.monotonic_us()
         gap_us = int(min(self.silent_us(), DEAD_AFTER_US))
