@@ -46,15 +46,18 @@ def call(url, body=None, **headers):
 
 
 class Cache:
-    def __init__(self, rig):
+    def __init__(self, rig, *lines):
+        """`lines` are added to its file."""
         self._rig, self.port = rig, free_port()
         self.url = f"valkey://127.0.0.1:{self.port}"
         self.client = redis.Redis("127.0.0.1", self.port, decode_responses=True)
+        self.file = rig.folder / f"cache-{self.port}.conf"
+        own = f"port {self.port}", f"dbfilename {self.port}.rdb", f"maxmemory-policy {LRU}"
+        self.file.write_text("\n".join(["bind 127.0.0.1", 'save ""', *own, *lines, ""]))
         self.start()
 
     def start(self):
-        options = "--bind", "127.0.0.1", "--port", self.port, "--save", "", "--maxmemory-policy", LRU
-        self.process = self._rig.start(program("valkey-server"), *options, stdout=subprocess.DEVNULL)
+        self.process = self._rig.start(program("valkey-server"), self.file, stdout=subprocess.DEVNULL)
         until(self.policy)
 
     def kill(self):
@@ -67,18 +70,21 @@ class Cache:
 
 
 class Agent:
-    def __init__(self, rig, *options):
-        self._rig, self._options = rig, options
+    def __init__(self, rig, *options, under=()):
+        """`under` is a command that runs it."""
+        self._rig, self._options, self._under = rig, options, under
         self.log = rig.folder / f"agent-{len(rig.processes)}.log"
         self.start()
 
     def start(self):
         starts = self.said().count("keeps its state")
         with self.log.open("a") as log:
-            self.process = self._rig.start(BIN / "switchback", "agent", *self._options, stderr=log)
+            self.process = self._rig.start(
+                *self._under, BIN / "switchback", "agent", *self._options, stderr=log
+            )
         until(lambda: self.process.poll() is not None or self.said().count("keeps its state") > starts)
         assert self.process.poll() is None, self.said()
-        self._rig.strays += psutil.Process(self.process.pid).children()
+        self._rig.strays += psutil.Process(self.process.pid).children(recursive=True)
         if ports := re.findall(r"Listening on (\S+)", self.said()):
             self.url = ports[-1]
             until(lambda: call(f"{self.url}/health")[0] != 503)
@@ -103,7 +109,7 @@ class Rig:
     def close(self):
         for process in self.processes:
             if process.poll() is None:
-                self.strays += psutil.Process(process.pid).children()
+                self.strays += psutil.Process(process.pid).children(recursive=True)
         for process in self.processes + self.strays:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
@@ -112,14 +118,16 @@ class Rig:
         for log in self.folder.glob("agent-*.log"):
             print(f"--- {log}\n{log.read_text()}")
 
-    def create(self, name="e", block="1h", arms=POLICIES, metrics=("x",), lease="15m", clusters=("a", "b")):
+    def create(
+        self, name="e", block="1h", arms=POLICIES, metrics=("x",), lease="15m", clusters=("a", "b"), more=""
+    ):
         """Return the cluster that starts on treatment."""
         for lead_s in (2, 5, 15):
             start = datetime.fromtimestamp(time.time() + lead_s, UTC).isoformat()
             (file := self.folder / f"{name}.toml").write_text(
                 f'name = "{name}"\nclusters = {json.dumps(clusters)}\nstart = {start}\nblock = "{block}"\n'
                 f'washout = "0"\nduration = "4h"\nhold = "none"\nseed = 1\nlease = "{lease}"\n'
-                f'primary = "{metrics[0]}"\n[arms]\n{arms}\n[metrics]\n'
+                f'primary = "{metrics[0]}"\n{more}\n[arms]\n{arms}\n[metrics]\n'
                 + "".join(f'{metric}.better = "higher"\n' for metric in metrics)
             )
             if (created := self.cli("create", file, check=False)).returncode == 0:
@@ -130,6 +138,9 @@ class Rig:
 
     def json(self, *arguments):
         return json.loads(self.cli(*arguments, "--json").stdout)
+
+    def troubles(self):
+        return {each["cache"]: each["trouble"] for each in self.json("status")["caches"]}
 
     def sealed_past(self, name, cluster, time_s):
         def blocks():

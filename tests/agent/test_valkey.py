@@ -13,10 +13,11 @@ import pytest
 
 import switchback
 from switchback.agent.actuator import ActuatorError
+from switchback.agent.debt import Debt
 from switchback.agent.home import Home
 from switchback.agent.targets import ValkeyTarget
 from switchback.agent.valkey import DEFAULT_PARAMETERS, Valkey
-from switchback.agent.watchdog import Orders, Watchdog
+from switchback.agent.watchdog import Duty, Orders, Watchdog
 from tests.agent.rig import LFU, LRU, Agent
 from tests.waiting import until
 
@@ -39,12 +40,12 @@ def test_control_returns_however_the_agent_ends(rig, cache, number):
 
 def test_a_lock_that_outlives_its_agent_is_not_taken_for_a_new_agents(rig, cache):
     home = Home(rig.folder)
-    home.owe({"policy": LRU})
+    home.owe(debt := Debt().adding({"policy": LRU}, [{"policy": LFU}]))
     cache.client.config_set("maxmemory-policy", LFU)
     target = ValkeyTarget(cache.url, None, DEFAULT_PARAMETERS, 3)
     with home.lock() as held:
         assert held
-        Watchdog(Orders(os.getppid(), str(home.path), target, 60)).release()
+        Watchdog(Orders(os.getppid(), str(home.path), target, 60), Duty(debt)).release()
         time.sleep(1)
         assert cache.policy() == LFU
     until(lambda: cache.policy() == LRU)
@@ -56,7 +57,7 @@ def test_a_dead_watchdog_is_replaced_and_its_heir_waits_for_the_cache(rig, cache
     (first,) = psutil.Process(agent.process.pid).children()
     first.kill()
     until(lambda: "watchdog died" in agent.said())
-    cache.client.config_set("maxmemory-policy", "noeviction")
+    cache.client.config_set("maxmemory-policy", LRU)
     until(lambda: cache.policy() == LFU)
     rig.strays += psutil.Process(agent.process.pid).children()
     cache.process.send_signal(signal.SIGSTOP)
@@ -80,7 +81,7 @@ def test_if_both_are_killed_the_next_agent_restores_control_without_a_server(rig
 def test_a_restart_and_a_manual_change_are_put_right_until_a_halt(rig, cache):
     agent = treating(rig, cache)
     until(lambda: "The cache is on" in agent.said())
-    cache.client.config_set("maxmemory-policy", "noeviction")
+    cache.client.config_set("maxmemory-policy", LRU)
     until(lambda: cache.policy() == LFU and "Someone else changed" in agent.said())
     cache.kill()
     cache.start()

@@ -11,6 +11,10 @@ class ActuatorError(SwitchbackError):
     """A setting could not be read or applied. Part of it may have been."""
 
 
+class CacheDownError(ActuatorError):
+    """Nothing listens at the cache's address."""
+
+
 class Lookups(NamedTuple):
     hits: int
     misses: int
@@ -26,6 +30,13 @@ class Reading(NamedTuple):
     lookups: Lookups | None = None
     resets: int = 0
     """Differs once `writes` and `lookups` have started again from zero."""
+    saves: int | None = None
+    """How often this instance has saved its live settings to its file. None if it has no file."""
+    replica: bool = False
+
+    def same_settings_as(self, other: "Reading") -> bool:
+        """No setting changed between the two, however briefly."""
+        return (self.instance, self.resets, self.writes) == (other.instance, other.resets, other.writes)
 
 
 class Actuator(Protocol):
@@ -36,6 +47,9 @@ class Actuator(Protocol):
     def read(self) -> Reading: ...
 
     def apply(self, values: Settings) -> None: ...
+
+    def save(self) -> None:
+        """Make the live settings those that a restart brings. Called only if a reading has `saves`."""
 
     def holds(self, reading: Reading, values: Settings) -> bool: ...
 

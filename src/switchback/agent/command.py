@@ -1,6 +1,7 @@
 """Driving anything through two commands of the user's. No shell runs them, and settings travel as JSON."""
 
 import contextlib
+import errno
 import os
 import signal
 import subprocess
@@ -40,6 +41,9 @@ class Command:
     def apply(self, values: Settings) -> None:
         self._run(self._apply, msgspec.json.encode(values) + b"\n")
 
+    def save(self) -> None:
+        """What `apply` does is the user's to decide."""
+
     def holds(self, reading: Reading, values: Settings) -> bool:
         return all(reading.values[name] == value for name, value in values.items())
 
@@ -64,4 +68,6 @@ class Command:
                     raise ActuatorError(f"{command[0]} exited with {process.returncode}: {said!r}")
                 return os.pread(output.fileno(), MAX_OUTPUT_BYTES, 0)
         except OSError as error:
+            if error.errno == errno.EMFILE:
+                raise  # This process can restore nothing, but its watchdog can.
             raise ActuatorError(f"{command[0]} cannot be run: {error}") from error

@@ -6,49 +6,60 @@ import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
+from switchback.agent.debt import Debt
 from switchback.durable import write_secret
 from switchback.errors import InputError
-from switchback.node.stamper import Settings
+from switchback.node.folder import make_private
 
 _KEY_BYTES = 32
-
-
-class _Owed(msgspec.Struct):
-    format: Literal[1]
-    control: Settings
 
 
 class Home:
     def __init__(self, path: Path) -> None:
         self.path = path
+        self._lock_file: os.stat_result | None = None
 
     @contextlib.contextmanager
     def lock(self, patience_s: float = 0) -> Iterator[bool]:
-        """Yields whether it was got. Only its holder may touch the cache."""
-        with open(self.path / "lock", "a") as file:
+        """Makes the folder if need be, and yields whether it was got. Only its holder may touch the cache."""
+        for path in (self.path.parent.parent, self.path.parent, self.path):
+            make_private(path)
+        with contextlib.ExitStack() as opened:
+            opened.callback(os.close, folder := os.open(self.path, os.O_RDONLY))
+            file = opened.enter_context(open(self.path / "lock", "a"))
             deadline_s = time.monotonic() + patience_s
             while not (held := _try_lock(file.fileno())) and time.monotonic() < deadline_s:
                 time.sleep(0.02)
+            if held:
+                _try_lock(folder)  # systemd-tmpfiles cleans nothing in a locked folder.
+                self._lock_file = os.fstat(file.fileno())
             yield held
 
-    def owed(self) -> Settings:
-        """The values of control that the cache must go back to. They can never confirm an arm."""
+    def was_deleted(self) -> bool:
+        """Since `lock`. It opens a file, so it raises OSError once the process has no descriptor left."""
+        assert self._lock_file
+        try:
+            with open(self.path / "lock") as file:
+                return not os.path.samestat(os.fstat(file.fileno()), self._lock_file)
+        except FileNotFoundError:
+            return True
+
+    def owed(self) -> Debt:
         path = self.path / "control.json"
         try:
-            return msgspec.json.decode(path.read_bytes(), type=_Owed).control
+            return msgspec.json.decode(path.read_bytes(), type=Debt)
         except FileNotFoundError:
-            return {}
+            return Debt()
         except msgspec.DecodeError as error:
             raise InputError(
                 f"{path} cannot be read ({error}). Put the cache on control yourself, then delete that file."
             ) from error
 
-    def owe(self, control: Settings) -> None:
-        write_secret(self.path / "control.json", msgspec.json.encode(_Owed(1, control)))
+    def owe(self, debt: Debt) -> None:
+        write_secret(self.path / "control.json", msgspec.json.encode(debt))
 
     def key(self) -> bytes:
         """Signs stamps. It is kept so that they stay good across a restart."""

@@ -1,30 +1,42 @@
 """The agent's loop: read the cache, tell the witness, and set whatever differs from what is due.
 
-Control's values are on disk before any others are applied, and stay there until they are read back. So
-whoever comes next, the watchdog or a new agent, knows what to restore. A setting is driven only while an arm
-is confirmed. After that it is put back to control once, and is the operator's again.
+It drives an experiment's settings only if it finds them on control. Before it applies any other value, the
+watchdog, the disk and the ledger all know what it owes. So whoever comes next, the watchdog or a new agent on
+any machine, can restore control. A setting is driven only while an arm is confirmed. After that it is put
+back to control once, and is the operator's again.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
+from itertools import chain
+from typing import get_args
 
-from switchback.agent.actuator import Actuator, ActuatorError, Reading, driven
+import msgspec
+
+from switchback.agent.actuator import Actuator, ActuatorError, CacheDownError, Reading, driven
+from switchback.agent.debt import Debt
 from switchback.agent.home import Home
 from switchback.agent.stream import AgentStream
+from switchback.agent.watchdog import Duty, Watchdog
 from switchback.agent.witness import Look, Witness, asked
 from switchback.clock import SECOND_US, Clock
 from switchback.node.stamper import Decision, Settings, due
 from switchback.wire.limits import MAX_GROUPS
-from switchback.wire.stamp import Status
+from switchback.wire.messages import ExperimentGrant
+from switchback.wire.stamp import Arm, Status
+from switchback.wire.vouch import MAX_DEBT_BYTES, MAX_DETAIL_CHARACTERS, CacheState, Trouble
 
 RETRY_US = SECOND_US
 """After an arm fails to apply, the cache runs control for this long."""
 _DRIVING = Status.CONFIRMED, Status.CLOCK
 """Every flip passes through CLOCK, on control. Letting go there would put two syncs in its way."""
-_RESTORING = ""
-_LAST_TRIES = 3
+_RESTORING, _SAVING = "(control)", "(saving)"
+_ROOM_BYTES = MAX_DEBT_BYTES // 2
+"""For a debt of this agent's own. It may also inherit one."""
+_LAST_STEPS = 4
+"""To restore control, to save it and to read that back, with one to spare."""
 
 log = logging.getLogger("switchback")
 
@@ -36,7 +48,7 @@ class Keeper:
         witness: Witness,
         stream: AgentStream,
         home: Home,
-        beat: Callable[[], None],
+        watchdog: Watchdog,
         poll_us: int,
         clock: Clock,
     ) -> None:
@@ -44,16 +56,20 @@ class Keeper:
         self._witness = witness
         self._stream = stream
         self._home = home
-        self._beat = beat
+        self._watchdog = watchdog
         self._poll_us = poll_us
         self._clock = clock
-        self._owed = driven(actuator, home.owed())
-        self._stopping = False
+        self._debt = watchdog.duty.debt
+        self._written = self._recorded = Debt()
+        """What the disk has, and what the ledger is sure to have."""
+        self._inherited = self._stopping = False
         self._last: Reading | None = None
         self._just_applied: tuple[str, Settings] | None = None
         self._held: dict[str, Settings] = {}
         self._retry_us: dict[str, int] = {}
-        self._said: dict[str, str] = {}
+        self._failures: dict[str, str] = {}
+        self._troubles: dict[str, Trouble | None] = {}
+        """What this step has to say. A text is logged unless the last step had it too."""
 
     def stop(self) -> None:
         self._stopping = True
@@ -67,37 +83,67 @@ class Keeper:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(max(0, wait_us) / SECOND_US):
                     await self._stream.news.wait()
-        for _ in range(_LAST_TRIES):
-            if self._owed:
-                await self._step()
+        for _ in range(_LAST_STEPS):
+            self._retry_us.clear()
+            await self._step()
+            if not self._debt or self._witness.unreadable:
+                break
+        self._witness.retire_if_down()
+        self._beat()
 
     async def _step(self) -> int:
         """Return when to take the next."""
+        self._inherit()
         self._beat()
+        said, self._troubles = self._troubles, {}
         began_us = self._clock.monotonic_us()
+        reading: Reading | ActuatorError
         try:
             reading = await asyncio.to_thread(self._actuator.read)
         except ActuatorError as error:
-            self._say("read", f"Cannot read the cache, so its cluster is excluded: {error}")
-            reading = None
+            reading = error
         ended_us = self._clock.monotonic_us()
         knowledge = self._stream.knowledge
         decisions, until_us = due(knowledge, ended_us)
         self._note_unaffected()
-        if reading is None:
-            self._witness.interrupt()
-            if knowledge.fix:
-                self._witness.settled_us = knowledge.fix.at(began_us).low_us - 1
-            return ended_us + self._poll_us
-        if self._said.pop("read", None):
-            log.info("The cache can be read again.")
-        if knowledge.fix:
-            bounds_us = knowledge.fix.at(began_us).low_us, knowledge.fix.at(ended_us).high_us
-            self._witness.see(Look(reading, *bounds_us, decisions))
-        self._notice(reading)
-        if await self._correct(reading, {} if self._stopping else decisions):
-            return ended_us
+        fix, wanted = knowledge.fix, {} if self._stopping else decisions
+        bounds_us = fix and (fix.at(began_us).low_us, fix.at(ended_us).high_us)
+        if isinstance(reading, ActuatorError):
+            if bounds_us:
+                self._witness.miss(*bounds_us, down=isinstance(reading, CacheDownError))
+            self._note_unreadable(reading, wanted)
+        else:
+            if self._witness.unreadable:
+                log.info("The cache can be read again.")
+            if bounds_us:
+                self._witness.see(Look(reading, *bounds_us, decisions))
+            self._notice(reading)
+            if await self._correct(reading, wanted):
+                until_us = ended_us
+        self._report(said)
         return min(until_us, ended_us + self._poll_us)
+
+    def _beat(self) -> None:
+        self._watchdog.beat(Duty(self._debt, reached=self._inherited and self._last is not None))
+
+    def _inherit(self) -> None:
+        """The ledger knows what the last agent owed, even if its folder was lost with it."""
+        if self._inherited or not self._stream.ready:
+            return
+        self._inherited = True
+        if (state := self._stream.first_state) and state.debt:
+            self._debt = self._debt.merged(msgspec.json.decode(state.debt, type=Debt))
+
+    def _report(self, said: Mapping[str, object]) -> None:
+        for text in self._troubles.keys() - said.keys():
+            log.warning("%s", text)
+        if self._inherited and (now := self._stream.now()):
+            texts = {trouble: text for text, trouble in self._troubles.items()}
+            worst = next((trouble for trouble in get_args(Trouble) if trouble in texts), None)
+            detail, debt = texts[worst][:MAX_DETAIL_CHARACTERS] if worst else "", self._debt.encode()
+            self._witness.state = CacheState(now.low_us, worst, detail, debt)
+            if debt != self._stream.spool.debt:
+                self._stream.cut_wanted.set()
 
     def _note_unaffected(self) -> None:
         unaffected = [
@@ -110,75 +156,150 @@ class Keeper:
         known = ", ".join(self._actuator.settings)
         for name, _ in unaffected:
             text = f"{name} sets nothing that this agent drives ({known}). If it should, add --setting."
-            self._say(f"unaffected {name}", text)
+            self._troubles[text] = None
+
+    def _note_unreadable(self, error: ActuatorError, decisions: Mapping[str, Decision]) -> None:
+        driving = {name for decision in decisions.values() for name in self._driven_values(decision)}
+        owed = self._debt.control.keys() - driving
+        if owed and (self._debt.saved or not self._witness.down):
+            self._troubles[f"Cannot read the cache, and so cannot restore control: {error}"] = (
+                "left_on_treatment"
+            )
+        elif self._witness.idle:
+            self._troubles[f"The cache is not running, so it excludes nothing: {error}"] = "down"
+        else:
+            self._troubles[f"Cannot read the cache, so its cluster is excluded: {error}"] = "unconfirmed"
 
     def _notice(self, reading: Reading) -> None:
         last, self._last = self._last, reading
         applied, self._just_applied = self._just_applied, None
+        self._debt = self._debt.after(self._actuator, last, reading)
         if last and last.instance != reading.instance:
             log.warning("The cache has restarted.")
         elif applied and not self._actuator.holds(reading, applied[1]):
             found = {name: reading.values[name] for name in applied[1]}
-            self._fail(applied[0], applied[1], f"it reads back as {found!r}")
+            debt = self._debt.adding({name: self._debt.control[name] for name in found}, [found])
+            self._debt = debt if len(debt.encode()) <= _ROOM_BYTES else self._debt
+            if self._may_try(applied[0]):
+                self._fail(applied[0], f"Cannot apply {applied[1]!r}", f"it reads back as {found!r}")
         elif applied:
-            log.info("The cache is on %r, for %s.", applied[1], applied[0] or "control")
-            self._said.pop(f"apply {applied[0]}", None)
+            log.info("The cache is on %r, for %s.", applied[1], applied[0].strip("()"))
+            self._failures.pop(applied[0], None)
         else:
             for name, values in self._held.items():
                 if not self._actuator.holds(reading, values):
                     log.warning("Someone else changed a setting of %s. To take it over, halt that.", name)
 
     async def _correct(self, reading: Reading, decisions: Mapping[str, Decision]) -> bool:
-        """Apply at most one thing, so that the watchdog hears from us between calls. True if it did."""
-        wanted, controls = self._wanted(decisions)
-        spare = {name: value for name, value in self._owed.items() if name not in controls}
-        if self._actuator.holds(reading, spare):
-            spare = {}
-        if (owed := spare | controls) != self._owed:
-            await asyncio.to_thread(self._home.owe, owed)
-            self._owed = owed
-        if spare and (self._stopping or self._may_try(_RESTORING)):
+        """Do at most one thing, so that the watchdog hears from us between calls. True if it did."""
+        treated = self._debt.to_restore(self._actuator, reading)
+        wanted = self._wanted(reading, decisions, treated)
+        undriven = self._debt.control.keys() - self._actuator.settings
+        if not self._debt.saved:
+            self._debt = self._debt.keeping({*chain(*wanted.values()), *treated, *undriven})
+        for name in undriven:
+            text = f"An earlier agent left {name!r} to restore. Start this one with --setting {name}."
+            self._troubles[text] = "left_on_treatment"
+        await self._write()
+        taken = {setting for name, values in wanted.items() if self._may_try(name) for setting in values}
+        if spare := {name: value for name, value in treated.items() if name not in taken}:
             wanted = {_RESTORING: spare, **wanted}
         self._held = {name: v for name, v in wanted.items() if self._actuator.holds(reading, v)}
+        acted = await self._act(wanted, save=self._debt.saved and not treated)
+        unfinished = {*wanted, *([_SAVING] if self._debt.saved else ())}
+        self._failures = {name: text for name, text in self._failures.items() if name in unfinished}
+        for name, text in self._failures.items():
+            self._troubles[text] = "left_on_treatment" if name in (_RESTORING, _SAVING) else "unconfirmed"
+        return acted
+
+    async def _act(self, wanted: Mapping[str, Settings], save: bool) -> bool:
+        if save and self._may_try(_SAVING):
+            self._beat()
+            self._retry_us[_SAVING] = self._clock.monotonic_us() + RETRY_US
+            try:
+                await asyncio.to_thread(self._actuator.save)
+                log.info("The cache's file may have held treatment, so control is now saved in it.")
+            except ActuatorError as error:
+                self._fail(_SAVING, "Cannot save control in the cache's file", str(error))
+            return True
         for name, values in wanted.items():
-            if name not in self._held:
+            if name not in self._held and self._may_try(name):
                 self._beat()
                 self._witness.interrupt()
+                self._just_applied = name, values
                 try:
                     await asyncio.to_thread(self._actuator.apply, values)
-                    self._just_applied = name, values
                 except ActuatorError as error:
-                    self._fail(name, values, str(error))
+                    self._fail(name, f"Cannot apply {values!r}", str(error))
                 return True
         return False
 
-    def _wanted(self, decisions: Mapping[str, Decision]) -> tuple[dict[str, Settings], Settings]:
-        """The values to hold for each experiment, and those of control for all of them."""
+    def _wanted(
+        self, reading: Reading, decisions: Mapping[str, Decision], treated: Settings
+    ) -> dict[str, Settings]:
+        """The values to hold for each experiment. It takes on their debt."""
         wanted: dict[str, Settings] = {}
-        controls: Settings = {}
-        for name, decision in decisions.items():
-            values, control = (
-                asked(self._actuator, decision),
-                driven(self._actuator, decision.control.settings),
-            )
-            if not (values and decision.stamp and decision.stamp.status in _DRIVING):
+        if self._stream.has_committed(self._debt.encode()):
+            self._recorded = self._debt
+        now = self._stream.now()
+        for grant in self._stream.knowledge.experiments:
+            if not (now and self._inherited and (decision := decisions.get(grant.name))):
                 continue
-            if lacking := sorted(values.keys() - control.keys()):
-                why = f"control gives no {lacking[0]!r} to go back to. Add it with `switchback edit`."
-                self._say(f"apply {name}", f"Will not apply the treatment of {name}: {why}")
-            elif self._may_try(name):
-                wanted[name] = values
-                controls |= control
-        return wanted, controls
+            values, control = self._driven_values(decision), driven(self._actuator, decision.control.settings)
+            if not values:
+                if not (grant.halted or grant.start_us <= now.low_us or control.keys() & self._debt.control):
+                    self._is_on_control(grant.name, reading, control)
+            elif self._take(grant, reading, control, values, treated):
+                wanted[grant.name] = values if self._recorded.covers(control, values) else control
+        return wanted
+
+    def _driven_values(self, decision: Decision) -> Settings:
+        return asked(self._actuator, decision) if decision.stamp and decision.stamp.status in _DRIVING else {}
+
+    def _take(
+        self, grant: ExperimentGrant, reading: Reading, control: Settings, values: Settings, treated: Settings
+    ) -> bool:
+        name, refusal = grant.name, f"Will not apply the treatment of {grant.name}"
+        if lacking := sorted(values.keys() - control.keys()):
+            self._troubles[f"{refusal}: control gives no {lacking[0]!r} to go back to."] = "unconfirmed"
+            return False
+        if any(treated.get(setting, value) != value for setting, value in control.items()):
+            return False  # Another control is owed, and comes first.
+        if not self._is_on_control(name, reading, {s: v for s, v in control.items() if s not in treated}):
+            return False
+        debt = self._debt or Debt(instance=reading.instance, saves=reading.saves)
+        found = {setting: reading.values[setting] for setting in treated if setting not in debt.applied}
+        debt = debt.adding(control, [found, *(run.settings[Arm.TREATMENT] for run in grant.runs)])
+        if len(debt.encode()) > _ROOM_BYTES:
+            self._troubles[f"{refusal}: its settings take over {_ROOM_BYTES:,} bytes."] = "unconfirmed"
+            return False
+        self._debt = debt
+        return True
+
+    def _is_on_control(self, name: str, reading: Reading, control: Settings) -> bool:
+        differences = [
+            f"{setting} is {reading.values[setting]!r}, and not {value!r}"
+            for setting, value in control.items()
+            if not self._actuator.holds(reading, {setting: value})
+        ]
+        if found := "; ".join(differences):
+            text = f"The cache is not on the control of {name}, so it is left alone: {found}."
+            self._troubles[text] = "differs_from_control"
+        return not differences
+
+    async def _write(self) -> None:
+        """A full disk must not stand in the way of control. The watchdog and the ledger have the debt too."""
+        self._recorded = self._recorded.keeping(self._debt.control)
+        if self._debt != self._written:
+            try:
+                await asyncio.to_thread(self._home.owe, self._debt)
+                self._written = self._debt
+            except OSError as error:
+                self._troubles[f"Cannot write down the control to restore: {error.strerror}"] = None
 
     def _may_try(self, name: str) -> bool:
         return self._clock.monotonic_us() >= self._retry_us.get(name, 0)
 
-    def _fail(self, name: str, values: Settings, why: str) -> None:
+    def _fail(self, name: str, what: str, why: str) -> None:
         self._retry_us[name] = self._clock.monotonic_us() + RETRY_US
-        self._say(f"apply {name}", f"Cannot apply {values!r} for {name or 'control'}, and will retry: {why}")
-
-    def _say(self, topic: str, text: str) -> None:
-        if self._said.get(topic) != text:
-            self._said[topic] = text
-            log.warning("%s", text)
+        self._failures[name] = f"{what}, and will retry: {why}"

@@ -39,7 +39,7 @@ class Shipper:
         self._receipts = receipts
         self._calls: list[_Call] = []
         self._waiting_bytes = 0
-        self._wanted = asyncio.Event()
+        self._wanted = stream.cut_wanted
         self._stopping = False
 
     async def submit(self, call: str, digest: bytes, table: Table, size_bytes: int) -> Outcome:

@@ -5,41 +5,39 @@ import contextlib
 import hashlib
 import logging
 import os
+import resource
 import signal
 import socket
-from functools import partial
+from collections.abc import Iterator
 from pathlib import Path
-from random import Random
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from aiohttp import web
 
 from switchback.agent.answers import application
+from switchback.agent.container import leave_first_process
 from switchback.agent.home import Home
 from switchback.agent.http import Port
 from switchback.agent.keeper import Keeper
 from switchback.agent.monitor import Monitor
+from switchback.agent.notice import CacheName
 from switchback.agent.receipts import Receipts
 from switchback.agent.shipper import Shipper
-from switchback.agent.stream import AgentSpool, AgentStream
+from switchback.agent.stream import AgentStream, open_stream, surroundings_of
 from switchback.agent.targets import Target
 from switchback.agent.tickets import Notary
-from switchback.agent.watchdog import Orders, Watchdog
-from switchback.agent.witness import Testimony, Witness
-from switchback.clock import SECOND_US, SystemClock
+from switchback.agent.watchdog import Duty, Orders, Watchdog
+from switchback.agent.witness import Witness
+from switchback.clock import SECOND_US
 from switchback.config import ClientConfig
 from switchback.errors import InputError, UnavailableError
-from switchback.node import tls
-from switchback.node.cutlog import Origin
-from switchback.node.folder import DiskFolder, Folder, MemoryFolder, make_private
+from switchback.node.folder import DiskFolder
 from switchback.node.nursery import adopt_orphans, boot_id, new_folder, nursery_path
-from switchback.node.surroundings import Surroundings
-from switchback.service.listener import bind, serving
+from switchback.service.listener import MAX_CONNECTIONS, bind, serving
 from switchback.wire.addresses import address_of
-from switchback.wire.vouch import CacheReport
 
 CLOSE_TIMEOUT_S = 5.0
-RETIRE_TIMEOUT_S = 10.0
+_CHECK_EVERY_S = 0.5
 _COMPLAIN_AFTER_S = 3.0
 
 log = logging.getLogger("switchback")
@@ -66,79 +64,62 @@ class Options(NamedTuple):
 
 def run(options: Options) -> None:
     """Until SIGTERM or SIGINT."""
-    home = _open_home(options)
-    patience_s = 2 * options.target.timeout_s if options.target and home.owed() else 1.0
-    with home.lock(patience_s) as held:
+    inherited = leave_first_process()
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard, max(soft, 4 * MAX_CONNECTIONS)), hard))
+    nursery = nursery_path(options.state_dir, options.config.authority, options.cluster)
+    home = Home(nursery / f"agent-{hashlib.sha256(options.name.encode()).hexdigest()[:16]}")
+    silence_s, target, watchdog = 2 * options.max_gap_us / SECOND_US, options.target, None
+    try:
+        while True:
+            with _locked(home, options):
+                # First, since the last agent's watchdog leaves once we have the lock, and the rest can fail.
+                if target and not watchdog:
+                    cache = CacheName(options.config, options.cluster, options.name)
+                    orders = Orders(os.getpid(), str(home.path), target, silence_s, cache)
+                    watchdog = Watchdog(orders, Duty(home.owed()), inherited)
+                if not asyncio.run(_serve(options, home, watchdog)):
+                    return
+    finally:
+        if watchdog and watchdog.duty.debt:
+            watchdog.release(silence_s)  # A container may end with its agent.
+
+
+@contextlib.contextmanager
+def _locked(home: Home, options: Options) -> Iterator[None]:
+    with contextlib.ExitStack() as holding:
+        try:
+            patience_s = 2 * options.target.timeout_s if options.target else 1.0
+            held = holding.enter_context(home.lock(patience_s))
+        except OSError as error:
+            raise InputError(
+                f"The agent cannot keep its state: {error}. Give another --state-dir."
+            ) from error
         if not held:
             raise InputError(
                 f"An agent named {options.name} is already running for {options.cluster}. "
                 "Stop it, or give this one another --name."
             )
-        # First, since the last agent's watchdog leaves once we have the lock, and what follows can fail.
-        silence_s = 2 * options.max_gap_us / SECOND_US
-        target = options.target
-        watchdog = Watchdog(Orders(os.getpid(), str(home.path), target, silence_s)) if target else None
-        asyncio.run(_serve(options, home, watchdog))
+        yield
 
 
-async def retire(config: ClientConfig, cluster: str, name: str) -> None:
-    stream = _open_stream(_surroundings(config, cluster), MemoryFolder(), os.urandom(16).hex(), name, "app")
-    sending = asyncio.create_task(stream.link.run())
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(RETIRE_TIMEOUT_S):
-            while not stream.ready:
-                await stream.news.wait()
-                stream.news.clear()
-    if now := stream.now():
-        stream.spool.cut_rows((), Testimony(CacheReport(retired_us=now.high_us)), now.low_us)
-    if not (await stream.close(sending, RETIRE_TIMEOUT_S if now else 0) and now):
-        raise UnavailableError(f"No server confirmed it: {stream.link.dialer.problem}. Try again.")
-
-
-def _open_home(options: Options) -> Home:
-    nursery = nursery_path(options.state_dir, options.config.authority, options.cluster)
-    path = nursery / f"agent-{hashlib.sha256(options.name.encode()).hexdigest()[:16]}"
-    try:
-        for folder in (nursery.parent, nursery, path):
-            make_private(folder)
-    except OSError as error:
-        raise InputError(f"The agent cannot keep its state: {error}. Give another --state-dir.") from error
-    return Home(path)
-
-
-def _surroundings(config: ClientConfig, cluster: str) -> Surroundings:
-    if not config.ingest or not config.node_token:
-        raise InputError("An agent needs `ingest` and `node_token` in its client configuration.")
-    opener = partial(tls.open_tls, config.tls())
-    return Surroundings(cluster, config.node_token, config.ingest, opener, SystemClock(), Random())
-
-
-def _open_stream(
-    surroundings: Surroundings, folder: Folder, stream: str, name: str, role: Literal["app", "agent"]
-) -> AgentStream:
-    now_us = surroundings.clock.monotonic_us()
-    origin = Origin(stream, name, role, boot_id(), now_us, surroundings.clock.wall_us() - now_us)
-    spool = AgentSpool(folder, origin)
-    spool.log([])
-    return AgentStream(surroundings, spool)
-
-
-async def _serve(options: Options, home: Home, watchdog: Watchdog | None) -> None:
+async def _serve(options: Options, home: Home, watchdog: Watchdog | None) -> bool:
+    """True if it must start again, because its folder was deleted."""
     stopped = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stopped.set)
-    surroundings, target = _surroundings(options.config, options.cluster), options.target
+    surroundings, target = surroundings_of(options.config, options.cluster), options.target
     receipts = Receipts(home.path / "receipts.sqlite", boot_id()) if options.listen else None
     nursery, stream_id = home.path / "spools", os.urandom(16).hex()
     folder = new_folder(nursery, stream_id)
     if not isinstance(folder, DiskFolder):
         raise InputError(f"The agent cannot write in {nursery}. Make room, or give another --state-dir.")
-    stream = _open_stream(surroundings, folder, stream_id, options.name, "agent" if target else "app")
+    stream = open_stream(surroundings, folder, stream_id, options.name, "agent" if target else "app")
     keeper = witness = None
     if target and watchdog:
         actuator = target.open()
         witness = Witness(actuator, options.max_gap_us, options.hit_metric)
-        keeper = Keeper(actuator, witness, stream, home, watchdog.beat, options.poll_us, surroundings.clock)
+        keeper = Keeper(actuator, witness, stream, home, watchdog, options.poll_us, surroundings.clock)
     shipper = Shipper(stream, folder.path, witness, receipts)
     port, monitor = Port(stream, shipper, Notary(home.key()), surroundings.clock), Monitor(stream, witness)
     sites = (
@@ -166,7 +147,7 @@ async def _serve(options: Options, home: Home, watchdog: Watchdog | None) -> Non
                 tasks.create_task(adopt_orphans(nursery, surroundings)),
                 tasks.create_task(_watch(stream)),
             )
-            await stopped.wait()
+            fault = await _until_stopped(stopped, home)
             if keeper and keeping and watchdog:
                 keeper.stop()
                 await keeping
@@ -180,11 +161,28 @@ async def _serve(options: Options, home: Home, watchdog: Watchdog | None) -> Non
                 log.warning("No server answered. The next agent with this name will send the rest.")
     if receipts:
         receipts.close()
+    if fault:
+        raise UnavailableError(f"The agent has stopped, because it cannot open files: {fault.strerror}.")
+    return not stopped.is_set()
+
+
+async def _until_stopped(stopped: asyncio.Event, home: Home) -> OSError | None:
+    """Or until its folder is gone, or it can open nothing and so could call no server to hear of a halt."""
+    while not stopped.is_set():
+        try:
+            if home.was_deleted():
+                log.warning("%s was deleted, so the agent is starting again.", home.path)
+                break
+        except OSError as error:
+            return error
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(stopped.wait(), _CHECK_EVERY_S)
+    return None
 
 
 async def _beat_until_done(watchdog: Watchdog, sending: "asyncio.Task[None]") -> None:
     while not sending.done():
-        watchdog.beat()
+        watchdog.beat(watchdog.duty)
         await asyncio.wait([sending], timeout=0.1)
 
 

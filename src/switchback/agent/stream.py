@@ -3,24 +3,37 @@
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from functools import partial
+from random import Random
+from typing import Literal
 
 import msgspec
 
 from switchback.agent.witness import Testimony
-from switchback.clock import Fix, Interval
-from switchback.node.cutlog import SpooledBatch
+from switchback.clock import Fix, Interval, SystemClock
+from switchback.config import ClientConfig
+from switchback.errors import InputError
+from switchback.node import tls
+from switchback.node.cutlog import Origin, SpooledBatch
 from switchback.node.cutter import split
+from switchback.node.folder import Folder
+from switchback.node.nursery import boot_id
 from switchback.node.spool import BATCH_BYTES, Spool
 from switchback.node.stamper import Knowledge
 from switchback.node.surroundings import Surroundings
 from switchback.wire.batch import Rows, decode_batch, encode_batch
 from switchback.wire.messages import Grant
+from switchback.wire.vouch import CacheState
 
 ROOM_NEEDED_BYTES = 128 << 20
 """More than the largest cut."""
 
 
 class AgentSpool(Spool):
+    debt = b""
+    debt_seq = 0
+    """The debt in the last report, and the first batch since which every report has had it."""
+
     @property
     def has_room(self) -> bool:
         return self.backlog.room_bytes >= ROOM_NEEDED_BYTES
@@ -36,6 +49,8 @@ class AgentSpool(Spool):
         watermark_us = max(held_us, watermark_us)
         batch = decode_batch(encode_batch(stream, progress.next_seq, watermark_us, last, testimony.dropped))
         data = msgspec.msgpack.encode(msgspec.structs.replace(batch, cache=testimony.report))
+        if testimony.report and (state := testimony.report.state) and state.debt != self.debt:
+            self.debt, self.debt_seq = state.debt, progress.next_seq
         self.log([*batches, self._batch(last, data, watermark_us)])
 
     def _batch(self, part: list[Rows], data: bytes, watermark_us: int) -> SpooledBatch:
@@ -49,7 +64,12 @@ class AgentStream:
         self.spool = spool
         self.knowledge = Knowledge()
         self.news = asyncio.Event()
-        """Set when a grant or the first fix arrives."""
+        """Set when a grant or the first fix arrives, and when a new debt is committed."""
+        self.cut_wanted = asyncio.Event()
+        self.first_state: CacheState | None = None
+        """What the ledger held on the cache when the first grant was sent."""
+        self._granted = False
+        self._committed_seq = 0
         self.link = surroundings.link(spool, self, spool.origin.born_us)
 
     @property
@@ -60,6 +80,9 @@ class AgentStream:
         fix = self.knowledge.fix
         return fix.at(self._clock.monotonic_us()) if fix else None
 
+    def has_committed(self, debt: bytes) -> bool:
+        return self.spool.debt == debt and self._committed_seq > self.spool.debt_seq
+
     def on_fix(self, fix: Fix) -> None:
         if self.knowledge.fix is None:
             self.news.set()
@@ -67,12 +90,16 @@ class AgentStream:
         self.knowledge = self.knowledge._replace(fix=fix)
 
     def on_grant(self, grant: Grant) -> None:
+        if not self._granted:
+            self._granted, self.first_state = True, grant.cache
         granted_us = self._clock.monotonic_us()
         self.knowledge = self.knowledge._replace(experiments=grant.experiments, granted_us=granted_us)
         self.news.set()
 
     def on_ack(self, next_seq: int) -> None:
-        pass
+        if self._committed_seq <= self.spool.debt_seq < next_seq:
+            self.news.set()
+        self._committed_seq = next_seq
 
     async def close(self, sending: "asyncio.Task[None]", timeout_s: float) -> bool:
         """`sending` runs the link. True if a server has everything; or else the next agent sends it."""
@@ -90,3 +117,20 @@ class AgentStream:
         else:
             self.spool.folder.release()
         return finished
+
+
+def surroundings_of(config: ClientConfig, cluster: str) -> Surroundings:
+    if not config.ingest or not config.node_token:
+        raise InputError("An agent needs `ingest` and `node_token` in its client configuration.")
+    opener = partial(tls.open_tls, config.tls())
+    return Surroundings(cluster, config.node_token, config.ingest, opener, SystemClock(), Random())
+
+
+def open_stream(
+    surroundings: Surroundings, folder: Folder, stream: str, name: str, role: Literal["app", "agent"]
+) -> AgentStream:
+    now_us = surroundings.clock.monotonic_us()
+    origin = Origin(stream, name, role, boot_id(), now_us, surroundings.clock.wall_us() - now_us)
+    spool = AgentSpool(folder, origin)
+    spool.log([])
+    return AgentStream(surroundings, spool)

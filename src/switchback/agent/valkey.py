@@ -14,7 +14,7 @@ import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-from switchback.agent.actuator import ActuatorError, Lookups, Reading
+from switchback.agent.actuator import ActuatorError, CacheDownError, Lookups, Reading
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.node.stamper import Settings
@@ -69,18 +69,20 @@ class Valkey:
 
     def read(self) -> Reading:
         pipeline = self._client.pipeline(transaction=False)
-        pipeline.info("server", "stats", "commandstats")
+        pipeline.info("server", "stats", "replication", "commandstats")
         pipeline.config_get(*self._parameters.values())
         try:
             info, found = replies = pipeline.execute(raise_on_error=False)
         except redis.RedisError as error:
-            raise ActuatorError(str(error)) from error
+            down = isinstance(error.__context__, ConnectionRefusedError | FileNotFoundError)
+            raise (CacheDownError if down else ActuatorError)(str(error)) from error
         if refusal := next((str(reply) for reply in replies if isinstance(reply, Exception)), None):
             raise ActuatorError(
                 refusal if refusal.startswith("BUSY") else f"{refusal.rstrip('. ')}. {_NEEDS}"
             )
         if unknown := sorted(set(self._parameters.values()) - found.keys()):
             raise ActuatorError(f"the server has no parameter {unknown[0]!r}. Check --setting.")
+        rewrites = info.get("cmdstat_config|rewrite", {"calls": 0, "failed_calls": 0})
         return Reading(
             values={name: found[parameter] for name, parameter in self._parameters.items()},
             instance=info["run_id"],
@@ -88,6 +90,8 @@ class Valkey:
             resets=self._count_resets(info),
             uptime_us=(info["uptime_in_seconds"] + 1) * SECOND_US,
             lookups=Lookups(info["keyspace_hits"], info["keyspace_misses"]),
+            saves=rewrites["calls"] - rewrites["failed_calls"] if info["config_file"] else None,
+            replica=info["role"] != "master",
         )
 
     def apply(self, values: Settings) -> None:
@@ -96,6 +100,13 @@ class Valkey:
             self._client.config_set(*chain.from_iterable(texts.items()))
         except redis.RedisError as error:
             raise ActuatorError(str(error)) from error
+
+    def save(self) -> None:
+        try:
+            self._client.config_rewrite()
+        except redis.RedisError as error:
+            advice = "Run CONFIG REWRITE while the cache is on control, or let the agent run it"
+            raise ActuatorError(f"{str(error).rstrip('. ')}. {advice}.") from error
 
     def holds(self, reading: Reading, values: Settings) -> bool:
         return all(reading.values[name] in (_text(v), _canonical(v)) for name, v in values.items())

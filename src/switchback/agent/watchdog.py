@@ -1,10 +1,12 @@
-"""A second process that puts the cache back on control when the agent cannot.
+"""A second process that puts the cache back on control when the agent cannot, and tells the ledger.
 
-The agent writes to a pipe each time round its loop. If the pipe closes, the agent is dead. If it falls
-silent, the agent is hung, and is killed first, so that it can never wake up and apply treatment. The watchdog
-has a session of its own and ignores the polite signals, so whatever stops the agent leaves it to finish.
+The agent writes what it owes to a pipe each time round its loop. If the pipe closes, the agent is dead. If it
+falls silent, the agent is hung, and is stopped first, so that it can never wake up and apply treatment. The
+watchdog has a session of its own and ignores the polite signals, so whatever stops the agent leaves it to
+finish.
 """
 
+import asyncio
 import contextlib
 import logging
 import os
@@ -13,16 +15,22 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
-from switchback.agent.actuator import ActuatorError, driven
+from switchback.agent.actuator import ActuatorError, CacheDownError, Reading, driven
+from switchback.agent.debt import Debt
 from switchback.agent.home import Home
-from switchback.agent.targets import Target
-from switchback.errors import UnavailableError
+from switchback.agent.notice import CacheName, send_notice
+from switchback.agent.targets import Target, ValkeyTarget
+from switchback.errors import NotFoundError, UnavailableError
 from switchback.service.logs import start_logging
+from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheState
 
+LINGER_S = 8
+"""A cache that stops this soon after its agent is retired. Docker gives a container 10 s to stop."""
 _RETRY_S = 0.25
 
 log = logging.getLogger("switchback")
@@ -33,36 +41,53 @@ class Orders(msgspec.Struct, frozen=True):
     home: str
     target: Target
     silence_s: float
+    cache: CacheName | None = None
+
+
+class Duty(msgspec.Struct, frozen=True):
+    debt: Debt
+    reached: bool = False
+    """The agent has reached both the cache and a server, so the cache's address is no mistake."""
 
 
 class Watchdog:
     """The agent's end."""
 
-    def __init__(self, orders: Orders) -> None:
+    def __init__(self, orders: Orders, duty: Duty, inherited: tuple[int, ...] = ()) -> None:
+        """The watchdog holds the `inherited` descriptors open."""
+        self.duty = duty
         self._orders = orders
+        self._inherited = inherited
         self._process = self._start()
 
-    def beat(self) -> None:
-        """Returns only once a watchdog is watching."""
-        if self._process.poll() is not None:
-            log.warning("The watchdog died, and is being started again.")
-            self.release()
-            self._process = self._start()
+    def beat(self, duty: Duty) -> None:
+        """Returns only once a watchdog has the duty."""
+        self.duty = duty
         assert self._process.stdin
+        line = msgspec.json.encode(duty) + b"\n"
         with contextlib.suppress(BrokenPipeError, BlockingIOError):
-            os.write(self._process.stdin.fileno(), b".")
+            if os.write(self._process.stdin.fileno(), line) == len(line):
+                return
+        log.warning("The watchdog died or hung, and is being started again.")
+        self._process.kill()
+        self._process.wait()
+        self.release()
+        self._process = self._start()
 
-    def release(self) -> None:
+    def release(self, patience_s: float = 0) -> None:
         assert self._process.stdin
         self._process.stdin.close()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._process.wait(patience_s)
 
     def _start(self) -> "subprocess.Popen[bytes]":
-        """The orders hold a password, so they go down the pipe and not on the command line."""
-        command = [sys.executable, "-P", "-m", __name__]
-        pipe = subprocess.PIPE
-        process = subprocess.Popen(command, stdin=pipe, stdout=pipe, bufsize=0, start_new_session=True)
+        """The orders hold secrets, so they go down the pipe and not on the command line."""
+        command, pipe = [sys.executable, "-P", "-m", __name__], subprocess.PIPE
+        process = subprocess.Popen(
+            command, stdin=pipe, stdout=pipe, bufsize=0, start_new_session=True, pass_fds=self._inherited
+        )
         assert process.stdin and process.stdout
-        process.stdin.write(msgspec.json.encode(self._orders) + b"\n")
+        process.stdin.write(msgspec.json.encode((self._orders, self.duty)) + b"\n")
         with process.stdout:
             if not process.stdout.read(1):
                 raise UnavailableError("The watchdog did not start, so the agent must not touch the cache.")
@@ -70,50 +95,125 @@ class Watchdog:
         return process
 
 
-def _wait_for_the_end(orders: Orders) -> None:
-    while select.select([0], [], [], orders.silence_s)[0]:
-        if not os.read(0, 1 << 16):
-            break
-    else:
-        if os.getppid() == orders.agent_pid:
-            log.error("The agent has hung for %g s, so the watchdog is killing it.", orders.silence_s)
-            os.kill(orders.agent_pid, signal.SIGKILL)
+class _Restorer:
+    def __init__(self, orders: Orders, duty: Duty) -> None:
+        self._orders = orders
+        self._home = Home(Path(orders.home))
+        self._actuator = orders.target.open()
+        self._debt = duty.debt
+        self._reached = duty.reached
+        self._last: Reading | None = None
+        self._down = False
+        self._problem = ""
 
+    def step(self) -> bool:
+        """True if the cache needs nothing more."""
+        self._down = False
+        try:
+            reading = self._actuator.read()
+            self._debt, self._last = self._debt.after(self._actuator, self._last, reading), reading
+            if control := self._debt.to_restore(self._actuator, reading):
+                self._actuator.apply(control)
+                log.warning("The agent is gone, so the watchdog has applied control: %r", control)
+            elif self._debt.saved:
+                self._actuator.save()
+            else:
+                self._problem = ""
+                return True
+        except ActuatorError as error:
+            self._down = isinstance(error, CacheDownError) and self._reached
+            if self._debt and self._problem != str(error):
+                log.error("The watchdog cannot restore control, and will keep trying: %s", error)
+            self._problem = str(error)
+        return self._down and not self._debt.saved
 
-def _restore(orders: Orders) -> None:
-    """Until it is done, or a new agent has taken over the duty.
+    def restore(self) -> bool:
+        """Until it is done. False if a new agent has taken over the duty."""
+        watch_until_s = (
+            time.monotonic() + self._orders.target.timeout_s
+        )  # The agent's last call may still land.
+        told = None
+        while self._debt:
+            with self._turn() as ours:
+                if not ours:
+                    return False
+                done, watched = self.step(), time.monotonic() > watch_until_s
+                if done and watched and not self._down:
+                    self._debt = self._debt.keeping(self._debt.control.keys() - self._actuator.settings)
+                    with contextlib.suppress(OSError):
+                        self._home.owe(self._debt)
+            if watched and told != (told := (done, self._down, self._debt.saved)):
+                self._tell(done)
+            if done and watched:
+                break
+            time.sleep(_RETRY_S)
+        return True
 
-    A dying agent can hold its lock after it has closed the pipe, and even after it has ceased to be our
-    parent. So only a lock that stays taken is a new agent's, or that of ours if it is stuck in the kernel.
-    """
-    home, actuator = Home(Path(orders.home)), orders.target.open()
-    watch_until_s = time.monotonic() + orders.target.timeout_s  # The agent's last call may still land.
-    problem = ""
-    while home.path.exists():
-        with home.lock(orders.silence_s) as held:
-            control = driven(actuator, home.owed())
-            if not (control and (held or os.getppid() == orders.agent_pid)):
-                return
+    def linger(self, until_s: float) -> None:
+        """A cache and its agent that are stopped together can end in either order."""
+        if self._down or not (self._reached and isinstance(self._orders.target, ValkeyTarget)):
+            return
+        while not driven(self._actuator, self._debt.control) and time.monotonic() < until_s:
+            self.step()
+            if self._down:
+                with self._turn() as ours:
+                    pass
+                return self._tell(done=True) if ours else None
+            time.sleep(_RETRY_S)
+
+    @contextlib.contextmanager
+    def _turn(self) -> Iterator[bool]:
+        """False if there is a new agent, which there cannot be if the folder is unusable.
+
+        A dying agent can hold its lock after it has closed the pipe, and even after it has ceased to be our
+        parent. So only a lock that stays taken is a new agent's, or that of ours if it is stuck in the
+        kernel.
+        """
+        with contextlib.ExitStack() as turn:
             try:
-                if not actuator.holds(actuator.read(), control):
-                    actuator.apply(control)
-                    log.warning("The agent is gone, so the watchdog has applied control: %r", control)
-                elif time.monotonic() > watch_until_s:
-                    return home.owe({})
-            except ActuatorError as error:
-                if problem != (problem := str(error)):
-                    log.error("The watchdog cannot restore control, and will keep trying: %s", problem)
-        time.sleep(_RETRY_S)
+                held = turn.enter_context(self._home.lock(self._orders.silence_s))
+            except OSError:
+                held = True
+            yield held or os.getppid() == self._orders.agent_pid
+
+    def _tell(self, done: bool) -> None:
+        if self._orders.cache is None:
+            return
+        state = CacheState(0, "down" if self._down else None, debt=self._debt.encode())
+        if not done:
+            state = CacheState(0, "left_on_treatment", self._problem[:MAX_DETAIL_CHARACTERS], state.debt)
+        try:
+            with contextlib.suppress(NotFoundError):
+                asyncio.run(send_notice(self._orders.cache, state, retire=self._down))
+        except UnavailableError as error:
+            log.warning("The watchdog could not report on the cache. %s", error)
+
+
+def _wait_for_the_end(orders: Orders, duty: Duty) -> Duty:
+    unfinished = b""
+    while select.select([0], [], [], orders.silence_s)[0]:
+        if not (data := os.read(0, 1 << 16)):
+            return duty
+        *lines, unfinished = (unfinished + data).split(b"\n")
+        duty = msgspec.json.decode(lines[-1], type=Duty) if lines else duty
+    if os.getppid() == orders.agent_pid:
+        log.error("The agent has hung for %g s, so the watchdog is killing it.", orders.silence_s)
+        os.kill(orders.agent_pid, signal.SIGSTOP)
+        _Restorer(orders, duty).step()  # First, since a container may end with its agent.
+        os.kill(orders.agent_pid, signal.SIGKILL)
+    return duty
 
 
 def main() -> None:
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(number, lambda *_: None)
     start_logging("watchdog")
-    orders = msgspec.json.decode(sys.stdin.buffer.readline(), type=Orders)
+    orders, duty = msgspec.json.decode(sys.stdin.buffer.readline(), type=tuple[Orders, Duty])
     os.write(1, b".")
-    _wait_for_the_end(orders)
-    _restore(orders)
+    restorer = _Restorer(orders, _wait_for_the_end(orders, duty))
+    linger_until_s = time.monotonic() + LINGER_S
+    if restorer.restore():
+        restorer.linger(linger_until_s)
 
 
 if __name__ == "__main__":

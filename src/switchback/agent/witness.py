@@ -4,6 +4,9 @@ A reading is of one instant. The span between two is vouched for only if both sh
 same instance, with no write between them, and they are close together. It runs from the latest that the first
 can have been taken to the earliest that the second can.
 
+A span in which the cache served nothing needs no vouch. That is so for a replica that counted no lookup, and
+for a cache that has refused connections for longer than a crash lasts.
+
 Each lookup that the cache counted becomes one measurement of 0 or 1. A block's mean is then its hits over its
 lookups. One measurement for each reading would give a quiet moment the weight of a busy one.
 """
@@ -17,9 +20,11 @@ from switchback.node.stamper import Decision, Settings
 from switchback.wire.batch import Dropped, Rows
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.stamp import Arm, Stamp, Status
-from switchback.wire.vouch import CacheReport, Vouch
+from switchback.wire.vouch import CacheReport, CacheState, Vouch
 
 MAX_WAITING_LOOKUPS = 4_000_000
+CRASH_US = 10_000_000
+"""The first part of a serving cache's absence stays in doubt, which names the crash in the seal."""
 IN_FLIGHT_US = 100_000
 """A span starts this late: a request that finishes just after a change may have used the cache before it."""
 
@@ -54,6 +59,9 @@ class Witness:
         self.unaffected: tuple[tuple[str, int], ...] = ()
         self.confirmed: dict[str, Vouch] = {}
         """By experiment: the unbroken span that the last reading began or continued."""
+        self.state: CacheState | None = None
+        self.unreadable = self.down = False
+        """At the last reading. A cache that was never read is not called down: its address may be wrong."""
         self._actuator = actuator
         self._max_gap_us = max_gap_us
         self._hit_metric = hit_metric
@@ -62,10 +70,37 @@ class Witness:
         self._vouches: dict[tuple[str, int], Vouch] = {}
         self._lookups: dict[tuple[Stamp, ...], tuple[list[int], array[int]]] = {}
         self._dropped: Dropped | None = None
+        self._idle_from_us: int | None = None
+        self._idle_until_us: dict[int, int] = {}
+        self._tried_us = 0
+        self._retired_us: int | None = None
+
+    @property
+    def idle(self) -> bool:
+        return self._idle_from_us is not None and self._idle_from_us <= self.settled_us
 
     def interrupt(self) -> None:
         """A reading failed, or the agent is about to write."""
         self.confirmed = {}
+
+    def miss(self, earliest_us: int, latest_us: int, *, down: bool) -> None:
+        """A reading failed. With `down`, because nothing listens at the cache's address."""
+        self.interrupt()
+        down = down and self._last is not None
+        close = earliest_us - self._tried_us <= self._max_gap_us
+        if down and close and self._idle_from_us is not None:
+            self._extend_idle(earliest_us)
+        elif down:
+            self._idle_from_us = latest_us + CRASH_US
+        elif self.unreadable:  # One failure of another kind is only the old connection's end.
+            self._idle_from_us = None
+        self.unreadable, self.down = True, down
+        self._tried_us, self.settled_us = latest_us, earliest_us - 1
+
+    def retire_if_down(self) -> None:
+        """The agent is stopping."""
+        if self.down:
+            self._retired_us = self.settled_us
 
     def see(self, look: Look) -> None:
         last, reading = self._last, look.reading
@@ -76,6 +111,7 @@ class Witness:
         else:
             unbroken = self._extend(last, look)
             self._count(last, look, unbroken)
+            self._note_idle(last, look)
         self.confirmed = {}
         for name, decision in look.decisions.items():
             stamp, values = decision.stamp, asked(self._actuator, decision)
@@ -86,20 +122,39 @@ class Witness:
                     span = Vouch(name, stamp.version, stamp.arm, from_us, from_us)
                 self.confirmed[name] = span
         self._last = look
-        self.settled_us = look.earliest_us - 1
+        self.unreadable = self.down = False
+        self._tried_us, self.settled_us = look.latest_us, look.earliest_us - 1
 
     def take(self) -> Testimony:
-        report = CacheReport(tuple(self._vouches.values()), self.unaffected, self._serving_since_us)
+        vouches, idle = tuple(self._vouches.values()), tuple(self._idle_until_us.items())
+        report = CacheReport(
+            vouches, self.unaffected, self._serving_since_us, self._retired_us, idle, self.state
+        )
         metric = self._hit_metric or ""
         rows = tuple(Rows(stamps, times, {metric: hits}) for stamps, (times, hits) in self._lookups.items())
         dropped = (self._dropped,) if self._dropped else ()
-        self._vouches, self._lookups, self._dropped = {}, {}, None
+        self._vouches, self._idle_until_us, self._lookups, self._dropped = {}, {}, {}, None
         return Testimony(report, rows, dropped)
+
+    def _note_idle(self, last: Look, look: Look) -> None:
+        before, after = last.reading, look.reading
+        unused = _counts_on(before, after) and before.lookups == after.lookups
+        close = look.earliest_us - last.latest_us <= self._max_gap_us
+        if not (unused and close and before.replica and after.replica):
+            self._idle_from_us = None
+            return
+        if self._idle_from_us is None:
+            self._idle_from_us = last.latest_us + IN_FLIGHT_US
+        self._extend_idle(look.earliest_us)
+
+    def _extend_idle(self, until_us: int) -> None:
+        from_us = self._idle_from_us
+        if from_us is not None and from_us < until_us and len(self._idle_until_us) < MAX_GROUPS:
+            self._idle_until_us[from_us] = until_us
 
     def _extend(self, last: Look, look: Look) -> dict[str, Vouch]:
         before, after = last.reading, look.reading
-        same = _counts_on(before, after) and before.writes == after.writes
-        if not same or look.earliest_us - last.latest_us > self._max_gap_us:
+        if not before.same_settings_as(after) or look.earliest_us - last.latest_us > self._max_gap_us:
             return {}
         unbroken = {}
         for name, span in self.confirmed.items():

@@ -12,6 +12,7 @@ from pathlib import Path
 import click
 
 from switchback.agent import sidecar
+from switchback.agent.notice import CacheName, send_notice
 from switchback.agent.targets import CommandTarget, Target, ValkeyTarget
 from switchback.agent.valkey import DEFAULT_PARAMETERS
 from switchback.cli.output import say
@@ -21,6 +22,7 @@ from switchback.errors import InputError
 from switchback.schedule.durations import parse_duration_us
 from switchback.service.logs import add_fields, start_logging
 from switchback.wire.limits import check_cluster_name, check_label
+from switchback.wire.vouch import CacheState
 
 PASSWORD_VARIABLE = "SWITCHBACK_VALKEY_PASSWORD"
 TOKEN_VARIABLE = "SWITCHBACK_AGENT_TOKEN"
@@ -75,7 +77,7 @@ def agent(
         raise InputError("--hits reads Valkey's INFO, so it needs --valkey.")
     if not (target or listen or (retire and name)):
         raise InputError(
-            "Give --name of the cache to retire, as `switchback blocks --cluster C --block B` shows it."
+            "Give --name of the cache to retire, as `switchback status` shows it."
             if retire
             else "The agent has nothing to do. Give --valkey, or --apply and --read, or --listen."
         )
@@ -84,7 +86,7 @@ def agent(
     name = name or _default_name(target, address)
     config = load_config(None)
     if retire:
-        asyncio.run(sidecar.retire(config, cluster, name))
+        asyncio.run(send_notice(CacheName(config, cluster, name), CacheState(0, "down"), retire=True))
         return say(f"From now on, {cluster} needs no agent to vouch for a cache named {name}.")
     poll_us = _duration_us("--poll", poll or ("100ms" if url else "1s"), 10_000)
     start_logging("agent")

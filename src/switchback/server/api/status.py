@@ -7,6 +7,7 @@ from switchback.server.api.routes import get, post
 from switchback.server.catalog import Catalog
 from switchback.server.core import Core
 from switchback.server.mismatches import mismatches
+from switchback.server.reports.cache_troubles import cache_notes, cache_problems, troubles_of
 from switchback.server.reports.owners import Owners, SelfReport, nodes_of
 from switchback.server.reports.views import ExperimentStatus, Marked, MarkRequest, Node, Status
 from switchback.server.restoration import UNFINISHED
@@ -33,13 +34,15 @@ def routes(core: Core, owners: Owners) -> list[web.RouteDef]:
         ]
         served = {cluster for report in reports for cluster in report.server.shards}
         joined = {roster.cluster for report in reports for roster in report.rosters}
+        notes = mismatches(core.catalog.histories.values(), served, joined, now.middle_us) if now else []
         return Status(
             servers=[report.server for report in reports],
             now_us=now and now.middle_us,
             experiments=experiments,
             waiting=[block for report in reports for block in report.waiting],
+            caches=troubles_of(reports),
             problems=problems_of(core.catalog, reports),
-            notes=mismatches(core.catalog.histories.values(), served, joined, now.middle_us) if now else [],
+            notes=[*notes, *cache_notes(reports)],
         )
 
     async def nodes(request: web.Request) -> list[Node]:
@@ -68,7 +71,7 @@ def problems_of(catalog: Catalog, reports: list[SelfReport]) -> list[str]:
         for server in (report.server for report in reports)
         if server.storage and server.storage.full
     ]
-    return problems
+    return problems + cache_problems(reports)
 
 
 def peer_routes(owners: Owners) -> list[web.RouteDef]:

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from switchback.ledger.caches import CacheTrouble
 from switchback.wire.limits import MAX_STREAMS, StreamId
 
 
@@ -193,6 +194,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     now_us: int | None = None
     experiments: list[ExperimentStatus] = []
     waiting: list[WaitingBlock] = []
+    caches: list[CacheTrouble] = []
+    """Those that need attention, worst first. `problems` and `notes` have them in words."""
     problems: list[str] = []
     notes: list[str] = []
     """Experiments' clusters that have no node, and then any nodes that no experiment covers."""

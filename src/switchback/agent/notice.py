@@ -1,0 +1,48 @@
+"""Telling the ledger one thing about a cache, from a process that is not its agent."""
+
+import asyncio
+import contextlib
+import os
+
+import msgspec
+from msgspec.structs import replace
+
+from switchback.agent.stream import open_stream, surroundings_of
+from switchback.agent.witness import Testimony
+from switchback.config import ClientConfig
+from switchback.errors import NotFoundError, UnavailableError
+from switchback.node.folder import MemoryFolder
+from switchback.wire.vouch import CacheReport, CacheState
+
+TIMEOUT_S = 10.0
+
+
+class CacheName(msgspec.Struct, frozen=True):
+    config: ClientConfig
+    cluster: str
+    name: str
+
+
+async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> None:
+    """`state` is given the present time."""
+    surroundings = surroundings_of(cache.config, cache.cluster)
+    stream = open_stream(surroundings, MemoryFolder(), os.urandom(16).hex(), cache.name, "app")
+    sending = asyncio.create_task(stream.link.run())
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(TIMEOUT_S):
+            while not stream.ready:
+                await stream.news.wait()
+                stream.news.clear()
+    now = stream.now() if stream.ready else None
+    if now and stream.first_state:
+        report = CacheReport(
+            retired_us=now.high_us if retire else None, state=replace(state, at_us=now.high_us)
+        )
+        stream.spool.cut_rows((), Testimony(report), now.low_us)
+    if not (await stream.close(sending, TIMEOUT_S if now else 0) and now):
+        raise UnavailableError(f"No server confirmed it: {stream.link.dialer.problem}. Try again.")
+    if not stream.first_state:
+        raise NotFoundError(
+            f"{cache.cluster} has no cache named {cache.name!r}, so nothing was retired. "
+            "`switchback status` names each cache that has no agent."
+        )
