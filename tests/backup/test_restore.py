@@ -98,9 +98,13 @@ def test_nodes_outlive_the_loss_of_every_disk(three_servers, cli, tmp_path):
         )
         assert not any(seal.missing for seal in seals("after").values())
         assert {node.begin().arm("eviction") for node in nodes for _ in time_passes()} == {"control"}
-        assert all(node.flush(60) for node in nodes)
+        assert not any(node.flush(60) for node in nodes)  # What they spooled meanwhile fell in lost blocks.
+        newcomer = switchback.connect(cluster="cache-01", spool_dir=tmp_path / "new")
+        assert newcomer.wait_ready(60)
+        newcomer.begin().record(latency_ms=1.5, hit=1, error=0)
+        assert newcomer.flush(60) and newcomer.close(60)
     for stats in (node.stats() for node in nodes):
-        assert stats.recorded == stats.acknowledged
+        assert stats.late and stats.recorded == stats.acknowledged + stats.late
 
     assert seals("eviction") == restored
     path = f"/v1/experiments/eviction/clusters/cache-01/blocks/{ended['lost_from']['cache-01']}"

@@ -27,12 +27,12 @@ class SealedTime(msgspec.Struct, array_like=True):
     until_us: int = 0
     """Nothing from this time on is sealed in any experiment."""
 
-    def add(self, experiment: str, blocks: range, start_us: int, block_us: int) -> None:
-        spans, end_us = self.spans.setdefault(experiment, []), start_us + len(blocks) * block_us
+    def add(self, experiment: str, first_block: int, block_us: int, start_us: int, end_us: int) -> None:
+        spans = self.spans.setdefault(experiment, [])
         if spans and spans[-1].end_us == start_us:
             spans[-1].end_us = end_us
         else:
-            spans.append(_Span(blocks.start, block_us, start_us, end_us))
+            spans.append(_Span(first_block, block_us, start_us, end_us))
         self.until_us = max(self.until_us, end_us)
 
     def late_in(self, run: Run, lost: Collection[Stamp] = ()) -> tuple[int, Counter[tuple[str, int]]]:
@@ -46,7 +46,7 @@ class SealedTime(msgspec.Struct, array_like=True):
         for experiment, span in self._touched(first_us, last_us):
             if lost and any(stamp.experiment == experiment for stamp in lost):
                 continue
-            if (block := span.block_at(first_us)) == span.block_at(last_us):
+            if (block := span.block_at(first_us)) == span.block_at(last_us) and last_us < span.end_us:
                 by_block[experiment, block] += count
             else:
                 straddled.append((experiment, span))

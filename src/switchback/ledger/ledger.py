@@ -16,6 +16,7 @@ same reason, a log keeps the rules of format 1 until its `Upgrade` record.
 from collections import Counter
 from collections.abc import Collection, Iterator
 from copy import copy
+from math import inf
 from typing import Literal, NamedTuple
 from zlib import crc32
 
@@ -90,6 +91,8 @@ class State(msgspec.Struct, array_like=True):
     archived_answers: bytes | None = None
     restored_us: int | None = None
     """When it was last restored from a backup."""
+    lost_from: dict[str, int] = {}
+    """By experiment that a restore ended, the first block that will never be sealed."""
 
 
 class Waiting(NamedTuple):
@@ -262,7 +265,7 @@ class Ledger:
         seal = tally.finish(state.cluster, state.at_us, members, missing, state.roster.gone_before(plan))
         seal = msgspec.structs.replace(seal, doubts=state.caches.doubts(plan))
         state.caches.forget(plan)
-        state.sealed.add(experiment, range(block, block + 1), plan.start_us, plan.end_us - plan.start_us)
+        state.sealed.add(experiment, block, plan.end_us - plan.start_us, plan.start_us, plan.end_us)
         self._forget()
         return seal
 
@@ -379,12 +382,17 @@ class Ledger:
                 del state.late[stream]
 
     def _lost_stamps(self, run: Run) -> list[Stamp]:
-        """Those of a schedule that a restore lost. Any other block would have been opened by now."""
+        """Those that confirm a block which a restore lost, or which only the lost history knew of."""
         state = self.state
-        if state.restored_us is None or run.first_us >= max(state.restored_us, state.at_us - SETTLE_US):
+        if state.restored_us is None:
             return []
-        confirmed = (stamp for stamp in run.group.stamps if stamp.status is Status.CONFIRMED)
-        return [stamp for stamp in confirmed if stamp.block > state.opened.get(stamp.experiment, -1)]
+        settled = run.first_us < max(state.restored_us, state.at_us - SETTLE_US)
+
+        def lost(stamp: Stamp) -> bool:
+            unknown = settled and stamp.block > state.opened.get(stamp.experiment, -1)
+            return unknown or stamp.block >= state.lost_from.get(stamp.experiment, inf)
+
+        return [stamp for stamp in run.group.stamps if stamp.status is Status.CONFIRMED and lost(stamp)]
 
     def _answer_late(self, batch: Batch, runs: list[Run]) -> list[Report]:
         state = self.state

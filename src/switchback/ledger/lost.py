@@ -1,8 +1,9 @@
 """Cutting a restored ledger off from the history that was lost after its backup.
 
 That history may have sealed and published any block that was open here, with measurements that are gone.
-So those blocks must never seal again, and whatever still arrives for them is late. It also saw streams
-close, so none that is on the roster is waited for.
+So those blocks must never seal again, and whatever finished in them before the restore is late. So is what
+a node that has not heard of the restore still confirms for them. That history also saw streams close, so
+none that is on the roster is waited for.
 """
 
 from collections.abc import Iterable
@@ -33,10 +34,13 @@ def lose(ledger: Ledger, histories: Iterable[History]) -> None:
     ledger.checkpoint()  # Folds whatever still waits for these tallies.
     state = ledger.state
     for history in histories:
-        grid = history.experiment
-        for version, blocks in history.spans(first_unsealed(ledger, history.name)):
+        grid, first = history.experiment, first_unsealed(ledger, history.name)
+        for version, blocks in history.spans(first):
             if state.cluster in version.experiment.weights:
-                state.sealed.add(history.name, blocks, grid.start_of(blocks.start), grid.block_us)
+                state.lost_from.setdefault(history.name, first)
+                start_us, end_us = grid.start_of(blocks.start), min(grid.start_of(blocks.stop), state.at_us)
+                if start_us < end_us:
+                    state.sealed.add(history.name, blocks.start, grid.block_us, start_us, end_us)
         state.opened[history.name] = history.blocks - 1
     for tally in state.tallies:
         state.caches.forget(tally.plan)

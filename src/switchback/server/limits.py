@@ -32,7 +32,9 @@ ARCHIVE_ANSWERS_BYTES = 256 << 10
 ANSWER_PAGE_BYTES = 2 << 20
 MOST_ANSWERS_BYTES = 4 << 20
 """With more late answers than this in its ledger, a shard takes no batches until the archive has some."""
-ACK_ANSWERS_BYTES = 256 << 10
+TURN_ANSWERS_BYTES = 512 << 10
+"""A sender whose batches have made this many late answers in a step waits for the next."""
+ACK_ANSWERS_BYTES = 2 << 20
 """Of late answers in one Ack. A sender that lacks more gets the rest when it calls again."""
 ANSWER_SEARCHES = 8
 
@@ -62,6 +64,6 @@ assert ANSWER_PAGE_BYTES * (1 + _MARK_BYTES // 24) + _ANSWER_BYTES < MAX_SEGMENT
 assert ARCHIVE_ANSWERS_BYTES <= ANSWER_PAGE_BYTES <= MOST_ANSWERS_BYTES
 assert ARCHIVE_MARKS <= MOST_MARKS_AT_ONCE
 # An Ack fits in a frame, a step can take all that one sender has in flight, and one block is never too many.
-assert ACK_ANSWERS_BYTES + _ANSWER_BYTES < MAX_FRAME_BYTES
+assert TURN_ANSWERS_BYTES + _ANSWER_BYTES < ACK_ANSWERS_BYTES < MAX_FRAME_BYTES - _ANSWER_BYTES
 assert MOST_BYTES <= BUDGET_BYTES
 assert MAX_METRICS < OPEN_SUMMARIES
