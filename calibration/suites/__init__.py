@@ -1,6 +1,18 @@
 """Every case, one module for each promise."""
 
-from calibration.suites import caches, coverage, looks, loss, peak, peer, pool, power, rare_loss, speed
+from calibration.suites import (
+    caches,
+    coverage,
+    looks,
+    loss,
+    mishaps,
+    peak,
+    peer,
+    pool,
+    power,
+    rare_loss,
+    speed,
+)
 
-SUITES = (coverage, looks, power, peak, caches, loss, rare_loss, pool, peer, speed)
+SUITES = (coverage, looks, power, peak, caches, loss, rare_loss, mishaps, pool, peer, speed)
 CASES = [case for suite in SUITES for case in suite.CASES]

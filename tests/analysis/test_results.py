@@ -152,7 +152,7 @@ def test_missing_spans_in_one_arm_withhold_every_statistic(count: int | None) ->
 
 def test_what_goes_wrong_inside_the_washout_does_not_count() -> None:
     def troubled(seal: Seal) -> Seal:
-        span = Missing("a" * 32, "app-1", seal.plan.start_us, seal.plan.start_us + 1000, "silent")
+        span = Missing("a" * 32, "app-1", seal.plan.start_us, seal.plan.start_us + 1000, "dropped", 9)
         return (
             replace(seal, missing=(span,), excluded={"applying": (500,) + (0,) * 12})
             if seal.plan.arm

@@ -61,7 +61,9 @@ def test_no_difference_favours_both_arms(arm: int) -> None:
 
 def test_while_running_it_only_delays_the_verdict() -> None:
     found = analyze(replace(keeping(world(), 1 - block(PEAK, 1)), stage="running"))
-    assert found.verdict == "undecided" and "Treatment lost 1 block just when" in found.reasons[0]
+    assert (
+        found.verdict == "undecided" and "Treatment lost much or all of 1 block just when" in found.reasons[0]
+    )
 
 
 def test_loss_in_the_losing_arm_needs_no_assumption() -> None:
@@ -79,7 +81,7 @@ def test_a_gain_that_no_disaster_could_undo_stands() -> None:
 
 def test_a_verdict_says_how_bad_its_lost_blocks_would_have_to_be() -> None:
     found = analyze(keeping(world(), 1 - block(CALM, 1) - block(150, 1)))
-    assert found.verdict == "better" and "2 blocks that treatment lost" in found.reasons[-1]
+    assert found.verdict == "better" and "2 blocks of which treatment lost" in found.reasons[-1]
     tipping = re.search(r"worse than usual by ([\d.]+) \(", found.reasons[-1])
     assert tipping and found.high
     assert float(tipping[1]) * 2 / 100 == pytest.approx(-found.high, rel=0.03)

@@ -162,7 +162,7 @@ async def test_the_format_is_raised_when_a_panel_comes_to_hold_something_else(a)
     for seal in seals:
         ADD(panel, seal, "00" * 32)
     dump = msgspec.json.encode([panel.layout(), [array.round(9).tolist() for array in floats(panel)]])
-    assert (panel_module.FORMAT, blake3(dump).hexdigest(8)) == (1, "a2ec188be66212ba")
+    assert (panel_module.FORMAT, blake3(dump).hexdigest(8)) == (2, "6573e168de419669")
 
 
 def floats(panel):
@@ -171,4 +171,5 @@ def floats(panel):
 
 def test_a_dump_leaves_no_part_of_a_panel_out():
     """A new attribute needs a place in `dump` and `restore`."""
-    assert set(vars(Panel())) == {"_rows", "_sealed", "_digests", "_tallies", "_metrics", "_unpaired"}
+    dumped = {"_rows", "_sealed", "_digests", "_tallies", "_absences", "_causes", "_metrics", "_unpaired"}
+    assert set(vars(Panel())) == dumped | {"_late"}

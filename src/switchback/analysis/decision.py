@@ -27,7 +27,7 @@ def analyze(table: Table) -> Results:
     rows = _metric(primary, table.primary, look, guardrail_look)
     for name in table.series:
         if name != table.primary:
-            rows += _metric(Measure(table, name), name, guardrail_look, guardrail_look)
+            rows += _metric(Measure(table, name, len(table.series) - 1), name, guardrail_look, guardrail_look)
 
     first = replace(rows[0], primary=True)
     reasons, steps = list(first.reasons), list(first.next_steps)
@@ -35,7 +35,7 @@ def analyze(table: Table) -> Results:
     if first.verdict == "undecided":
         steps += [] if _never_recorded(primary) else _waiting_steps(table, first, needed)
     elif first.verdict != "withheld":
-        limits = (check for check in first.checks if check.name in LIMITS)
+        limits = (check for check in first.checks if check.name in LIMITS or check.bears)
         reasons += [check.finding for check in limits if check.status in ("passed", "untested")]
     reasons += [
         f"Guardrail: the {row.statistic} of {row.metric} is worse, by {row.effect:+.3g}."

@@ -9,17 +9,21 @@ from switchback.analysis.holds import Holds
 from switchback.analysis.intervals import MIN_PAIRS, Estimate
 from switchback.analysis.quantiles import spread
 from switchback.analysis.report import Check
-from switchback.analysis.table import Flags, Floats, Table, over_slices, ran_its_arm, ratio
+from switchback.analysis.table import Flags, Floats, Table, harm_margin, over_slices, ran_its_arm, ratio
 
 TOLERANCE = 0.05
 """A bias below this share of the effect does not matter."""
+GUARDRAILS_SHARE = 0.25
+"""Of each check's error, for all guardrails together. A false alarm in any one withholds the verdict."""
 
 
 class Measure:
     """All but the attributes set here need `enough`."""
 
-    def __init__(self, table: Table, name: str) -> None:
+    def __init__(self, table: Table, name: str, guardrails: int = 0) -> None:
+        """`guardrails` is 0 for the primary metric. For any other, it is how many others there are."""
         self.table, self.series = table, table.series[name]
+        self.name, self.guardrails = name, guardrails
         self.kept = slice(table.washout_slices, self.series.counts.shape[2])
         self.recorded = over_slices(self.series.counts, self.kept)
         self.confirmed = self.recorded if table.confirmed is None else table.confirmed
@@ -81,7 +85,9 @@ class Measure:
 
     @property
     def tolerance(self) -> float:
-        return TOLERANCE * abs(self.effect.value)
+        """A guardrail's bias matters only if it could hide harm."""
+        least = harm_margin(self.series.metric, self.control) if self.guardrails else 0.0
+        return max(TOLERANCE * abs(self.effect.value), least)
 
     def in_slices(self, slices: slice) -> Floats:
         """The values in a part of each block. A block with no requests there keeps its own value."""
@@ -92,6 +98,7 @@ class Measure:
         self, name: str, sign: Estimate, error: float, tolerance: float, finding: str, step: str
     ) -> Check | None:
         """None if `sign`, which is zero in a sound experiment, is within its noise or too small to matter."""
+        error *= GUARDRAILS_SHARE / self.guardrails if self.guardrails else 1
         if abs(sign.value) <= max(sign.half_width(error), tolerance):
             return None
         if self.table.stage == "running" and abs(sign.value) <= sign.sequence_half_width(error):

@@ -5,21 +5,22 @@ laid out so that the analysis reads them in place. Histograms are merged over cl
 has both blocks of a pair. A panel belongs to one thread.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from switchback.analysis.absences import Absences, absences_of
 from switchback.analysis.quantiles import pair_scales
-from switchback.analysis.table import Floats, Histograms, Integers, Series, ran_its_arm
-from switchback.ledger.seal import CACHE_UNCONFIRMED, MetricSummary, Seal
+from switchback.analysis.table import Floats, Histograms, Integers, Series, Totals, ran_its_arm
+from switchback.ledger.seal import CACHE_UNCONFIRMED, ExcludedSummary, MetricSummary, Seal
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import KEPT
 from switchback.wire.stamp import Arm, Status
 
-FORMAT = 1
+FORMAT = 2
 """Of `Panel.dump`. Raise it with any change to what `add` derives from a seal, as servers keep dumps."""
 
 _SLICES = KEPT.stop
@@ -40,12 +41,15 @@ _Buckets = tuple[Integers, Floats]
 
 
 class Tallies(NamedTuple):
-    """By cluster and block, as in `Table`."""
+    """Measurements by cluster and block. The first three are as in `Table`."""
 
     confirmed: Floats
     excluded: Floats
     off_arm: Floats
-    missing: Floats
+    whole: Floats
+    """With the washout."""
+    cause: Floats
+    """Numbers the main cause of exclusion."""
 
 
 class Layout(NamedTuple):
@@ -55,6 +59,7 @@ class Layout(NamedTuple):
     metrics: list[str]
     unpaired: list[tuple[str, int, Arm, list[str]]]
     """Cluster, pair, arm and metrics."""
+    causes: list[str]
 
 
 class _Grid:
@@ -139,8 +144,11 @@ class Panel:
         self._sealed = _Grid(1, np.bool_)
         self._digests = _Grid(_DIGEST_BYTES // 8, np.uint64)
         self._tallies = _Grid(len(Tallies._fields))
+        self._absences = _Grid(len(Absences._fields))
+        self._causes = {"": 0}
+        self._late: Mapping[str, Mapping[int, int]] = {}
         self._metrics: dict[str, tuple[_Grid, _Merged]] = {}
-        """The fields are each slice's count, each slice's sum, and the invalid values in the kept window."""
+        """The fields are each slice's count, each slice's sum, the kept invalid values, and `_left_out`."""
         self._unpaired: dict[tuple[str, int], tuple[Arm, dict[str, _Buckets]]] = {}
 
     def add(self, seal: Seal, digest: str | None = None) -> None:
@@ -156,15 +164,16 @@ class Panel:
         by_reason = {reason: sum(counts[KEPT]) for reason, counts in seal.excluded.items()}
         excluded = sum(by_reason.values())
         off_arm = excluded if arm == Arm.TREATMENT else sum(by_reason.get(reason, 0) for reason in _STUCK)
-        self._tallies.put(
-            row, block, (confirmed, excluded, off_arm, _missing_share(seal, confirmed + excluded))
-        )
+        cause = self._causes.setdefault(_exclusion_cause(seal), len(self._causes))
+        self._tallies.put(row, block, (confirmed, excluded, off_arm, sum(seal.counts.values()), cause))
+        self._absences.put(row, block, absences_of(seal, confirmed + excluded))
 
         buckets = {}
         for name, summary in seal.metrics.items():
             grid, merged = self._metric(name)
             invalid = sum(summary.slice_invalid[KEPT])
-            grid.put(row, block, (*summary.slice_counts[:_SLICES], *summary.slice_sums[:_SLICES], invalid))
+            by_slice = *summary.slice_counts[:_SLICES], *summary.slice_sums[:_SLICES]
+            grid.put(row, block, (*by_slice, invalid, *_left_out(summary, seal.excluded_metrics.get(name))))
             if ran_its_arm(confirmed, excluded):
                 buckets[name] = merged.buckets(summary)
         if other := self._unpaired.pop((seal.cluster, block // 2), None):
@@ -174,6 +183,19 @@ class Panel:
                 )
         else:
             self._unpaired[seal.cluster, block // 2] = arm, buckets
+
+    def set_late(self, late: Mapping[str, Mapping[int, int]]) -> bool:
+        """Late measurements by cluster and block. They are in no dump. Return whether they changed."""
+        changed, self._late = late != self._late, late
+        return changed
+
+    def late(self, clusters: Sequence[str], blocks: range) -> Floats:
+        counts = np.zeros((len(clusters), len(blocks)))
+        for row, cluster in enumerate(clusters):
+            for block, count in self._late.get(cluster, {}).items():
+                if block in blocks:
+                    counts[row, block - blocks.start] = count
+        return counts
 
     def sealed_until(self, cluster: str, blocks: range) -> int:
         """The first of these blocks that the cluster has not sealed, or their end."""
@@ -188,11 +210,19 @@ class Panel:
     def tallies(self, clusters: Sequence[str], blocks: range) -> Tallies:
         return Tallies(*self._view(self._tallies, clusters, blocks))
 
+    def absences(self, clusters: Sequence[str], blocks: range) -> Absences:
+        return Absences(*self._view(self._absences, clusters, blocks))
+
+    def exclusion_causes(self, clusters: Sequence[str], blocks: range) -> NDArray[np.object_]:
+        return np.array(list(self._causes), object)[self.tallies(clusters, blocks).cause.astype(np.int64)]
+
     def series(self, name: str, metric: Metric, clusters: Sequence[str], blocks: range) -> Series:
         grid, merged = self._metric(name)
-        fields = self._view(grid, clusters, blocks).transpose(1, 2, 0)
+        fields = self._view(grid, clusters, blocks)
+        counts, sums = (fields[at : at + _SLICES].transpose(1, 2, 0) for at in (0, _SLICES))
+        invalid, *left_out = fields[2 * _SLICES :]
         histograms = merged.over(range(blocks.start // 2, blocks.stop // 2))
-        return Series(fields[..., :_SLICES], fields[..., _SLICES:-1], metric, histograms, fields[..., -1])
+        return Series(counts, sums, metric, histograms, invalid, Totals(*left_out[:2]), Totals(*left_out[2:]))
 
     def seals(self, clusters: Sequence[str], blocks: range) -> tuple[int, str]:
         """How many there are, and the digest of their digests, by cluster and then by block."""
@@ -207,7 +237,7 @@ class Panel:
 
     def layout(self) -> Layout:
         unpaired = [(*place, arm, list(buckets)) for place, (arm, buckets) in self._unpaired.items()]
-        return Layout(list(self._rows), list(self._metrics), unpaired)
+        return Layout(list(self._rows), list(self._metrics), unpaired, list(self._causes))
 
     def dump(self) -> Iterator[NDArray[Any]]:
         """With `layout`, all that `restore` needs."""
@@ -224,6 +254,7 @@ class Panel:
     def restore(cls, layout: Layout, arrays: Iterator[NDArray[Any]]) -> "Panel":
         panel = cls()
         panel._rows = {cluster: row for row, cluster in enumerate(layout.clusters)}
+        panel._causes = {cause: number for number, cause in enumerate(layout.causes)}
         metrics = [panel._metric(name) for name in layout.metrics]
         for grid in panel._grids():
             grid.restore(next(arrays))
@@ -234,14 +265,15 @@ class Panel:
         return panel
 
     def _grids(self) -> list[_Grid]:
-        return [self._sealed, self._digests, self._tallies, *(grid for grid, _ in self._metrics.values())]
+        metrics = (grid for grid, _ in self._metrics.values())
+        return [self._sealed, self._digests, self._tallies, self._absences, *metrics]
 
     def _row(self, cluster: str) -> int:
         return self._rows.setdefault(cluster, len(self._rows))
 
     def _metric(self, name: str) -> tuple[_Grid, _Merged]:
         if name not in self._metrics:
-            self._metrics[name] = _Grid(2 * _SLICES + 1), _Merged()
+            self._metrics[name] = _Grid(2 * _SLICES + 5), _Merged()
         return self._metrics[name]
 
     def _view(self, grid: _Grid, clusters: Sequence[str], blocks: range) -> NDArray[Any]:
@@ -254,22 +286,18 @@ class Panel:
         return grid.view(len(clusters), blocks)
 
 
-def _missing_share(seal: Seal, reported: int) -> float:
-    """Of the kept window. Where no count was declared, every app node is taken to be equally busy."""
-    if not seal.missing:
-        return 0.0
-    edges_us = seal.plan.edges_us()
-    start_us, end_us = edges_us[KEPT.start], edges_us[KEPT.stop]
-    caches = {member.stream for member in seal.roster if member.role == "cache"}
-    nodes = max(len(seal.roster) - len(caches), 1)
-    share = 0.0
-    for span in seal.missing:
-        overlap_us = min(span.to_us, end_us) - max(span.from_us, start_us)
-        if overlap_us <= 0:
-            continue
-        if span.count:
-            dropped = span.count * overlap_us / (span.to_us - span.from_us)
-            share += dropped / (dropped + reported)
-        else:
-            share += overlap_us / (end_us - start_us) / (nodes if span.stream else 1)
-    return min(share, 1.0)
+def _exclusion_cause(seal: Seal) -> str:
+    if seal.doubts and CACHE_UNCONFIRMED in seal.excluded:
+        return f"the cache {seal.doubts[0].cache} was down or unconfirmed"
+    reason = max(seal.excluded, key=lambda each: sum(seal.excluded[each]), default="")
+    return reason and f"requests were excluded as `{reason}`"
+
+
+def _left_out(summary: MetricSummary, excluded: ExcludedSummary | None) -> tuple[float, ...]:
+    """The excluded count and sum in the kept window, then all counts and sums outside it."""
+    counts, sums = (excluded.slice_counts, excluded.slice_sums) if excluded else ((), ())
+    outside = (
+        sum(own[: KEPT.start] + own[KEPT.stop :] + more[: KEPT.start] + more[KEPT.stop :])
+        for own, more in ((summary.slice_counts, counts), (summary.slice_sums, sums))
+    )
+    return sum(counts[KEPT]), sum(sums[KEPT]), *outside

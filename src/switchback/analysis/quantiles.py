@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from switchback.analysis.intervals import MIN_PAIRS, Estimate, norm
+from switchback.analysis.intervals import MIN_PAIRS, Estimate, from_totals, norm
 from switchback.analysis.table import Floats, Histograms, Integers, Schedule, ratio
 from switchback.ledger.histogram import bucket_bounds
 
@@ -73,6 +73,19 @@ def spread(histograms: Histograms) -> float:
         return 0.0
     low, high = (float(_quantiles(histograms.keys, total, q)[0, 0]) for q in (0.001, 0.999))
     return high - low
+
+
+def highest_value(histograms: Histograms) -> float:
+    return float(bucket_bounds(histograms.keys[-1:])[0].sum())
+
+
+def rank_shift(histograms: Histograms) -> Estimate | None:
+    """The chance that a request in treatment has a higher value than one in control, less a half."""
+    sizes = histograms.short.sum(axis=2, keepdims=True)
+    control, treatment = ratio(histograms.short, sizes).transpose(1, 0, 2)
+    higher = (treatment * (control.cumsum(axis=1) - control / 2)).sum(axis=1)
+    weights = sizes.min(axis=(1, 2))
+    return from_totals((higher - 0.5) * weights, weights)
 
 
 def _quantiles(keys: Integers, counts: Floats, q: float) -> Floats:

@@ -44,6 +44,8 @@ class Check(msgspec.Struct, frozen=True):
     `untested` had nothing to test, and does neither."""
     finding: str
     next_step: str = ""
+    bears: bool = False
+    """It passed, yet whoever acts on this result should read it."""
 
 
 class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -78,6 +80,13 @@ class SealsUsed(msgspec.Struct, frozen=True):
     """BLAKE3 of the seals' digests as bytes, by cluster name and then by block."""
 
 
+class LateCounts(msgspec.Struct, frozen=True):
+    """Measurements that came after their block was sealed, by its arm."""
+
+    control: int = 0
+    treatment: int = 0
+
+
 class Results(msgspec.Struct, frozen=True, kw_only=True):
     """The top-level numbers and verdict are those of the primary metric's mean."""
 
@@ -102,6 +111,7 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     metrics: tuple[MetricResult, ...] = ()
     """The primary metric's mean, then the guardrails."""
     seals: SealsUsed | None = None
+    late: LateCounts = LateCounts()
 
 
 class PastLook(msgspec.Struct, frozen=True):

@@ -15,17 +15,26 @@ from switchback.analysis.decision import analyze
 from switchback.analysis.intervals import MIN_PAIRS
 from switchback.analysis.panel import Panel
 from switchback.analysis.pilot import Pilot, from_table
-from switchback.analysis.report import Results, SealsUsed
-from switchback.analysis.table import NO_ARM, Round, Schedule, Stage, Table
+from switchback.analysis.report import LateCounts, Results, SealsUsed
+from switchback.analysis.table import NO_ARM, Round, Schedule, Stage, Table, ratio
 from switchback.schedule.durations import format_duration
 from switchback.schedule.plan import WASHOUT_SLICES
 from switchback.schedule.versions import History, Version
+from switchback.wire.stamp import Arm
 
 
 def results(panel: Panel, history: History) -> Results:
     table, seals, notes = read_run(panel, history)
     found = analyze(table)
-    return msgspec.structs.replace(found, experiment=history.name, seals=seals, notes=tuple(notes))
+    assert table.late is not None
+    late = LateCounts(*(int(table.late[table.schedule.arms == arm].sum()) for arm in Arm))
+    if late.control or late.treatment:
+        notes.append(
+            f"{late.control + late.treatment:,} measurements came after their blocks were sealed: "
+            f"{late.treatment:,} in treatment blocks and {late.control:,} in control. They are in no "
+            "estimate, and the checks count them as lost."
+        )
+    return msgspec.structs.replace(found, experiment=history.name, seals=seals, notes=tuple(notes), late=late)
 
 
 def pilot(panel: Panel, history: History) -> Pilot:
@@ -49,16 +58,29 @@ def read_run(panel: Panel, history: History) -> tuple[Table, SealsUsed | None, l
     )
     clusters = clusters or tuple(sorted(current.weights))
     series = {name: panel.series(name, metric, clusters, blocks) for name, metric in current.metrics.items()}
+    tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
+    schedule, late = _schedule(history, clusters, blocks), panel.late(clusters, blocks)
+    requests, late_share = tallies.confirmed + tallies.excluded, ratio(late, late + tallies.whole)
     table = Table(
         clusters=clusters,
-        schedule=_schedule(history, clusters, blocks),
+        schedule=schedule,
         washout_slices=WASHOUT_SLICES,
         primary=current.primary,
         series=series,
         stage=stage,
         block_us=current.block_us,
+        washout_us=current.washout_us,
+        settles_within_us=current.settles_within_us,
         planned_pairs=(last_block - start) // 2,
-        **panel.tallies(clusters, blocks)._asdict(),
+        confirmed=tallies.confirmed,
+        excluded=tallies.excluded,
+        # A node that is cut off for long enough to be late has no grant, and runs control.
+        off_arm=tallies.off_arm + late_share * requests * (schedule.arms == Arm.TREATMENT),
+        missing=absences.lost_share(requests, late_share),
+        deaths=absences.deaths(),
+        late=late,
+        exclusion_causes=panel.exclusion_causes(clusters, blocks),
+        first_block=start,
     )
     seals = SealsUsed(start, end - 1, *panel.seals(clusters, blocks)) if blocks else None
 

@@ -3,8 +3,8 @@
 A handful of blocks can never fail a test of loss by arm, and nearly every experiment loses a handful, so a
 worst case for all of them would withhold most verdicts. But an arm that breaks under strain loses blocks in a
 way that accidents seldom do: on its own side, and when the blocks around them were among the cluster's worst
-or busiest. Such blocks are taken to have been disasters. Any others are taken to have been ordinary, and the
-verdict says so, and how bad they would have to be.
+or busiest. Such blocks are taken to have been disasters. An outage that took blocks of both arms is no such
+sign. It is taken to have hidden nothing unusual, and the verdict says how bad it would have to be.
 """
 
 import math
@@ -14,7 +14,7 @@ import numpy as np
 
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import Check
-from switchback.analysis.table import Flags, Floats, ratio
+from switchback.analysis.table import Flags, Floats, Schedule, ratio
 from switchback.wire.stamp import Arm
 
 SILENCED = 0.25
@@ -30,11 +30,34 @@ _NEARBY = np.array([1, 4, 16, 0, 16, 4, 1], np.float64)
 """The weights of a block's neighbours."""
 
 
+class Outages:
+    """Unbroken runs of one cluster's silenced blocks. Only the arm of the first can have caused a run."""
+
+    def __init__(self, schedule: Schedule, unseen: Floats) -> None:
+        """`unseen` is the share of each block."""
+        self._arms, self.unseen = schedule.arms, unseen
+        self.blocks: Flags = unseen >= SILENCED
+        self.onsets: Flags = self.blocks & ~np.pad(self.blocks, ((0, 0), (1, 0)))[:, :-1]
+        self._numbers = self.onsets.cumsum().reshape(unseen.shape) * self.blocks
+
+    def begun_under(self, arm: Arm) -> Flags:
+        return self._touching(self.onsets & (self._arms == arm))
+
+    def only_in(self, arm: Arm) -> Flags:
+        """Those that spared the other arm, in their own cluster and in every other that was hit with them."""
+        other = self.blocks & (self._arms == 1 - arm)
+        together = self.onsets & (other & self.onsets).any(axis=0)
+        return self.blocks & ~self._touching(other | together)
+
+    def _touching(self, blocks: Flags) -> Flags:
+        return self.blocks & np.isin(self._numbers, self._numbers[blocks])
+
+
 class Silenced:
-    def __init__(self, measure: Measure, unseen: Floats, unlabelled: Flags) -> None:
-        """`unseen` is the share of each block. The arms of the `unlabelled` blocks were lost with them."""
-        self._measure, self._unlabelled = measure, unlabelled
-        self._blocks = unseen >= SILENCED
+    def __init__(self, measure: Measure, outages: Outages, unlabelled: Flags) -> None:
+        """The arms of the `unlabelled` blocks were lost with them."""
+        self._measure, self._outages, self._unlabelled = measure, outages, unlabelled
+        self._blocks, unseen = outages.blocks, outages.unseen
         self._known = measure.contrast.seen & ~self._blocks
         usual = ratio(measure.counts.sum(axis=1), measure.contrast.seen.sum(axis=1) * 1.0)
         self._load = self._around(measure.counts, usual[:, None])
@@ -49,24 +72,24 @@ class Silenced:
         times = DISASTER - 1 if measure.series.metric.better == "lower" else 1
         harm = max(reach, times * abs(measure.control))
         for arm in arms:
-            suspects = self._suspects(lost[arm], lost[Arm(1 - arm)])
+            suspects = self._suspects(self._outages.only_in(arm), lost[Arm(1 - arm)])
             shares = self._shares[suspects]
             # The tosses may have spared this arm more such moments than they showed: two standard errors.
             share = float(shares.sum()) + 2 * math.sqrt(shares @ shares)
             if (hidden := share * harm) > edge:
                 return Check(
                     "silenced",
-                    "suspect" if measure.table.stage == "running" else "failed",
-                    f"{arm.label.capitalize()} lost {_count(suspects)} just when the cluster was at its "
-                    f"worst or busiest. If {arm.label} breaks under strain, that could hide an effect of "
-                    f"{hidden:.3g}: enough to change the verdict.",
+                    measure.table.doubt,
+                    f"{arm.label.capitalize()} lost much or all of {_count(suspects)} just when the "
+                    f"cluster was at its worst or busiest. If {arm.label} breaks under strain, that could "
+                    f"hide an effect of {hidden:.3g}: enough to change the verdict.",
                     "Find out whether the change or an accident lost those blocks: `switchback blocks` names "
                     "the missing nodes. Fix the cause, and run the experiment again.",
                 )
         arm = max(arms, key=lambda each: self._shares[lost[each]].sum())
-        return self._assumption(arm, lost[arm] | self._unlabelled, edge)
+        return self._assumption(arm, lost[arm] | self._unlabelled, edge, harm)
 
-    def _assumption(self, arm: Arm, blocks: Flags, edge: float) -> Check | None:
+    def _assumption(self, arm: Arm, blocks: Flags, edge: float, harm: float) -> Check | None:
         if not (share := float(self._shares[blocks].sum())):
             return None
         tipping, control = edge / share, abs(self._measure.control)
@@ -75,8 +98,10 @@ class Silenced:
         return Check(
             "silenced",
             "passed",
-            f"This assumes that nothing unusual happened in the {_count(blocks)} that {owner} lost. The "
-            f"verdict would fall if the lost measurements were worse than usual by {tipping:.3g}{relative}.",
+            f"This assumes that nothing unusual happened in the {_count(blocks)} of which {owner} lost much "
+            "or all. The verdict would fall if the lost measurements were worse than usual by "
+            f"{tipping:.3g}{relative}.",
+            bears=tipping < harm,
         )
 
     def _suspects(self, own: Flags, other: Flags) -> Flags:

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, replace
 from functools import cached_property
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +18,7 @@ Arms = NDArray[np.int8]
 NO_ARM = -1
 MAX_EXCLUDED_SHARE = 0.25
 """A block with more of its measurements excluded did not run its arm, and counts as lost."""
+DEFAULT_HARM_SHARE = 0.01
 
 Stage = Literal["running", "planned_end", "other_end"]
 """`other_end` is a halt, or an end that was moved after results could be seen."""
@@ -81,6 +82,15 @@ class Schedule:
             signs[(window == 1 - pattern).all(axis=1), column] = -1
         return signs
 
+    @cached_property
+    def tosses(self) -> Integers:
+        """By cluster and block: a small number for the toss that decided its arm."""
+        blocks = self.arms.shape[1]
+        first = np.tile(np.arange(blocks) // 2 * 2 if self.paired else np.arange(blocks), (len(self.arms), 1))
+        for each in self.rounds:
+            first[:, each.blocks][~self.short.repeat(2, axis=1)[:, each.blocks]] = max(each.start, 0)
+        return np.asarray(self.matches * blocks + first, np.int64)
+
 
 @dataclass(frozen=True)
 class Histograms:
@@ -89,6 +99,13 @@ class Histograms:
     keys: Integers
     short: Floats
     held: Floats
+
+
+class Totals(NamedTuple):
+    """By cluster and block."""
+
+    counts: Floats
+    sums: Floats
 
 
 @dataclass(frozen=True)
@@ -101,6 +118,10 @@ class Series:
     histograms: Histograms | None = None
     invalid: Floats | None = None
     """By cluster and block, in the kept window."""
+    excluded: Totals | None = None
+    """In the kept window."""
+    washout: Totals | None = None
+    """Outside the kept window, confirmed or not."""
 
 
 @dataclass(frozen=True)
@@ -119,21 +140,39 @@ class Table:
     off_arm: Floats | None = None
     """Of the excluded, those that may have run the other arm. Without it, all in treatment blocks."""
     missing: Floats | None = None
-    """The share of the block that nodes did not report."""
+    """The share of the block's requests that were served and not reported in time."""
+    deaths: tuple[Floats, ...] = ()
+    """How many nodes crashed or fell silent in the whole block, for each way of dating that."""
+    late: Floats | None = None
+    """Measurements of the whole block that came after its seal. `missing` and `off_arm` allow for them."""
+    exclusion_causes: NDArray[np.object_] | None = None
+    """The main one, as a clause."""
+    first_block: int = 0
     block_us: int | None = None
+    washout_us: int | None = None
+    settles_within_us: int | None = None
+    """The user's word that a flip has had all its effect after this long."""
     planned_pairs: int | None = None
 
     @property
     def pairs(self) -> int:
         return int(self.schedule.arms.shape[1]) // 2
 
+    @property
+    def doubt(self) -> Literal["suspect", "failed"]:
+        """The status of a finding that rests on a few events, which later ones may balance."""
+        return "suspect" if self.stage == "running" else "failed"
+
     def first(self, pairs: int) -> "Table":
         """As it stood when this many pairs were sealed."""
         if pairs >= self.pairs:
             return self
 
-        def cut(array: Floats | None) -> Floats | None:
+        def cut(array: NDArray[Any] | None) -> NDArray[Any] | None:
             return None if array is None else array[:, : 2 * pairs]
+
+        def cut_totals(totals: Totals | None) -> Totals | None:
+            return totals and Totals(totals.counts[blocks], totals.sums[blocks])
 
         blocks = np.s_[:, : 2 * pairs]
         schedule = self.schedule
@@ -145,6 +184,8 @@ class Table:
                 (whole := each.histograms)
                 and Histograms(whole.keys, whole.short[:pairs], whole.held[:pairs]),
                 cut(each.invalid),
+                cut_totals(each.excluded),
+                cut_totals(each.washout),
             )
             for name, each in self.series.items()
         }
@@ -157,8 +198,17 @@ class Table:
             excluded=cut(self.excluded),
             off_arm=cut(self.off_arm),
             missing=cut(self.missing),
+            deaths=tuple(each[blocks] for each in self.deaths),
+            late=cut(self.late),
+            exclusion_causes=cut(self.exclusion_causes),
             planned_pairs=self.planned_pairs or self.pairs,
         )
+
+
+def harm_margin(metric: Metric, control: float) -> float:
+    """A guardrail that is worse by more than this is harmed."""
+    margin = metric.margin_at(control)
+    return DEFAULT_HARM_SHARE * abs(control) if margin is None else margin
 
 
 def ran_its_arm(confirmed: Floats | int, excluded: Floats | int) -> Flags | bool:

@@ -1,32 +1,36 @@
-"""Checks on what the estimate did not see: lost blocks, missing spans, exclusions, and traffic that moved.
+"""Checks on what the estimate did not see: lost blocks, dead nodes, late data and exclusions.
 
 Dropping a lost pair is harmless only if the loss had nothing to do with the arm, and a treatment can crash
 the very nodes that would have reported its harm. So each kind of loss is compared between the arms. Where it
 does not differ, the difference that could have gone unnoticed still bounds what it could hide.
+
+Most of this is the same for every metric, so it is judged once, on the primary metric's scale.
 """
 
 import math
 
 import numpy as np
 
-from switchback.analysis.holds import Holds
+from switchback.analysis.by_arm import Lean, gap_by_arm
 from switchback.analysis.intervals import Estimate, from_totals
 from switchback.analysis.measure import TOLERANCE, Measure
 from switchback.analysis.report import Check, Interval, Verdict
-from switchback.analysis.silenced import Silenced
-from switchback.analysis.table import NO_ARM, Floats, Schedule, ratio
+from switchback.analysis.silenced import Outages, Silenced
+from switchback.analysis.table import NO_ARM, Flags, Floats, harm_margin, ratio
+from switchback.analysis.traffic import check_recorded, check_traffic, harmless_share
+from switchback.analysis.uncounted import check_uncounted
 from switchback.wire.stamp import Arm
 
 BLOCKS_ERROR = 0.01
 MEASUREMENTS_ERROR = 0.005
-TRAFFIC_ERROR = 0.005
-ONE_SIDED_RATIO = 3
-ONE_SIDED_Z = 1.75
-"""Loss is one-sided from 4 blocks against none, 6 against 1, or 8 against 2."""
+QUIET_COUNT = 10
 DILUTION = 4
 """Requests on the wrong arm cost up to this many times their share of the effect, through shared state."""
 REACH = 3
 """An unseen block may lie this many standard deviations from the seen ones."""
+FLEET_CHECKS = ("loss", "missing", "deaths", "exclusion", "contamination", "traffic")
+"""What these find holds for every metric."""
+_FIX_LOSS = "Find what loses the data, fix it, and run the experiment again."
 
 
 class Unseen:
@@ -44,26 +48,47 @@ class Unseen:
             after_first = np.maximum.accumulate(self._scheduled, axis=1)
             before_last = np.maximum.accumulate(self._scheduled[:, ::-1], axis=1)[:, ::-1]
             self._unlabelled = after_first & before_last & ~self._scheduled
-        invalid = ratio(measure.invalid, measure.invalid + measure.recorded)
-        self._lost = (self._scheduled & ~measure.contrast.seen & ~measure.idle) * 1.0
-        self._missing = (0.0 if table.missing is None else table.missing) * (measure.contrast.seen * 1.0)
-        self._left_out = 1 - (1 - ratio(measure.excluded, requests)) * (1 - invalid)
+        missing = np.zeros_like(requests) if table.missing is None else table.missing
+        quiet = _quiet(measure.recorded) & (measure.counts == measure.recorded)
+        # Only seals can tell that a quiet block was lost. In a file, it just has fewer rows.
+        missing = missing * ~(quiet & (table.confirmed is None))
+        quiet &= missing == 0
+        self._empty = (self._scheduled & ~measure.contrast.seen & ~measure.idle) * 1.0
+        self._lost = self._empty * ~quiet
+        self._unlabelled_lost = self._unlabelled & ~quiet
+        self._missing = missing * measure.contrast.seen
+        self._invalid = ratio(measure.invalid, measure.invalid + measure.recorded)
+        self._left_out = 1 - (1 - ratio(measure.excluded, requests)) * (1 - self._invalid)
 
-    def checks(self, from_holds: bool = False) -> list[Check]:
+    def checks(self) -> list[Check]:
+        measure = self._measure
+        if measure.guardrails:
+            return self._guardrail_checks()
         checks = [self._lost_blocks(), self._missing_spans(), self._exclusions(), self._contamination()]
         if not self._traffic.any():
             nothing = "No node has reported a request in these blocks, so there is nothing to compare."
             return [Check(c.name, "untested", nothing) if c.status == "passed" else c for c in checks]
-        return [*checks, self._moved_traffic(from_holds)] if self._measure.enough else checks
+        checks += filter(None, (self._deaths(), check_recorded(measure)))
+        return [*checks, check_traffic(measure)] if measure.enough else checks
+
+    def _guardrail_checks(self) -> list[Check]:
+        measure = self._measure
+        step = f"Find out why one arm records values of {measure.name} that are not finite numbers."
+        checks = [check_recorded(measure)]
+        if self._invalid.any():
+            checks.append(self._part_of_blocks("invalid", "Invalid values", self._invalid, step))
+        if measure.enough:
+            checks.append(check_uncounted(measure, harm_margin(measure.series.metric, measure.control)))
+        return list(filter(None, checks))
 
     def check_bounds(self, interval: Interval, verdict: Verdict) -> list[Check]:
         """Whether what was not seen could take this verdict away."""
         measure, contrast = self._measure, self._measure.contrast
+        if measure.guardrails:
+            return []
         unseen = self._lost + contrast.seen * (1 - (1 - self._missing) * (1 - self._left_out))
-        if not (unseen.any() or self._unlabelled.any()):
-            return [Check("hidden_effect", "passed", "Nothing was lost that could hide an effect.")]
         effect, ends = abs(interval.effect or 0), (abs(interval.low or 0), abs(interval.high or 0))
-        margin = measure.series.metric.margin
+        margin = measure.series.metric.margin_at(measure.control)
         # How far the effect, and the nearer end of its interval, are from losing this verdict.
         room, edge = (
             (margin - effect, margin - max(ends))
@@ -73,63 +98,103 @@ class Unseen:
         reach = REACH * math.sqrt(contrast.mean((measure.cells - contrast.mean(measure.cells)) ** 2))
         reach /= 1 if self._schedule.paired else 2  # A single block's difference is twice its own deviation.
         favoured = {"better": (Arm.TREATMENT,), "worse": (Arm.CONTROL,)}.get(verdict, tuple(Arm))
-        hidden = self._hidden_effect(unseen, favoured, effect, room, edge, reach)
-        silenced = Silenced(measure, unseen, self._unlabelled).check(favoured, edge, reach)
-        return [hidden, silenced] if silenced else [hidden]
+        outages = Outages(self._schedule, unseen)
+        hidden = self._hidden_effect(unseen, effect, room, reach)
+        if hidden.status == "passed":
+            hidden = self._one_sided_outages(outages, favoured, edge, reach) or hidden
+        silenced = Silenced(measure, outages, self._unlabelled_lost).check(favoured, edge, reach)
+        uncounted = check_uncounted(measure, edge) if Arm.TREATMENT in favoured else None
+        return list(filter(None, (hidden, silenced, uncounted)))
 
-    def _hidden_effect(
-        self, unseen: Floats, favoured: tuple[Arm, ...], effect: float, room: float, edge: float, reach: float
-    ) -> Check:
-        measure = self._measure
-        gap = _by_arm(self._schedule, unseen, self._traffic) or Estimate(0.0, 0.0, 1)
-        unlabelled = self._share(self._unlabelled * 1.0)
+    def _hidden_effect(self, unseen: Floats, effect: float, room: float, reach: float) -> Check:
+        gap = gap_by_arm(self._schedule, unseen, self._traffic[:, None]) or Estimate(0.0, 0.0, 1)
+        unlabelled = self._share(self._unlabelled_lost * 1.0)
         if self._schedule.paired:
             unseen = np.maximum(unseen, self._lost.reshape(len(unseen), -1, 2).max(axis=2).repeat(2, axis=1))
-        share = self._share(unseen) + unlabelled
+        if not (share := self._share(unseen) + unlabelled):
+            return Check("hidden_effect", "passed", "Nothing was lost that could hide an effect.")
         # At worst, one arm lost its extremes, as many as could go unnoticed, and the rest had the opposite
         # effect.
         bound = (abs(gap.value) + 2 * gap.se + 2 * unlabelled) * reach + 2 * share * effect
-        step = "Find what loses the data, fix it, and run the experiment again."
         finding = f"{share:.2%} of the data was lost or excluded, which could hide an effect of {bound:.3g}"
         if bound >= room:
-            return Check("hidden_effect", "failed", f"{finding}: enough to change the verdict.", step)
-
-        for arm in favoured:
-            hidden = self._one_sided_loss(arm) * max(reach, abs(measure.control))
-            if hidden > edge:
-                lost = (
-                    f"The loss is mostly in {arm.label}: {self._lost_counts()} If overload lost them, "
-                    f"they could hide an effect of {hidden:.3g}: enough to change the verdict."
-                )
-                return Check(
-                    "hidden_effect", "suspect" if measure.table.stage == "running" else "failed", lost, step
-                )
+            return Check("hidden_effect", "failed", f"{finding}: enough to change the verdict.", _FIX_LOSS)
         return Check("hidden_effect", "passed", f"{finding}: not enough to change the verdict.")
 
-    def _one_sided_loss(self, arm: Arm) -> float:
-        """The share of requests that this arm lost beyond the other's, if it lost most of the blocks.
+    def _one_sided_outages(
+        self, outages: Outages, favoured: tuple[Arm, ...], edge: float, reach: float
+    ) -> Check | None:
+        """A handful of outages can never pass a strict test, yet each may have been a disaster."""
+        for arm in favoured:
+            lean = Lean.of(self._schedule, outages.onsets, arm)
+            own, other = (self._share(outages.unseen * outages.begun_under(Arm(a))) for a in (arm, 1 - arm))
+            hidden = 2 * (own - other) * max(reach, abs(self._measure.control))
+            if lean.one_sided and hidden > edge:
+                finding = (
+                    f"Outages begin mostly under {arm.label}: {lean.own:,} times against {lean.other:,}. If "
+                    f"overload caused them, they could hide an effect of {hidden:.3g}: enough to change the "
+                    "verdict."
+                )
+                return Check("hidden_effect", self._measure.table.doubt, finding, _FIX_LOSS)
+        return None
 
-        A handful of lost blocks can never pass a strict test, yet each may have been a disaster.
-        """
-        own, other = (self._lost[self._schedule.arms == each].sum() for each in (arm, 1 - arm))
-        if own < ONE_SIDED_RATIO * other or own - other <= ONE_SIDED_Z * math.sqrt(own + other):
-            return 0.0
-        return self._share(self._lost, arm) - self._share(self._lost, 1 - arm)
+    def _deaths(self) -> Check | None:
+        """A node that dies loses little, but the arm that killed it may not win."""
+        measure = self._measure
+        if not (datings := measure.table.deaths):
+            return None
+        worse = 1 if measure.series.metric.better == "lower" else -1
+        loses = measure.enough and worse * measure.effect.value > measure.effect.half_width(BLOCKS_ERROR)
+        for arm in (Arm.CONTROL, Arm.TREATMENT) if loses else (Arm.TREATMENT,):
+            for deaths in datings:
+                if Lean.of(self._schedule, deaths, arm).one_sided:
+                    finding = f"Nodes die mostly under {arm.label}. {self._death_counts(deaths)}"
+                    step = (
+                        "`switchback blocks` names them. Find out how that arm kills them or cuts them off. "
+                        "Fix that, then run a new experiment."
+                    )
+                    if loses and arm == Arm.TREATMENT:
+                        return Check("deaths", "passed", finding, bears=True)
+                    return Check("deaths", measure.table.doubt, finding, step)
+        counts = self._by_arm(datings[-1])
+        return Check("deaths", "passed", self._death_counts(datings[-1]), bears=counts[0] > 0 == counts[1])
+
+    def _death_counts(self, deaths: Floats) -> str:
+        treatment, control = self._by_arm(deaths)
+        return f"Nodes that crashed or fell silent: {treatment:,} under treatment, {control:,} under control."
+
+    def _by_arm(self, counts: Floats) -> tuple[int, int]:
+        """Treatment's total, then control's."""
+        treatment, control = (int(counts[self._schedule.arms == arm].sum()) for arm in (1, 0))
+        return treatment, control
 
     def _lost_counts(self) -> str:
-        treatment, control = (int(self._lost[self._schedule.arms == arm].sum()) for arm in (1, 0))
+        treatment, control = self._by_arm(self._empty)
         blocks = f"{treatment:,} treatment and {control:,} control blocks"
         if self._unlabelled.any():
             blocks = f"{self._unlabelled.sum() + treatment + control:,} blocks"
-        return f"{blocks} are lost, empty or mostly excluded."
+        return f"{blocks} are wholly lost, empty or mostly excluded."
+
+    def _stopped_clusters(self) -> str:
+        table = self._measure.table
+        if table.missing is None or not table.pairs:
+            return ""
+        off = (table.missing == 1) & (self._lost > 0)
+        rows = np.flatnonzero(off[:, -2:].all(axis=1))
+        if not rows.size:
+            return ""
+        since = table.first_block + int(np.flatnonzero(~off[rows[0]]).max(initial=-1)) + 1
+        others = f", and {rows.size - 1:,} more stopped too" if rows.size > 1 else ""
+        return f" {table.clusters[rows[0]]} has reported nothing from block {since} on{others}."
 
     def _lost_blocks(self) -> Check:
-        finding = self._lost_counts()
+        stopped = self._stopped_clusters()
+        finding = self._lost_counts() + stopped
         if self._unlabelled.any():
             survivors = (1.0 - 2 * self._schedule.arms) * self._scheduled
             gap = from_totals(survivors.sum(axis=0), self._scheduled.sum(axis=0) / 2)
         else:
-            gap = _by_arm(self._schedule, self._lost, (self._traffic > 0) * 1.0)
+            gap = gap_by_arm(self._schedule, self._empty, (self._traffic[:, None] > 0) * 1.0)
         step = (
             "Find out why one arm loses blocks: it may crash or overload the nodes that would report "
             "its harm. Fix that, then run a new experiment."
@@ -137,13 +202,13 @@ class Unseen:
         failure = gap and self._measure.judge(
             "loss", gap, BLOCKS_ERROR, 0, f"Loss differs by arm: {finding}", step
         )
-        return failure or Check("loss", "passed", finding)
+        return failure or Check("loss", "passed", finding, bears=bool(stopped))
 
     def _missing_spans(self) -> Check:
         step = (
             "`switchback blocks` names the missing nodes. Find out why one arm silences them, then run again."
         )
-        return self._part_of_blocks("missing", "Missing reports", self._missing, step)
+        return self._part_of_blocks("missing", "Missing or late reports", self._missing, step)
 
     def _exclusions(self) -> Check:
         step = (
@@ -155,9 +220,14 @@ class Unseen:
     def _part_of_blocks(self, name: str, what: str, shares: Floats, step: str) -> Check:
         treatment, control = (self._share(shares, arm) for arm in (1, 0))
         finding = f"{treatment:.2%} in treatment and {control:.2%} in control."
-        gap = _by_arm(self._schedule, shares, self._traffic)
+        gap = gap_by_arm(self._schedule, shares, self._traffic[:, None])
         failure = gap and self._measure.judge(
-            name, gap, MEASUREMENTS_ERROR, self._harmless_share(), f"{what} differ by arm: {finding}", step
+            name,
+            gap,
+            MEASUREMENTS_ERROR,
+            harmless_share(self._measure),
+            f"{what} differ by arm: {finding}",
+            step,
         )
         return failure or Check(name, "passed", f"{what}: {finding}")
 
@@ -168,7 +238,7 @@ class Unseen:
         counted = measure.contrast.seen if measure.enough else self._scheduled
         requests = ((measure.confirmed + measure.excluded) * counted).sum() / 2
         share = min(float((off_arm * counted).sum() / requests), 1.0) if requests else 0.0
-        finding = f"Unconfirmed nodes may have run the other arm on {share:.2%} of a block's requests"
+        finding = f"Unconfirmed or late nodes may have run the other arm on {share:.2%} of a block's requests"
         if DILUTION * share <= TOLERANCE:
             return Check("contamination", "passed", f"{finding}.")
         return Check(
@@ -180,64 +250,18 @@ class Unseen:
             "working flip, then run again.",
         )
 
-    def _moved_traffic(self, from_holds: bool) -> Check:
-        measure, contrast = self._measure, self._measure.contrast
-        requests = ratio(measure.counts, 1 - self._left_out)
-        cells = ratio(contrast.differences(requests), self._typical(requests))
-        change = contrast.estimate(cells)
-        if from_holds:
-            relative = ratio(requests, self._traffic[:, None])
-            if more := Holds(contrast, measure.counts, relative, contrast.differences(relative)).bias:
-                change = Estimate(change.value + more.value, max(change.se, more.se), more.df)
-        finding = f"Treatment blocks have {change.value:+.2%} requests against control"
-        failure = measure.judge(
-            "traffic",
-            change,
-            TRAFFIC_ERROR,
-            max(self._harmless_share(), 1e-9),
-            f"Traffic moves with the arm. {finding}, so the arms do not serve the same requests.",
-            "Look for retries, unrecorded failures or a load balancer that reacts to the change. Record "
-            'every request in both arms; if load shifts between clusters, use coin = "fleet". '
-            "A load test must send at a fixed rate, without waiting for replies.",
-        )
-        return failure or Check("traffic", "passed", f"{finding}.")
-
-    def _typical(self, requests: Floats) -> Floats:
-        """What a cell's change in requests is a share of. It must not depend on the cell's toss."""
-        contrast = self._measure.contrast
-        return contrast.levels(requests) if self._schedule.paired else self._traffic[:, None]
-
-    def _harmless_share(self) -> float:
-        """So small a share of measurements cannot move the answer, whatever plausible values they had."""
-        measure = self._measure
-        if not measure.enough or not (reach := measure.spread or abs(measure.control)):
-            return 0.0
-        return max(measure.tolerance, measure.effect.se / 2) / reach
-
     def _share(self, shares: Floats, arm: int | None = None) -> float:
         blocks = self._scheduled | self._unlabelled if arm is None else self._schedule.arms == arm
         total = float(self._traffic @ blocks.sum(axis=1))
         return float(self._traffic @ (shares * blocks).sum(axis=1)) / total if total else 0.0
 
 
-def _by_arm(schedule: Schedule, shares: Floats, traffic: Floats) -> Estimate | None:
-    """Treatment's mean share minus control's, over the short blocks and the holds, lost blocks included."""
-    if not shares.any():
-        return None
-    weights = traffic[:, None] * (schedule.arms != NO_ARM) / 2
-    if not weights.any():
-        return None
-    signed = 2 * weights * (2.0 * schedule.arms - 1) * (shares - (shares * weights).sum() / weights.sum())
-    if not schedule.paired:
-        return from_totals(signed.sum(axis=0), weights.sum(axis=0))
-    gap = from_totals(_by_toss(schedule, signed), _by_toss(schedule, weights))
-    return gap and gap.at_least(1e-12)
-
-
-def _by_toss(schedule: Schedule, values: Floats) -> Floats:
-    """Totals for each pair of short blocks, then for each match's held rounds."""
-    totals = [((values[:, 0::2] + values[:, 1::2]) * schedule.short).sum(axis=0)]
-    for column, each in enumerate(schedule.ended_rounds):
-        held = values[:, each.blocks].sum(axis=1) * (schedule.held[:, column] != 0)
-        totals.append(np.bincount(schedule.matches[:, each.start], held))
-    return np.concatenate(totals)
+def _quiet(counts: Floats) -> Flags:
+    """Where an empty block is no surprise: the nearest blocks with any requests have only a few."""
+    blocks, padded = np.arange(1, counts.shape[1] + 1), np.pad(counts, ((0, 0), (1, 0)))
+    before = np.maximum.accumulate(blocks * (counts > 0), axis=1)
+    after = np.minimum.accumulate(np.where(counts > 0, blocks, blocks.size + 1)[:, ::-1], axis=1)[:, ::-1]
+    nearest = np.maximum(
+        *(np.take_along_axis(padded, at % (blocks.size + 1), axis=1) for at in (before, after))
+    )
+    return np.asarray((nearest > 0) & (nearest < QUIET_COUNT))

@@ -36,7 +36,7 @@ def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[Metric
     else:
         checks = [carry_over.check_slices(measure), carry_over.check_previous_arm(measure), agreement]
     unseen = Unseen(measure)
-    checks += unseen.checks(from_holds)
+    checks += unseen.checks()
 
     verdict = decide(interval, row)
     if verdict != "undecided":

@@ -78,14 +78,15 @@ def _grid(panel: Panel, history: History) -> Grid:
     blocks = range(first_block, min(first_block + count, history.blocks))
     scheduled = schedule_view(history, 0, clusters, first_block, len(blocks)).arms
     arms = _array([scheduled[cluster] for cluster in clusters])
-    tallies = panel.tallies(clusters, blocks)
+    tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
     first_lost = history.loss.first_blocks if history.loss else {}
+    unnamed_loss = absences.switched_off() & (absences.named == 0)
     cells = np.select(
         [
             np.array(blocks) >= np.array([[first_lost.get(cluster, blocks.stop)] for cluster in clusters]),
             ~panel.sealed(clusters, blocks),
-            np.logical_not(ran_its_arm(tallies.confirmed, tallies.excluded)),
-            tallies.missing > 0,
+            np.logical_not(ran_its_arm(tallies.confirmed, tallies.excluded)) | unnamed_loss,
+            absences.named > 0,
         ],
         [Cell.LOST, Cell.FUTURE, Cell.LOST, Cell.MISSING],
         Cell.SEALED,

@@ -25,6 +25,7 @@ from switchback.analysis.panel import Panel
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.ledger.seal import Seal
+from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import History
 from switchback.server.catalog import Catalog
 from switchback.server.reports.index import Row
@@ -74,7 +75,9 @@ class _Fed:
             self.seals += 1
         self.size_bytes = self.panel.size_bytes
 
-    def answer(self, analysis: Analysis, history: History) -> msgspec.Struct:
+    def answer(self, analysis: Analysis, history: History, snapshot: Snapshot) -> msgspec.Struct:
+        if self.panel.set_late({name: dict(each.sealing.late) for name, each in snapshot.clusters.items()}):
+            self.answers.clear()
         if analysis not in self.answers or self.answers[analysis][0] != history:
             self.answers[analysis] = history, analysis(self.panel, history)
         return self.answers[analysis][1]
@@ -130,7 +133,7 @@ class Panels:
             await self._feed(history.name, fed, fed.unfed(snapshot))
             await self._save(history.name, fed)
             self._make_room(history.name)
-            return await self._call(fed.answer, analysis, history)
+            return await self._call(fed.answer, analysis, history, snapshot)
 
         return await self._in_turn(history, use)
 
@@ -193,8 +196,12 @@ class Panels:
     async def _feed(self, name: str, fed: _Fed, places: Iterator[tuple[str, int]]) -> None:
         while some := list(islice(places, _FEED_ROWS)):
             seals = [
-                # A panel needs the roster only to weigh who is missing.
-                (await self._model.whole_seal(row) if row.seal.missing else row.seal, row)
+                (await self._model.whole_seal(row) if _lacks_reports(row) else row.seal, row)
                 for row in await self._model.rows(name, some, histograms=True)
             ]
             await self._call(fed.feed, seals)
+
+
+def _lacks_reports(row: Row) -> bool:
+    """Only then does a panel need the roster."""
+    return bool(row.seal.missing or (row.roster_size and not any(row.seal.confirmed[KEPT])))

@@ -1,0 +1,112 @@
+"""What was really lost, from the streams that seals name as missing.
+
+A seal names a silent stream for as long as the roster waits for it, which says little about loss. A machine
+that vanished lost only its last batch, and its traffic moved to the others. A node that was cut off lost all
+that it served. They look alike in the roster, so a silence counts as the first until the data shows the
+second: rows that came late, a clear dip in the cluster's requests, or nobody left to take the traffic.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from switchback.analysis.table import Flags, Floats, ratio
+from switchback.ledger.seal import Missing, Seal
+from switchback.schedule.plan import KEPT
+from switchback.wire.limits import BATCH_INTERVAL_US
+
+CLEAR_DIP = 6
+"""In median deviations of a block from its neighbours: four standard deviations of normal noise."""
+
+
+class Absences(NamedTuple):
+    """By cluster and block. Counts are of streams."""
+
+    certain: Floats
+    """The share of the kept window that is lost whatever the silent streams were doing."""
+    present: Floats
+    named: Floats
+    silent_in_kept: Floats
+    silent_at_start: Floats
+    silent_at_end: Floats
+    fell_silent: Floats
+    """Their last report was inside the block."""
+    fell_silent_at_end: Floats
+    """Of those, the ones whose next report was due in the next block."""
+
+    def lost_share(self, requests: Floats, late_share: Floats) -> Floats:
+        """Of each block's kept window, in which `requests` were reported."""
+        dips = _dips(requests) * (self.silent_in_kept > 0)
+        return np.asarray(np.maximum.reduce([self.certain, dips, late_share, self.switched_off() * 1.0]))
+
+    def deaths(self) -> tuple[Floats, Floats]:
+        """A node dies between its last report and the next one, so it is dated by each in turn."""
+        at_edge = (self.silent_at_start - _before(self.silent_at_end, np.inf)).clip(min=0)
+        by_last_report = self.fell_silent + at_edge
+        return by_last_report, by_last_report - self.fell_silent_at_end + _before(self.fell_silent_at_end, 0)
+
+    def switched_off(self) -> Flags:
+        """An empty roster is idle, unless its last streams went without closing."""
+        blocks = np.arange(self.present.shape[1])
+        latest = np.maximum.accumulate(blocks * ((self.present > 0) | (self.certain == 1)), axis=1)
+        return np.asarray(np.take_along_axis(self.certain, latest, axis=1) == 1)
+
+
+def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
+    """The fields of `Absences` for one seal, in whose kept window `reported` requests were reported."""
+    plan = seal.plan
+    silences = [span for span in seal.missing if span.stream and span.reason != "dropped"]
+    at_start = sum(span.from_us <= plan.start_us for span in silences)
+    fell_silent = [span for span in silences if span.from_us > plan.start_us]
+    due_us = plan.end_us - min(BATCH_INTERVAL_US, (plan.end_us - plan.start_us) // 2)
+    serving = {each.stream for each in seal.roster if each.role == "app"}
+    serving = serving or {each.stream for each in seal.roster}
+    nodes = max(len(serving - {span.stream for span in silences if span.from_us <= plan.start_us}), 1)
+
+    edges_us = plan.edges_us()
+    kept_from_us, kept_to_us = edges_us[KEPT.start], edges_us[KEPT.stop]
+
+    def kept(from_us: int, to_us: int) -> float:
+        return max(min(to_us, kept_to_us) - max(from_us, kept_from_us), 0) / (kept_to_us - kept_from_us)
+
+    def declared(span: Missing) -> float:
+        share = kept(span.from_us, span.to_us)
+        if not (span.count and share):
+            return share / (nodes if span.stream else 1)
+        dropped = span.count * share * (kept_to_us - kept_from_us) / (span.to_us - span.from_us)
+        return dropped / (dropped + reported)
+
+    certain = sum(declared(span) for span in seal.missing if not span.stream or span.reason == "dropped")
+    certain += sum(kept(s.from_us, min(s.to_us, s.from_us + BATCH_INTERVAL_US)) for s in fell_silent) / nodes
+    to_the_end = {span.stream: span.from_us for span in silences if span.to_us >= plan.end_us}
+    if serving and serving <= to_the_end.keys():
+        certain = max(certain, kept(max(to_the_end[stream] for stream in serving), plan.end_us))
+    elif seal.gone and not (seal.roster or seal.unlisted or reported):
+        certain = 1.0
+    return (
+        min(certain, 1.0),
+        len(seal.roster) + seal.unlisted + bool(reported),
+        len(seal.missing),
+        sum(kept(span.from_us, span.to_us) > 0 for span in silences),
+        at_start,
+        len(to_the_end),
+        len(fell_silent),
+        sum(span.from_us >= due_us for span in fell_silent),
+    )
+
+
+def _dips(requests: Floats) -> Floats:
+    """How far each block falls short of its neighbours, as a share, where that is clearly not noise."""
+    dips = np.zeros_like(requests)
+    padded = np.pad(requests, ((0, 0), (1, 1)))
+    before, after = padded[:, :-2], padded[:, 2:]
+    expected = ratio(before + after, (before > 0) * 1.0 + (after > 0))
+    short = ratio(expected - requests, expected)
+    for row in np.flatnonzero(expected.any(axis=1)):
+        noise = np.median(np.abs(short[row, expected[row] > 0]))
+        dips[row] = short[row] * (short[row] > CLEAR_DIP * noise)
+    return dips
+
+
+def _before(values: Floats, first: float) -> Floats:
+    return np.pad(values, ((0, 0), (1, 0)), constant_values=first)[:, :-1]
