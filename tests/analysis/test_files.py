@@ -154,9 +154,7 @@ def test_too_few_blocks_give_no_numbers(answer: Callable[..., Any], blocks: int)
 
 def test_the_words_keep_users_text_as_text(run: Callable[..., Result]) -> None:
     text = run(CLEAN.replace("cache-00", "\x1b[31m[red]"), *ANALYZE, "--detail").stdout
-    assert (
-        text.startswith("Verdict: treatment is better.") and "\\x1b[31m[red]" in text and "\x1b" not in text
-    )
+    assert text.startswith("Ship it. Treatment is better") and "\\x1b[31m[red]" in text and "\x1b" not in text
 
 
 HISTORY = re.sub(",(arm|control|treatment)", "", as_csv(World(effect=0).table(experiment(4, 100))))

@@ -177,7 +177,10 @@ def test_quantiles_follow_the_mean_to_the_long_holds() -> None:
     found = answer(
         (b if late else a for a, b, late in zip(quick, slow, settled, strict=True)), History.begin(plan)
     )
-    assert [(row.basis, row.verdict) for row in found.metrics[:2]] == [("long_holds", "worse")] * 2
+    assert [(row.basis, row.verdict) for row in found.metrics[:2]] == [
+        ("long_holds", "worse"),
+        ("long_holds", "harmful"),
+    ]
     assert found.metrics[1].low < 2.5 < found.metrics[1].high
 
 

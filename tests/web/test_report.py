@@ -111,12 +111,12 @@ def test_an_early_or_halted_experiment_has_a_report(blocks, halted):
 
 def test_sealed_blocks_without_the_metric_are_not_called_too_few():
     html = render.report(view_of([replace(seal, metrics={}) for seal in SEALS], HISTORY, PLAN.blocks))
-    assert "too few of the sealed blocks have usable values" in html
+    assert "no valid value of latency_ms has been recorded" in html
 
 
 def test_the_file_works_alone_and_fits_a_phone(page, tmp_path):
     opened(page, view_of(SEALS), tmp_path)
-    expect(page.locator("#verdict")).to_contain_text("Treatment is better: it lowers latency_ms by 2.")
+    expect(page.locator("#verdict")).to_contain_text("Treatment is better: it lowers latency_ms by 20%")
     expect(page.locator("#effects tbody tr")).to_have_count(3)
     expect(page.locator("#over-time circle")).to_have_count(15)
     expect(page.locator("#settling circle")).to_have_count(12)

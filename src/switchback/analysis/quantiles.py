@@ -2,15 +2,22 @@
 
 The mean of the blocks' own quantiles is not a quantile of anything, so histograms are merged first. The two
 blocks of a short pair are scaled to the same size, which gives both arms the same mix of clusters and hours.
+A bucket is up to 3% wide, so the interval also allows for where in it the values lie.
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
-from switchback.analysis.intervals import MIN_PAIRS, Estimate, from_totals, norm
+from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look, from_totals, norm
+from switchback.analysis.report import Interval
 from switchback.analysis.table import Floats, Histograms, Integers, Schedule, ratio
 from switchback.ledger.histogram import bucket_bounds
+
+_STEPS = (1.0, 0.1, 0.01, 0.001)
+_COUNTING_NOISE = 2.5
+"""Two standard deviations of a count less the mean of two others, over the root of the count."""
 
 
 def merge_blocks(keys: Integers, counts: Floats, schedule: Schedule) -> Histograms:
@@ -42,28 +49,75 @@ def held_units(histograms: Histograms, schedule: Schedule) -> Floats:
     return np.array(units).reshape(-1, 2, len(histograms.keys))
 
 
+class QuantileEffect(NamedTuple):
+    control: float
+    clear_of_zero: bool
+    """Whether control is."""
+    estimate: Estimate
+    interval: Interval
+    """Wider than the estimate's own, by what the buckets hide."""
+
+
 def quantile_effect(
-    keys: Integers, units: Floats, q: float
-) -> tuple[float, Estimate, Estimate | None] | None:
-    """Control's quantile, the effect, and the effect relative to control. None with too few units."""
+    keys: Integers, units: Floats, q: float, look: Look, step: float
+) -> QuantileEffect | None:
+    """None with too few units. Every value is a multiple of `step`, unless that is 0."""
     units = units[units.sum(axis=2).all(axis=1)]
     size = len(units)
     if size < MIN_PAIRS:
         return None
     total = units.sum(axis=0)
-    whole, without = _quantiles(keys, total[None], q)[0], _quantiles(keys, total - units, q)
+    whole, without = _quantiles(keys, total, q), _quantiles(keys, total - units, q)
 
     def jackknife(value: float, values: Floats) -> Estimate:
         return Estimate(float(value), norm(values - values.mean()) * math.sqrt((size - 1) / size), size - 1)
 
-    effect = jackknife(whole[1] - whole[0], without[:, 1] - without[:, 0])
     control = jackknife(whole[0], without[:, 0])
-    relative = None
-    if abs(control.value) > 10 * control.se and (np.abs(without[:, 0]) >= np.finfo(float).tiny).all():
-        relative = jackknife(
-            effect.value / abs(control.value), np.diff(without)[:, 0] / np.abs(without[:, 0])
+    effect = jackknife(whole[1] - whole[0], without[:, 1] - without[:, 0]).at_least(1e-9 * abs(control.value))
+    interval = look.interval(effect)
+    if interval.low is not None and interval.high is not None:
+        # The jackknife cannot see a gap between buckets that no single unit moves the quantile across.
+        low, high = _bounds(keys)
+        inside = np.where(high > low, ratio(whole[:, None] - low, high - low), whole[:, None] >= low).clip(
+            0, 1
         )
-    return control.value, effect.at_least(1e-9 * abs(control.value)), relative
+        ranks = (units * inside).sum(axis=2)
+        ranks = (ranks - units.sum(axis=2) * ranks.sum(axis=0) / total.sum(axis=1)) / total.sum(axis=1)
+        reach = look.interval(Estimate(0.0, norm(ranks[:, 1] - ranks[:, 0]), size - 1)).high or 0.0
+        down = whole - _quantiles(keys, total, max(q - reach, 1e-12))
+        up = _quantiles(keys, total, min(q + reach, 1.0)) - whole
+        under, over = np.transpose([_hidden(keys, total[arm], whole[arm], step) for arm in (0, 1)])
+        interval = Interval(
+            effect.value,
+            float(min(interval.low, effect.value - max(down[1], up[0])) - under[1] - over[0]),
+            float(max(interval.high, effect.value + max(up[1], down[0])) + over[1] + under[0]),
+        )
+    return QuantileEffect(control.value, abs(control.value) > 10 * control.se, effect, interval)
+
+
+def value_step(sums: Floats) -> float:
+    """The step to which values were rounded, such as 1 for whole milliseconds, from their sums. 0 if none."""
+    some = sums[sums != 0][:1000]
+    return next(
+        (step for step in _STEPS if np.abs(some / step - np.rint(some / step)).max(initial=0) < 1e-3), 0.0
+    )
+
+
+def _hidden(keys: Integers, counts: Floats, value: float, step: float) -> tuple[float, float]:
+    """How far below and above an interpolated quantile the true one may lie.
+
+    Interpolation is nearly exact where a bucket's density follows from its neighbours'. The less it does, the
+    more of the bucket is in doubt: all of it, for a timeout or any other spike.
+    """
+    key = keys[counts > 0][_bounds(keys[counts > 0])[0].searchsorted(value, "right") - 1]
+    near = key + np.arange(-1, 2)
+    low, high = _bounds(near)
+    if not (width := float(high[1] - low[1])):
+        return 0.0, 0.0
+    before, own, after = width * ratio((counts * (keys == near[:, None])).sum(axis=1), high - low)
+    bend = max(abs(own - (before + after) / 2) - _COUNTING_NOISE * math.sqrt(own), 0)
+    doubt = width * (2 * bend + abs(after - before) / 16) / own + step
+    return min(doubt, value - low[1]), min(doubt, high[1] - value)
 
 
 def spread(histograms: Histograms) -> float:
@@ -88,10 +142,14 @@ def rank_shift(histograms: Histograms) -> Estimate | None:
     return from_totals((higher - 0.5) * weights, weights)
 
 
+def _bounds(keys: Integers) -> tuple[Floats, Floats]:
+    low, high = bucket_bounds(keys)
+    return low, np.where(keys == 0, 0.0, high)
+
+
 def _quantiles(keys: Integers, counts: Floats, q: float) -> Floats:
     """Along the last axis, taking values to be evenly spread inside a bucket."""
-    low, high = bucket_bounds(keys)
-    high = np.where(keys == 0, 0.0, high)
+    low, high = _bounds(keys)
     below = counts.cumsum(axis=-1)
     rank = q * below[..., -1:]
     bucket = (below < rank).sum(axis=-1, keepdims=True).clip(max=len(keys) - 1)

@@ -7,7 +7,7 @@ import msgspec
 MIN_PAIRS = 6
 """Fewer pairs of blocks give no numbers."""
 
-Verdict = Literal["better", "worse", "no_difference", "undecided", "withheld"]
+Verdict = Literal["better", "worse", "harmful", "no_difference", "undecided", "withheld"]
 Basis = Literal["short_blocks", "long_holds"]
 
 
@@ -51,16 +51,20 @@ class Check(msgspec.Struct, frozen=True):
 class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     metric: str
     statistic: str
-    """mean, or a quantile such as p99."""
+    """mean, ratio, or a quantile such as p99."""
     primary: bool = False
     better: Literal["lower", "higher"]
+    unit: str = ""
     margin: float | None = None
+    """In the metric's units, however it was given."""
+    count: int = 0
+    """Of the measurements behind it."""
     control: float | None = None
     effect: float | None = None
     low: float | None = None
     high: float | None = None
     relative: Interval = Interval()
-    """As a share of control."""
+    """The same interval as a share of control. Empty if control is not clear of zero."""
     basis: Basis = "short_blocks"
     verdict: Verdict = "undecided"
     reasons: tuple[str, ...] = ()
@@ -70,6 +74,21 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     long_holds: Interval = Interval()
     clusters: tuple[ClusterResult, ...] = ()
     slices: tuple[SliceResult, ...] = ()
+
+    @property
+    def name(self) -> str:
+        """As `primary` would give it."""
+        return self.metric if self.statistic in ("mean", "ratio") else f"{self.metric}.{self.statistic}"
+
+
+class Conclusion(msgspec.Struct, frozen=True):
+    """An experiment's verdict, with the words for it."""
+
+    verdict: Verdict
+    cause: str
+    """A clause for the headline, if there is more to say than the primary metric's effect."""
+    reasons: tuple[str, ...]
+    next_steps: tuple[str, ...]
 
 
 class SealsUsed(msgspec.Struct, frozen=True):
@@ -88,7 +107,7 @@ class LateCounts(msgspec.Struct, frozen=True):
 
 
 class Results(msgspec.Struct, frozen=True, kw_only=True):
-    """The top-level numbers and verdict are those of the primary metric's mean."""
+    """The top-level numbers are those of the primary metric. The verdict allows for the guardrails too."""
 
     experiment: str = ""
     primary: str
@@ -96,10 +115,15 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     low: float | None = None
     high: float | None = None
     verdict: Verdict = "undecided"
+    headline: str = ""
+    """What to do and why."""
     reasons: tuple[str, ...] = ()
     next_steps: tuple[str, ...] = ()
     notes: tuple[str, ...] = ()
-    """How edits or a halt changed what was analyzed."""
+    """What edits, a halt or late data changed."""
+    caveats: tuple[str, ...] = ()
+    """What the checks could not rule out, where that does not bear on this verdict."""
+    running: bool = False
     basis: Basis = "short_blocks"
     look: Literal["final", "interim"] = "interim"
     design: Literal["paired", "paired_with_holds", "independent"] = "paired"
@@ -109,7 +133,7 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     """When undecided: how many more would give an 80% chance of a verdict, if the estimate is right."""
     needed_us: int | None = None
     metrics: tuple[MetricResult, ...] = ()
-    """The primary metric's mean, then the guardrails."""
+    """The primary metric, then the guardrails."""
     seals: SealsUsed | None = None
     late: LateCounts = LateCounts()
 

@@ -8,26 +8,43 @@ A run has one planned end, which spends most of the error. It is the end that wa
 be seen. Someone who moves it afterwards may be reacting to them, so every other end is an interim look.
 """
 
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 
 from switchback.analysis.decision import analyze
+from switchback.analysis.edits import despite_edits, edit_notes
+from switchback.analysis.headline import announced
 from switchback.analysis.intervals import MIN_PAIRS
 from switchback.analysis.panel import Panel
 from switchback.analysis.pilot import Pilot, from_table
-from switchback.analysis.report import LateCounts, Results, SealsUsed
-from switchback.analysis.table import NO_ARM, Round, Schedule, Stage, Table, ratio
+from switchback.analysis.ratios import ratio_series
+from switchback.analysis.report import Conclusion, LateCounts, Results, SealsUsed, Verdict
+from switchback.analysis.table import NO_ARM, Round, Schedule, Series, Stage, Table, ratio
 from switchback.schedule.durations import format_duration
-from switchback.schedule.plan import WASHOUT_SLICES
-from switchback.schedule.versions import History, Version
+from switchback.schedule.experiment import Experiment
+from switchback.schedule.plan import KEPT, WASHOUT_SLICES
+from switchback.schedule.versions import History, Trip, Version
 from switchback.wire.stamp import Arm
 
 
 def results(panel: Panel, history: History) -> Results:
     table, seals, notes = read_run(panel, history)
-    found = analyze(table)
+    seen = _seen_versions(history, table.first_block, table.first_block + 2 * table.pairs)
+
+    def verdict_under(experiment: Experiment) -> Verdict:
+        series = _series(panel, history, experiment, table)
+        # A guardrail that was never recorded, as when it was misspelt, showed nobody any numbers.
+        series = {name: each for name, each in series.items() if name == table.primary or each.counts.any()}
+        return analyze(replace(table, series=series, settles_within_us=experiment.settles_within_us)).verdict
+
+    found = despite_edits(analyze(table), seen, verdict_under)
+    if history.trip:
+        found = announced(found, _after_trip(found, history.trip))
     assert table.late is not None
     late = LateCounts(*(int(table.late[table.schedule.arms == arm].sum()) for arm in Arm))
+    notes += edit_notes(seen)
     if late.control or late.treatment:
         notes.append(
             f"{late.control + late.treatment:,} measurements came after their blocks were sealed: "
@@ -35,6 +52,18 @@ def results(panel: Panel, history: History) -> Results:
             "estimate, and the checks count them as lost."
         )
     return msgspec.structs.replace(found, experiment=history.name, seals=seals, notes=tuple(notes), late=late)
+
+
+def _after_trip(found: Results, trip: Trip) -> Conclusion:
+    reason = (
+        f"The experiment halted itself: {trip}. Any numbers here are from the pairs that ended before that."
+    )
+    step = (
+        "`switchback blocks` shows the last blocks once they are sealed. Find out how the change does this "
+        "harm, and fix that before you test it again."
+    )
+    reasons = (reason, *(found.reasons if found.verdict == "harmful" else ()))
+    return Conclusion("harmful", f"{trip}, so the experiment halted itself", reasons, (step,))
 
 
 def pilot(panel: Panel, history: History) -> Pilot:
@@ -50,14 +79,13 @@ def read_run(panel: Panel, history: History) -> tuple[Table, SealsUsed | None, l
     start = _restart(history, end)
     blocks = range(start, end)
     current = history.version_at(end - 1).experiment
-    planned_end = _planned_end(history, start)
+    planned_end = _last_blind(history, start).experiment.blocks
     stage: Stage = "planned_end" if end == planned_end else "other_end" if end == last_block else "running"
 
     clusters = tuple(
         sorted({name for version, _ in history.spans(start, end) for name in version.experiment.weights})
     )
     clusters = clusters or tuple(sorted(current.weights))
-    series = {name: panel.series(name, metric, clusters, blocks) for name, metric in current.metrics.items()}
     tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
     schedule, late = _schedule(history, clusters, blocks), panel.late(clusters, blocks)
     requests, late_share = tallies.confirmed + tallies.excluded, ratio(late, late + tallies.whole)
@@ -65,9 +93,11 @@ def read_run(panel: Panel, history: History) -> tuple[Table, SealsUsed | None, l
         clusters=clusters,
         schedule=schedule,
         washout_slices=WASHOUT_SLICES,
-        primary=current.primary,
-        series=series,
+        primary=current.primary_metric,
+        primary_quantile=current.primary_quantile,
+        series={},
         stage=stage,
+        halted=history.halted_us is not None,
         block_us=current.block_us,
         washout_us=current.washout_us,
         settles_within_us=current.settles_within_us,
@@ -100,7 +130,26 @@ def read_run(panel: Panel, history: History) -> tuple[Table, SealsUsed | None, l
             f"The duration was changed from {planned} after numbers could be seen. "
             "Only a look at that first end gets the narrower final interval."
         )
-    return table, seals, notes
+    return replace(table, series=_series(panel, history, current, table)), seals, notes
+
+
+def _series(panel: Panel, history: History, experiment: Experiment, table: Table) -> dict[str, Series]:
+    blocks = range(table.first_block, table.first_block + 2 * table.pairs)
+    series = {}
+    for name, metric in experiment.metrics.items():
+        if metric.ratio is None:
+            series[name] = panel.series(name, metric, table.clusters, blocks)
+            continue
+        top, bottom = (panel.series(part, metric, table.clusters, blocks) for part in metric.ratio)
+        recorded = np.zeros(len(blocks))
+        for version, span in history.spans(blocks.start, blocks.stop):
+            in_seals = set(metric.ratio) <= set(version.experiment.recorded_metrics)
+            recorded[span.start - blocks.start : span.stop - blocks.start] = in_seals
+        lengths_us = np.diff(experiment.edges_us)[: KEPT.stop]
+        requests = (panel.tallies(table.clusters, blocks).confirmed * recorded)[..., None]
+        requests = requests * lengths_us / lengths_us[KEPT].sum()
+        series[name] = ratio_series(metric, top, bottom, requests, table.schedule.arms, KEPT)
+    return series
 
 
 def _last_block(history: History) -> int:
@@ -132,11 +181,17 @@ def _question(version: Version) -> bytes:
     return msgspec.json.encode((*parts, experiment.coin), order="sorted")
 
 
-def _planned_end(history: History, start: int) -> int:
-    """That of the last version that was written before the run could show any numbers."""
+def _seen_versions(history: History, start: int, end: int) -> list[Version]:
+    """From the last that was written blind to the one in force."""
+    first, last = _last_blind(history, start).number, history.version_at(end - 1).number
+    return [version for version in history.versions if first <= version.number <= last]
+
+
+def _last_blind(history: History, start: int) -> Version:
+    """The last version that was written before the run could show any numbers."""
     numbers_us = history.experiment.start_of(start + 2 * MIN_PAIRS)
     blind = (each for each in history.versions if each.first_block <= start or each.created_us < numbers_us)
-    return list(blind)[-1].experiment.blocks
+    return list(blind)[-1]
 
 
 def _schedule(history: History, clusters: tuple[str, ...], blocks: range) -> Schedule:

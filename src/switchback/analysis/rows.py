@@ -2,11 +2,12 @@
 
 from dataclasses import dataclass
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
+from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
-from switchback.analysis.quantiles import held_units, quantile_effect
+from switchback.analysis.quantiles import held_units, quantile_effect, value_step
 from switchback.analysis.report import Check, Interval, MetricResult, Verdict
 
 
@@ -30,7 +31,11 @@ def decide(interval: Interval, row: MetricResult) -> Verdict:
 
 
 def concluded(row: MetricResult, trust: Trust) -> MetricResult:
-    verdict = decide(Interval(row.effect, row.low, row.high), row)
+    """`row.relative` says only whether there is to be one."""
+    interval = Interval(row.effect, row.low, row.high)
+    verdict, margin = decide(interval, row), amount(row.margin or 0, row.unit)
+    if row.relative.effect is not None and (control := row.control):
+        row = replace(row, relative=Interval(*(each and each / abs(control) for each in astuple(interval))))
     failed = [check for check in trust.checks if check.status == "failed"]
     doubts = failed or [check for check in trust.checks if check.status == "suspect"]
     reasons = [*row.reasons, *(check.finding for check in doubts)]
@@ -41,10 +46,10 @@ def concluded(row: MetricResult, trust: Trust) -> MetricResult:
             "Every pair so far ran its arms in the same order, so a trend would look like an effect."
         )
     elif row.effect is not None and verdict == "undecided":
-        margin = "no margin is set" if row.margin is None else f"is not inside the margin of {row.margin:g}"
-        reasons.append(f"The interval includes zero, and {margin}.")
+        inside = "no margin is set" if row.margin is None else f"is not inside the margin of {margin}"
+        reasons.append(f"The interval includes zero, and {inside}.")
     elif verdict == "no_difference":
-        reasons.append(f"The whole interval is inside the margin of {row.margin:g}.")
+        reasons.append(f"The whole interval is inside the margin of {margin}.")
     elif row.effect is not None:
         side = "above" if row.effect > 0 else "below"
         reasons.append(f"The whole interval is {side} zero, and {row.better} is better.")
@@ -60,12 +65,12 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     histograms, found = measure.series.histograms, None
     if histograms and measure.enough:
         units = held_units(histograms, measure.table.schedule) if trust.from_holds else histograms.short
-        found = quantile_effect(histograms.keys, units, q)
+        found = quantile_effect(histograms.keys, units, q, look, value_step(measure.series.sums[:, :100]))
     if found:
-        control, effect, relative = found
-        interval = look.interval(effect)
-        row = replace(row, control=control, effect=interval.effect, low=interval.low, high=interval.high)
-        row = replace(row, relative=look.interval(relative))
+        effect, low, high = astuple(found.interval)
+        row = replace(row, control=found.control, effect=effect, low=low, high=high)
+        relative = found.interval if found.clear_of_zero else Interval()
+        row = replace(row, relative=relative, margin=measure.series.metric.margin_at(found.control))
     else:
         unit = "rounds of long holds" if trust.from_holds else "pairs of blocks"
         row = replace(row, reasons=(f"A quantile needs histograms from {MIN_PAIRS} {unit}.",))

@@ -134,6 +134,9 @@ class Table:
     primary: str
     series: dict[str, Series]
     stage: Stage = "planned_end"
+    halted: bool = False
+    """Its stage is still `running` until the last blocks are sealed."""
+    primary_quantile: float | None = None
     confirmed: Floats | None = None
     """Measurements. Without it, each metric's own count."""
     excluded: Floats | None = None
@@ -194,6 +197,7 @@ class Table:
             schedule=replace(schedule, arms=schedule.arms[blocks], matches=schedule.matches[blocks]),
             series=series,
             stage="running",
+            halted=False,
             confirmed=cut(self.confirmed),
             excluded=cut(self.excluded),
             off_arm=cut(self.off_arm),

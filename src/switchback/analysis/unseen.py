@@ -30,6 +30,7 @@ REACH = 3
 """An unseen block may lie this many standard deviations from the seen ones."""
 FLEET_CHECKS = ("loss", "missing", "deaths", "exclusion", "contamination", "traffic")
 """What these find holds for every metric."""
+BOUND_CHECKS = ("hidden_effect", "silenced", "uncounted_harm")
 _FIX_LOSS = "Find what loses the data, fix it, and run the experiment again."
 
 
@@ -81,14 +82,15 @@ class Unseen:
             checks.append(check_uncounted(measure, harm_margin(measure.series.metric, measure.control)))
         return list(filter(None, checks))
 
-    def check_bounds(self, interval: Interval, verdict: Verdict) -> list[Check]:
-        """Whether what was not seen could take this verdict away."""
+    def check_bounds(self, interval: Interval, verdict: Verdict, control: float | None = None) -> list[Check]:
+        """Whether what was not seen could take this verdict away. A quantile gives its own `control`."""
         measure, contrast = self._measure, self._measure.contrast
         if measure.guardrails:
             return []
         unseen = self._lost + contrast.seen * (1 - (1 - self._missing) * (1 - self._left_out))
-        effect, ends = abs(interval.effect or 0), (abs(interval.low or 0), abs(interval.high or 0))
-        margin = measure.series.metric.margin_at(measure.control)
+        to_mean = abs(measure.control / control) if control and measure.control else 1.0
+        effect, *ends = (to_mean * abs(each or 0) for each in (interval.effect, interval.low, interval.high))
+        margin = to_mean * (measure.series.metric.margin_at(control or measure.control) or 0)
         # How far the effect, and the nearer end of its interval, are from losing this verdict.
         room, edge = (
             (margin - effect, margin - max(ends))

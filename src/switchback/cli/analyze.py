@@ -1,6 +1,8 @@
 """`switchback analyze`: the analysis of `results`, on a file."""
 
 import math
+import sys
+from dataclasses import replace
 from pathlib import Path
 from typing import Literal
 
@@ -8,9 +10,10 @@ import click
 
 from switchback.analysis.decision import analyze
 from switchback.cli.output import json_option
-from switchback.cli.results import detail_option, show
+from switchback.cli.results import EXIT_CODES, detail_option, exit_code_option, show
 from switchback.cli.tables import read_grid
 from switchback.errors import InputError
+from switchback.schedule.durations import parse_duration_us
 from switchback.schedule.experiment import Metric
 
 
@@ -29,15 +32,29 @@ from switchback.schedule.experiment import Metric
     type=click.Choice(["lower", "higher"], case_sensitive=False),
     help="Which way the metric should move.",
 )
-@click.option("--margin", type=float, help="The smallest effect that matters. `no_difference` needs it.")
+@click.option(
+    "--margin",
+    metavar="SIZE",
+    help="The smallest effect that matters, in the metric's units or such as 2%. `no_difference` needs it.",
+)
+@click.option(
+    "--settles-within",
+    metavar="TIME",
+    help="You know that a flip has had all its effect after this long, such as 2m. The data still checks it.",
+)
+@click.option("--block", metavar="TIME", help="How long a block was, such as 20m.")
 @detail_option
+@exit_code_option
 @json_option
 def analyze_command(
     file: Path,
     washout_slices: int,
     better: Literal["lower", "higher"],
-    margin: float | None,
+    margin: str | None,
+    settles_within: str | None,
+    block: str | None,
     detail: bool,
+    exit_code: bool,
     as_json: bool,
 ) -> None:
     """Analyze a finished experiment from a CSV or Parquet file.
@@ -45,10 +62,35 @@ def analyze_command(
     It has a row for each slice of each block of each cluster, with the columns cluster, block, slice, arm,
     count and sum. A lost block has no rows. The experiment must have run to an end that was set in advance.
     """
-    if margin is not None and not 0 < margin < math.inf:
-        raise InputError("--margin must be a finite number above 0, in the metric's units.")
-    table = read_grid(file).table(washout_slices, "metric", Metric(better, margin=margin))
-    show(analyze(table), detail, as_json)
+    metric = _metric(better, margin)
+    settles_within_us, block_us = (
+        None if each is None else parse_duration_us(each) for each in (settles_within, block)
+    )
+    if block_us == 0:
+        raise InputError("--block must be longer than 0.")
+    grid = read_grid(file)
+    table = replace(
+        grid.table(washout_slices, "metric", metric),
+        settles_within_us=settles_within_us,
+        block_us=block_us,
+        washout_us=block_us and block_us * washout_slices // grid.counts.shape[2],
+    )
+    results = analyze(table)
+    show(results, detail, as_json)
+    if exit_code:
+        sys.exit(EXIT_CODES[results.verdict])
+
+
+def _metric(better: Literal["lower", "higher"], margin: str | None) -> Metric:
+    if margin is None:
+        return Metric(better)
+    try:
+        size = float(margin.removesuffix("%"))
+    except ValueError:
+        size = math.nan
+    if not 0 < size < math.inf:
+        raise InputError("--margin must be a finite number above 0, in the metric's units or such as 2%.")
+    return Metric(better, margin_percent=size) if margin.endswith("%") else Metric(better, margin=size)
 
 
 COMMANDS = [analyze_command]

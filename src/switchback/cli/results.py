@@ -1,23 +1,31 @@
 """`switchback results`, and the words for any verdict."""
 
+import sys
 import textwrap
 from pathlib import Path
 
 import click
 
-from switchback.analysis.report import Interval, MetricResult, Results
+from switchback.analysis.report import Interval, MetricResult, Results, Verdict
 from switchback.cli.output import clean, json_option, note, print_json, print_table, say
 
 MAX_CLUSTER_ROWS = 10
-_HEADLINES = {
-    "better": "treatment is better",
-    "worse": "treatment is worse",
-    "no_difference": "no difference that matters",
-    "undecided": "undecided",
-    "withheld": "withheld. Do not act on these numbers",
+EXIT_CODES: dict[Verdict, int] = {
+    "better": 0,
+    "no_difference": 10,
+    "undecided": 11,
+    "withheld": 12,
+    "worse": 13,
+    "harmful": 14,
 }
+"""An error is 1, and a wrong option 2."""
 
-detail_option = click.option("--detail", is_flag=True, help="Show every check, cluster and metric in full.")
+detail_option = click.option("--detail", is_flag=True, help="Show every caveat, check, cluster and metric.")
+exit_code_option = click.option(
+    "--exit-code",
+    is_flag=True,
+    help=f"Exit with the verdict: {', '.join(f'{code} for {name}' for name, code in EXIT_CODES.items())}.",
+)
 
 
 @click.command("results")
@@ -26,8 +34,9 @@ detail_option = click.option("--detail", is_flag=True, help="Show every check, c
 @click.option(
     "--html", type=click.Path(dir_okay=False, path_type=Path), help="Also write the report, as one web page."
 )
+@exit_code_option
 @json_option
-def results_command(name: str, detail: bool, html: Path | None, as_json: bool) -> None:
+def results_command(name: str, detail: bool, html: Path | None, exit_code: bool, as_json: bool) -> None:
     """Show an experiment's effect and verdict, from its sealed blocks.
 
     Look as often as you like: the intervals allow for it.
@@ -36,14 +45,17 @@ def results_command(name: str, detail: bool, html: Path | None, as_json: bool) -
     from switchback.cli.client import Client, segment
 
     if html is None:
-        show(Client().get(f"/v1/experiments/{segment(name)}/results", type=Results), detail, as_json)
-        return
-    from switchback.cli.html import read_overview, write_report  # It loads the templates.
+        results = Client().get(f"/v1/experiments/{segment(name)}/results", type=Results)
+    else:
+        from switchback.cli.html import read_overview, write_report  # It loads the templates.
 
-    view = read_overview(Client(), name)
-    write_report(view, html)
-    show(view.results, detail, as_json)
-    note(f"Wrote the report to {clean(html)}")
+        view = read_overview(Client(), name)
+        write_report(view, html)
+        note(f"Wrote the report to {clean(html)}")
+        results = view.results
+    show(results, detail, as_json)
+    if exit_code:
+        sys.exit(EXIT_CODES[results.verdict])
 
 
 def show(results: Results, detail: bool, as_json: bool) -> None:
@@ -51,12 +63,13 @@ def show(results: Results, detail: bool, as_json: bool) -> None:
         print_json(results)
         return
     primary = results.metrics[0]
-    say(f"Verdict: {_HEADLINES[results.verdict]}.")
+    say(clean(results.headline))
     if results.effect is not None:
-        line = f"Effect on {clean(results.primary)}: {number(results.effect)}"
+        line = f"Effect on {results.primary}: {number(results.effect)} {primary.unit}".rstrip()
         line += f", from {number(results.low)} to {number(results.high)}" if results.low is not None else ""
-        say(f"{line}. That is treatment minus control.")
-    for label, lines in (("Why", results.reasons), ("Next", results.next_steps), ("Note", results.notes)):
+        say(f"{clean(line)}. That is treatment minus control.")
+    paragraphs = {"Why": results.reasons, "Next": results.next_steps, "Note": results.notes}
+    for label, lines in (paragraphs | {"Also": results.caveats if detail else ()}).items():
         for index, line in enumerate(lines):
             _paragraph("" if index else f"{label}:", line)
 
@@ -64,9 +77,6 @@ def show(results: Results, detail: bool, as_json: bool) -> None:
         say()
         headers = ["metric", "statistic", "control", "effect", "interval", "relative", "verdict"]
         print_table(headers, map(_metric_row, results.metrics))
-    for row in results.metrics[1:]:
-        if row.verdict == "withheld" and row.statistic == "mean" and row.reasons != primary.reasons:
-            _paragraph("Why:", f"{row.metric} is withheld. {' '.join(row.reasons)}")
     for row in results.metrics if detail else [primary]:
         _show_breakdown(row, detail)
 
@@ -98,7 +108,7 @@ def _relative(interval: Interval) -> str:
 
 
 def _metric_row(row: MetricResult) -> list[str]:
-    control = "-" if row.control is None else f"{row.control:.5g}"
+    control = "-" if row.control is None else f"{row.control:.5g} {row.unit}".rstrip()
     role = "" if row.primary else " (guardrail)"
     interval = _range(row.low, row.high)
     return [

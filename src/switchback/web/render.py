@@ -35,7 +35,7 @@ _templates = jinja2.Environment(
     lstrip_blocks=True,
     auto_reload=False,
 )
-_templates.globals.update(charts=charts, sentence=words.sentence, period=words.period)
+_templates.globals.update(charts=charts, period=words.period)
 _templates.filters.update(
     number=words.number,
     signed=words.signed,

@@ -1,42 +1,12 @@
-"""Numbers, times and verdicts as the pages say them."""
+"""Numbers and times as the pages say them."""
 
 import math
 from datetime import timedelta
 
-from switchback.analysis.report import MIN_PAIRS, Results
 from switchback.clock import SECOND_US
 from switchback.schedule.durations import EPOCH, UNITS_US, format_duration
 
 NOTHING = "\N{EN DASH}"
-_HEADLINES = {
-    "better": "Treatment is better",
-    "worse": "Treatment is worse",
-    "no_difference": "No difference that matters",
-    "undecided": "Undecided",
-    "withheld": "Withheld",
-}
-
-
-def sentence(results: Results) -> str:
-    headline, metric = _HEADLINES[results.verdict], results.primary
-    if results.verdict == "withheld":
-        return f"{headline}: a check failed, so do not act on the numbers for {metric}."
-    if results.effect is None and results.pairs >= MIN_PAIRS:
-        return f"{headline}: too few of the sealed blocks have usable values of {metric}."
-    if results.effect is None:
-        return f"{headline}: too few blocks are sealed to estimate the effect on {metric}."
-    share = results.metrics[0].relative.effect
-    size = number(abs(results.effect)) + ("" if share is None else f" ({abs(share):.1%} of control)")
-    verb = "raise" if results.effect > 0 else "lower"
-    if results.verdict == "undecided":
-        return f"{headline}: treatment seems to {verb} {metric} by {size}, but that is not established."
-    if results.verdict == "no_difference":
-        return f"{headline}: treatment moves {metric} by less than {number(results.metrics[0].margin)}."
-    harmed = dict.fromkeys(row.metric for row in results.metrics[1:] if row.verdict == "worse")
-    but = (
-        f", but a guardrail on {', '.join(harmed)} is worse" if harmed and results.verdict == "better" else ""
-    )
-    return f"{headline}: it {verb}s {metric} by {size}{but}."
 
 
 def number(value: float | None, sign: str = "") -> str:

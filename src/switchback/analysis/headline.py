@@ -1,0 +1,100 @@
+"""The first line of a result: what to do and why, in words for someone who will read no further."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from switchback.analysis.report import MIN_PAIRS, Conclusion, MetricResult, Results
+
+_LOST_UNEVENLY = "one arm lost more data than the other"
+_CARRY_OVER = "the effect had not settled when it was measured"
+_CAUSES = {
+    "loss": _LOST_UNEVENLY,
+    "missing": _LOST_UNEVENLY,
+    "exclusion": _LOST_UNEVENLY,
+    "invalid": "one arm records more invalid values",
+    "deaths": "nodes die more often under one arm",
+    "hidden_effect": "enough data was lost to change the answer",
+    "silenced": "data was lost just when the fleet was under strain",
+    "contamination": "too many requests may have run the wrong arm",
+    "traffic": "the two arms did not serve the same requests",
+    "recorded": "treatment changes which requests record it",
+    "uncounted_harm": "treatment did harm in requests that the estimate leaves out",
+    "carry_over": _CARRY_OVER,
+    "previous_arm": _CARRY_OVER,
+}
+
+
+def announced(results: Results, conclusion: Conclusion) -> Results:
+    return replace(
+        results,
+        verdict=conclusion.verdict,
+        headline=_headline(results, conclusion),
+        reasons=tuple(dict.fromkeys(conclusion.reasons)),
+        next_steps=tuple(dict.fromkeys(conclusion.next_steps)),
+    )
+
+
+def _headline(results: Results, conclusion: Conclusion) -> str:
+    primary, cause = results.metrics[0], conclusion.cause
+    stop = "Halt it, and do not ship." if results.running else "Do not ship."
+    match conclusion.verdict:
+        case "harmful":
+            return f"{stop} Treatment is harmful: {cause}."
+        case "worse":
+            return f"{stop} Treatment is worse: it {change_of(primary)}."
+        case "withheld":
+            return f"Do not ship on these numbers. The verdict is withheld because {cause}."
+        case "undecided":
+            action = "Keep it running." if results.running else "Do not ship on this evidence."
+            action = "Fix the recording." if results.pairs and not primary.count else action
+            return f"{action} The verdict is undecided: {_open_question(results, cause)}."
+    worse = " and ".join(change_of(row) for row in results.metrics[1:] if row.verdict == "worse")
+    if conclusion.verdict == "no_difference":
+        margin = amount(primary.margin or 0, primary.unit)
+        moves = f"treatment moves {primary.name} by less than {margin}{worse and f', though it {worse}'}"
+        return f"Choose on other grounds. There is no difference that matters: {moves}."
+    if worse:
+        return f"Ship it if you accept that it {worse}. Treatment is better: it {change_of(primary)}."
+    unharmed = ", and no guardrail shows harm" if results.metrics[1:] else ""
+    return f"Ship it. Treatment is better: it {change_of(primary)}{unharmed}."
+
+
+def cause_of(row: MetricResult) -> str:
+    """Why a check stands in this row's way, as a clause. Empty if none does."""
+    for status in ("failed", "suspect"):
+        for check in row.checks:
+            if check.status == status:
+                first_sentence = check.finding.partition(". ")[0].removesuffix(".")
+                return _CAUSES.get(check.name, first_sentence[0].lower() + first_sentence[1:])
+    return ""
+
+
+def change_of(row: MetricResult, verbs: tuple[str, str] = ("lowers", "raises")) -> str:
+    """Such as `lowers latency_ms by 2.1% (0.42 ms, from 20 ms)`."""
+    effect, control = row.effect or 0.0, row.control or 0.0
+    change = f"{verbs[effect > 0]} {row.name} by"
+    if (share := row.relative.effect) is None:
+        return f"{change} {amount(abs(effect), row.unit)}"
+    size = f"{amount(abs(effect), row.unit)}, from {amount(control, row.unit)}"
+    return f"{change} {amount(100 * abs(share), digits=2)}% ({size})"
+
+
+def amount(value: float, unit: str = "", digits: int = 3) -> str:
+    text = f"{value:.{digits}g}"
+    if 1e-9 < abs(value) < 1e12:
+        text = np.format_float_positional(float(text), trim="-")
+    return f"{text} {unit}".rstrip()
+
+
+def _open_question(results: Results, cause: str) -> str:
+    primary = results.metrics[0]
+    if primary.effect is None and results.pairs < MIN_PAIRS:
+        return cause or f"too few blocks are sealed to estimate the effect on {primary.name}"
+    if primary.effect is None:
+        return cause or f"too few of the sealed blocks have usable values of {primary.name}"
+    if primary.effect == 0:
+        return cause or f"treatment has not moved {primary.name}"
+    if primary.verdict in ("better", "no_difference"):
+        return f"treatment {change_of(primary)}, but {cause}"
+    seems = f"treatment seems to {change_of(primary, ('lower', 'raise'))}"
+    return f"{seems}, but {cause or 'that could be chance'}"

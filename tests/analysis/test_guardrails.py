@@ -1,0 +1,166 @@
+"""Guardrails decide too, and the first line says what to do."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from switchback.analysis.decision import analyze
+from switchback.analysis.table import Series, Totals
+from switchback.ledger.seal import Doubt, ExcludedSummary
+from switchback.schedule.experiment import Metric
+from switchback.schedule.plan import KEPT, SLICES
+from switchback.schedule.versions import History, Trip
+from tests.analysis.test_results import BEGUN, PLAN, SEALS, answer
+from tests.analysis.worlds import World, experiment, seals, summary
+
+pytestmark = pytest.mark.filterwarnings("error")
+TABLE = World().table(experiment(8, 40, hold_us=0, metrics={"latency_ms": Metric("lower", unit="ms")}))
+TABLE = replace(TABLE, settles_within_us=0)
+COUNTS = TABLE.series["latency_ms"].counts
+TREATED = (TABLE.schedule.arms == 1)[..., None]
+LOWER = Metric("lower")
+
+
+def guarded(control, treatment, metric=LOWER, counts=COUNTS, table=TABLE, **more):
+    noise = np.random.default_rng(0).normal(1, 0.01, counts.shape)
+    error = Series(counts, counts * np.where(TREATED, treatment, control) * noise, metric, **more)
+    return analyze(
+        replace(table, confirmed=COUNTS[..., 6:].sum(axis=2), series=table.series | {"error": error})
+    )
+
+
+def test_a_gain_with_an_unharmed_guardrail_ships():
+    found = guarded(0.01, 0.01)
+    assert found.verdict == "better"
+    assert found.headline.startswith("Ship it. Treatment is better: it lowers latency_ms by 4.")
+    assert " ms, from 2" in found.headline and found.headline.endswith("no guardrail shows harm.")
+
+
+def test_a_gain_with_ninefold_errors_is_harmful():
+    found = guarded(0.01, 0.09)
+    assert (found.verdict, [row.verdict for row in found.metrics]) == ("harmful", ["better", "harmful"])
+    assert found.headline.startswith("Do not ship. Treatment is harmful: it raises error by 800%")
+
+
+@pytest.mark.parametrize(
+    ("treatment", "metric", "verdict"),
+    [
+        (1.005, LOWER, "better"),
+        (1.015, LOWER, "harmful"),
+        (0.985, Metric("higher"), "harmful"),
+        (1.04, Metric("lower", margin_percent=5), "better"),
+        (1.06, Metric("lower", margin_percent=5), "harmful"),
+        (1.06, Metric("lower", margin=0.1), "better"),
+    ],
+)
+def test_harm_is_past_the_margin_or_one_percent(treatment, metric, verdict):
+    assert guarded(1, treatment, metric).verdict == verdict
+
+
+def test_a_guardrail_that_is_a_little_worse_is_in_the_first_line():
+    assert guarded(1, 1.005).headline.startswith("Ship it if you accept that it raises error by 0.")
+
+
+def test_errors_where_control_has_none_are_harmful():
+    assert guarded(0, 0.001).verdict == "harmful" and guarded(0, 0).verdict == "better"
+
+
+def test_requests_that_fail_fast_are_harmful_though_they_move_the_traffic():
+    more = np.where(TREATED, 3, 1)
+    latency = TABLE.series["latency_ms"]
+    table = replace(TABLE, series={"latency_ms": replace(latency, counts=COUNTS * more)})
+    error = Series(COUNTS * more, COUNTS * more * 0.72 * TREATED, LOWER)
+    assert analyze(replace(table, series=table.series | {"error": error})).verdict == "harmful"
+
+
+def test_nothing_is_better_while_a_guardrail_has_no_data():
+    found = guarded(0, 0, counts=0 * COUNTS)
+    assert found.verdict == "withheld" and "the guardrail error has no valid data" in found.headline
+    assert "named exactly error" in found.next_steps[0]
+
+
+def test_nothing_is_better_while_a_guardrail_is_withheld():
+    found = guarded(
+        0.01, 0.01, invalid=0.3 * (COUNTS * TREATED)[..., 6:].sum(axis=2), counts=COUNTS * (1 - 0.3 * TREATED)
+    )
+    assert (found.verdict, found.metrics[1].verdict) == ("withheld", "withheld")
+    assert "the guardrail error cannot be trusted: one arm records more invalid values" in found.headline
+
+
+def test_a_guardrail_that_was_just_added_delays_the_verdict():
+    found = guarded(
+        1, 1, counts=COUNTS * (np.arange(80) >= 76)[:, None], table=replace(TABLE, stage="running")
+    )
+    assert found.verdict == "undecided" and found.headline.startswith("Keep it running.")
+
+
+def test_a_worse_metric_is_not_also_harmful_through_its_own_quantiles():
+    assert answer(seals(PLAN, factor=1.25)).verdict == "worse"
+
+
+@pytest.mark.parametrize("pairs", [0, 2, 20])
+def test_an_automatic_halt_is_harmful_however_early(pairs):
+    trip = Trip(metric="latency_ms", rule="halt_above")
+    history = structs.replace(BEGUN, horizon=40, halted_us=PLAN.start_of(2 * pairs) + 1, trip=trip)
+    found = answer(SEALS, history)
+    assert (found.verdict, found.effect is None) == ("harmful", pairs < 6)
+    assert found.headline.startswith(f"Do not ship. Treatment is harmful: {trip}")
+
+
+def crashed(block_slice, errors, arm=1):
+    """Control has no errors. One block has some in one slice, all while its cache was unconfirmed."""
+    plan = experiment(metrics={"latency_ms": LOWER, "error": LOWER}, settles_within_us=0)
+    sealed = [
+        structs.replace(s, metrics=s.metrics | {"error": summary(np.zeros((SLICES, 50)))})
+        for s in seals(plan)
+    ]
+    at = next(at for at, seal in enumerate(sealed) if at > 60 and seal.plan.arm == arm)
+    counts = tuple(errors * (index == block_slice) for index in range(SLICES))
+    sealed[at] = structs.replace(
+        sealed[at],
+        excluded={"cache_unconfirmed": counts},
+        excluded_metrics={"error": ExcludedSummary(counts, counts)},
+        doubts=(Doubt("valkey-7", 0, 1),),
+        format=2,
+    )
+    return answer(sealed, History.begin(plan)), sealed[at]
+
+
+@pytest.mark.parametrize("block_slice", [0, KEPT.start, SLICES - 1])
+def test_errors_that_a_crash_excluded_block_better_and_the_crash_is_named(block_slice):
+    found, seal = crashed(block_slice, 78)
+    assert (found.verdict, found.metrics[1].effect) == ("withheld", 0)
+    assert f"block {seal.plan.block} of {seal.cluster}, where the cache valkey-7 was down" in found.reasons[0]
+
+
+@pytest.mark.parametrize(("errors", "arm"), [(2, 1), (78, 0)])
+def test_a_stray_error_or_a_crash_under_control_blocks_nothing(errors, arm):
+    assert crashed(KEPT.start, errors, arm)[0].verdict == "better"
+
+
+def left_out(share, control, treatment):
+    counts = share * COUNTS[..., 6:].sum(axis=2)
+    noise = np.random.default_rng(1).normal(1, 0.1, counts.shape)
+    return Totals(counts, counts * np.where(TREATED[..., 0], treatment, control) * noise)
+
+
+def test_slight_harm_among_the_excluded_blocks_better_if_it_repeats():
+    washout = left_out(1, 0.01, 0.01)
+    assert guarded(0.01, 0.01, excluded=left_out(0.002, 0.01, 0.5), washout=washout).verdict == "withheld"
+    assert guarded(0.01, 0.01, excluded=left_out(0.002, 0.5, 0.5), washout=washout).verdict == "better"
+
+
+def test_a_cold_cache_in_the_washout_is_borne_and_a_flood_of_errors_is_not():
+    none = left_out(0, 0, 0)
+    assert guarded(0.01, 0.01, excluded=none, washout=left_out(1, 0.01, 0.04)).verdict == "better"
+    assert guarded(0.01, 0.01, excluded=none, washout=left_out(1, 0.01, 0.3)).verdict == "withheld"
+
+
+@pytest.mark.parametrize("effect", np.linspace(-0.12, 0.12, 25))
+def test_the_relative_interval_is_the_same_interval(effect):
+    row = analyze(World(effect).table(experiment(2, 8))).metrics[0]
+    assert (row.relative.low, row.relative.high) == pytest.approx(
+        (row.low / row.control, row.high / row.control)
+    )
