@@ -21,15 +21,15 @@ PLAN = experiment(metrics=LATENCY | {"hit": Metric("higher")}, settles_within_us
     ],
 )
 def test_a_harmed_guardrail_cannot_be_edited_away(hit, note):
-    found = answer(*edited(24, replace(PLAN, metrics=LATENCY | hit), PLAN))
-    assert found.verdict == "withheld" and "it would be harmful, but for an edit" in found.headline
+    found = answer(*edited(30, replace(PLAN, metrics=LATENCY | hit), PLAN))
+    assert found.verdict == "withheld" and "an edit turned it from harmful to better" in found.headline
     assert note in found.notes[0]
 
 
 def test_reversing_the_primary_metric_does_not_make_it_better():
     first = replace(PLAN, metrics={"latency_ms": Metric("higher")})
     found = answer(*edited(24, replace(PLAN, metrics=LATENCY), first))
-    assert found.verdict == "withheld" and "it would be worse" in found.headline
+    assert found.verdict == "withheld" and "from worse to better" in found.headline
 
 
 def test_an_edit_before_any_numbers_is_free():

@@ -131,4 +131,4 @@ def test_quiet_blocks_are_not_lost(coin):
     sparse = with_fields(series, counts=counts, sums=series.sums / series.counts * counts)
     missing = 1 - (counts[..., 6:] > 0).mean(axis=2)
     found = analyze(with_fields(table, series={"latency_ms": sparse}, missing=missing, settles_within_us=0))
-    assert found.verdict == "better" and found.low < -3 < found.high
+    assert found.verdict == "better" and found.effect == pytest.approx(-3, abs=0.15)

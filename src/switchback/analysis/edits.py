@@ -42,7 +42,7 @@ def despite_edits(
     reason = f"Without an edit that was made after numbers could be seen, the verdict would be `{worst}`."
     if results.verdict not in SHIPPABLE or worst in ("undecided", *SHIPPABLE):
         return replace(results, reasons=(*results.reasons, reason))
-    cause = f"it would be {worst}, but for an edit that was made after numbers could be seen"
+    cause = f"an edit turned it from {worst} to {results.verdict} after numbers could be seen"
     step = "If the edit was right, run a new experiment that has it from the start."
     return announced(results, Conclusion("withheld", cause, (reason,), (step,)))
 
