@@ -8,7 +8,7 @@ from tests.analysis.test_results import answer, edited
 from tests.analysis.worlds import experiment
 
 LATENCY = {"latency_ms": Metric("lower")}
-PLAN = experiment(metrics=LATENCY | {"hit": Metric("higher")}, settles_within_us=0)
+PLAN = experiment(metrics=LATENCY | {"hit": Metric("higher")}, settles_within_us=0, seed=2)
 """Treatment lowers both by a fifth."""
 
 

@@ -17,12 +17,13 @@ SHIPPABLE = ("better", "no_difference")
 
 
 def as_guardrail(row: MetricResult, primary: MetricResult) -> MetricResult:
-    """Harm stands whatever the fleet lost. Twofold harm stands even if the row's own checks failed."""
+    """Harm stands whatever a check doubts, unless the doubt is about the primary metric's own values."""
     margin = _margin(row)
-    least_harm = _harm(Interval(row.effect, row.low, row.high), row)[0]
-    if least_harm > (margin if row.verdict == "worse" else max(margin, abs(row.control or 0))):
+    trusted = row.verdict == "worse" or row.metric != primary.metric
+    if trusted and _harm(Interval(row.effect, row.low, row.high), row)[0] > margin:
         reason = f"The whole interval is worse than the margin of {amount(margin, row.unit)}."
-        return replace(row, verdict="harmful", reasons=(reason,), next_steps=())
+        doubts = [check.finding for check in row.checks if check.status == "failed"]
+        return replace(row, verdict="harmful", reasons=(reason, *doubts), next_steps=())
     failed = [check for check in primary.checks if check.name in FLEET_CHECKS and check.status == "failed"]
     if failed and row.verdict != "withheld":
         return replace(row, verdict="withheld", reasons=tuple(check.finding for check in failed))
@@ -33,7 +34,7 @@ def conclude(primary: MetricResult, guardrails: list[MetricResult], running: boo
     # That the other statistics of a worse metric are worse too is no second finding.
     guardrails = [row for row in guardrails if row.metric != primary.metric or primary.verdict != "worse"]
     if harmed := [row for row in guardrails if row.verdict == "harmful"]:
-        reasons = [f"Treatment {change_of(row)}. {row.reasons[0]}" for row in harmed]
+        reasons = [f"Treatment {change_of(row)}. {' '.join(row.reasons)}" for row in harmed]
         if primary.verdict in ("better", "worse"):
             reasons.append(f"On the primary metric it is {primary.verdict}: it {change_of(primary)}.")
         step = "Find out how the change does this harm, and fix that before you test it again."
