@@ -1,6 +1,9 @@
 """Kill a three-server install at random while it takes writes, harm one disk, and check that none is lost.
 
-    python -m benchmarks.etcd_soak [--rounds 30] [--seed 0]
+    python -m benchmarks.etcd_soak [--rounds 30] [--seed 0] [--one-dead]
+
+With --one-dead, each round first kills or pauses a server until its seat is vacant, and restarts the others
+in turn without it.
 
 Each round also kills servers in the middle of their restart. Prints how long `up` then took.
 """
@@ -9,6 +12,7 @@ import argparse
 import itertools
 import random
 import shutil
+import signal
 import statistics
 import tempfile
 import threading
@@ -18,7 +22,8 @@ from contextlib import suppress
 
 from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
-from tests.deploy.etcd_tools import call, encoded, read, swap
+from tests.deploy.etcd_tools import call, encoded, read, swap, vacant, write
+from tests.waiting import until
 
 NAMES = ["s1", "s2", "s3"]
 
@@ -30,6 +35,22 @@ def keep_writing(install: Install, name: str, acknowledged: list[str], done: thr
         with suppress(UnavailableError):
             call(install, name, "kv/put", timeout_s=0.5, key=encoded(f"test/{name}-{number}"))
             acknowledged.append(f"{name}-{number}")
+
+
+def restart_without_one(install: Install, rng: random.Random) -> list[float]:
+    """Return the seconds from each kill to the next write."""
+    dead, *survivors = rng.sample(NAMES, 3)
+    install.send(rng.choice([signal.SIGKILL, signal.SIGSTOP]), dead)
+    until(lambda: all(vacant(install, name) == [dead] for name in survivors))
+    waits_s = []
+    for name in rng.choices(survivors, k=2):
+        began_s = time.monotonic()
+        install.kill(name)
+        install.start(name)
+        write(install, name, ["resumed"])
+        waits_s.append(time.monotonic() - began_s)
+        install.wait_ready(survivors)
+    return waits_s
 
 
 def disturb(install: Install, rng: random.Random) -> str:
@@ -66,16 +87,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=30)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--one-dead", action="store_true")
     options = parser.parse_args()
     rng, acknowledged, done = random.Random(options.seed), [], threading.Event()
     install = Install(tempfile.mkdtemp())  # Kept, with its logs, if the run fails.
     install.up(3)
     writers = [threading.Thread(target=keep_writing, args=(install, n, acknowledged, done)) for n in NAMES]
-    harms, waits_s = Counter(), []
+    harms, waits_s, resumed_s = Counter(), [], []
     try:
         for writer in writers:
             writer.start()
         for _ in range(options.rounds):
+            if options.one_dead:
+                resumed_s += restart_without_one(install, rng)
             harms[disturb(install, rng)] += 1
             began_s = time.monotonic()
             install.up()
@@ -91,6 +115,9 @@ def main() -> None:
     for writer in writers:
         writer.join()
     print(f"none lost; up took {statistics.median(waits_s):.1f} s, at most {max(waits_s):.1f} s")
+    if resumed_s:
+        median_s = statistics.median(resumed_s)
+        print(f"with one dead, writes resumed in {median_s:.1f} s, at most {max(resumed_s):.1f} s")
     shutil.rmtree(install.folder)
 
 

@@ -46,8 +46,8 @@ An empty member may be in that bare majority, under its old id. That is the very
 etcd answers no client before it has a quorum, so the launcher reads the write-ahead log itself, CRC included: 0.04 s on the aged store.
 There, a cold start took 2.0 to 2.6 s, and 5 to 16 s with two disks emptied.
 
-The price is availability. With one machine dead, a restart of a second needs `switchback recover`. That command insists on a majority of
-launchers, so that two halves can never both be recovered.
+The price is availability: a member that is absent must be awaited. [Vacant seats](vacant-seats.md) remove that price where it is safe to.
+Elsewhere it takes `switchback recover`, which insists on a majority of launchers, so that two halves can never both be recovered.
 
 ## What went wrong
 
@@ -57,6 +57,9 @@ launchers, so that two halves can never both be recovered.
 - That crash showed that `up` would wait two minutes for a launcher which had died after `up` first looked. It now starts it.
 - On a full disk (a small tmpfs), etcd started, caught up, and died a second later. The guard took that for damage, and replaced the member every
   two seconds. It now waits for room first.
+- The same mistake was wider than a full disk. A member started on an older etcd than the cluster's exits too, and the guard deleted its good
+  data. The launcher now compares versions before it blames a disk. No list of other causes can be complete, so a replaced member's data is
+  also only set aside, until the new member has caught up.
 
 ## The soak
 

@@ -20,3 +20,20 @@ Rolling the servers' token would need them to accept two tokens. They accept one
 One run put it all under a small fleet (40 nodes, 20,000 requests a second): a step of certificate rotation (15 s), removing a live etcd member (21 s),
 rotating the token, adding a server, and removing a killed one (81 s, of which repair waits 60). Each removed disk was deleted at once.
 All 3,205,585 measurements were acknowledged, and `audit` matched all 112 seals.
+
+## Copied, moved and emptied folders
+
+`up` took any launcher that answered at its port with its certificates for its own, so a copy of a running install was "ready", and a halt
+there halted the original. It found processes by the path in their command line, so after a move `down` found none. And an install whose data
+had gone looked just like a new one.
+
+| Option for copies | Verdict |
+|---|---|
+| Write the folder's path into the install | A moved folder, or a cold copy of a lost one, is a fair thing to start. And it says nothing when the copy runs and the original is asked. |
+| Give a copy new ports and secrets | etcd's members are known by their addresses, and on S3 both would expire each other's objects. |
+| Ask who holds the lock on the bundle's folder | Chosen. A lock follows a move and not a copy. If nobody holds it and the port answers, the answer is another folder's. |
+
+A launcher now ends when its folder is no longer at its path. Writing that showed a worse fault: after a move, the segment store made its old
+folder again and wrote there, while SQLite went on committing to the file that had moved. The store now refuses to make a parent folder twice.
+
+The note that an install has had data is in the bundle, since a note beside the data would vanish with it.

@@ -3,11 +3,13 @@
 import base64
 import json
 import shutil
+import signal
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from switchback.deploy import processes
 from switchback.deploy.bundle import Server
 from switchback.deploy.etcd import environment, find_etcd
 from switchback.deploy.install import Install
@@ -46,6 +48,19 @@ def member_id(install: Install, name: str) -> str:
 
 def waiting(install: Install, name: str) -> str:
     return launcher_state(install.bundle(name).tls(), install.manifest().server(name)).etcd_waiting or ""
+
+
+def vacant(install: Install, name: str) -> list[str]:
+    """The servers whose seats are vacant, as `name` knows them."""
+    manifest = install.manifest()
+    seats = json.loads(fetch(install.bundle(name).tls(), f"{manifest.server(name).etcd_peer_url}/members"))
+    urls = [seat["peerURLs"][0] for seat in seats if len(seat["peerURLs"]) > 1]
+    return [server.name for server in manifest.servers if server.etcd_peer_url in urls]
+
+
+def signal_role(install: Install, name: str, role: str, number: signal.Signals) -> None:
+    (roles,) = processes.find([install.bundle(name)]).values()
+    processes.send([process for process in roles if roles[process] == role], number)
 
 
 def swap(folder: Path, replacement: Path | None) -> None:

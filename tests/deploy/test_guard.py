@@ -14,7 +14,17 @@ from switchback.deploy import processes
 from switchback.deploy.install import Install
 from switchback.deploy.wal import read_disk
 from switchback.errors import UnavailableError
-from tests.deploy.etcd_tools import BareEtcd, call, encoded, member_id, read, swap, waiting, write
+from tests.deploy.etcd_tools import (
+    BareEtcd,
+    call,
+    encoded,
+    member_id,
+    read,
+    signal_role,
+    swap,
+    waiting,
+    write,
+)
 from tests.waiting import until
 
 Cli = Callable[..., subprocess.CompletedProcess[str]]
@@ -72,10 +82,12 @@ def test_with_the_guard_they_are_kept(three_servers: Install, fault: str) -> Non
 
 def test_an_etcd_that_dies_alone_is_not_restarted_around_the_guard(three_servers: Install, cli: Cli) -> None:
     install = three_servers
+    for name in ("s2", "s3"):  # However slow the writes are, s1 keeps its vote.
+        signal_role(install, name, "launcher", signal.SIGSTOP)
     install.kill("s1")
     write(install, "s2", KEYS)
-    (roles,) = processes.find([install.bundle("s2")]).values()
-    processes.send([process for process, role in roles.items() if role == "etcd"], signal.SIGKILL)
+    signal_role(install, "s2", "etcd", signal.SIGKILL)
+    install.send(signal.SIGCONT, "s2", "s3")
     until(lambda: "switchback recover" in waiting(install, "s2"))
     until(lambda: "without s1" in cli("recover", install.folder).stdout)
     write(install, "s2", ["later"])

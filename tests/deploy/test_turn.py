@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import pytest
 
 from switchback.deploy.turn import Report, obstacle
+from switchback.deploy.turn import Testimony as Said
 from switchback.deploy.wal import Disk
 
 EMPTY, OLD, BEHIND, COMMITTED, AHEAD = None, (2, 5), (3, 8), (3, 9), (3, 10)
@@ -67,3 +68,55 @@ def test_a_damaged_disk_is_passed_over_only_if_a_majority_has_data() -> None:
     assert "fails to start on a" in (
         obstacle("c", damaged | reports({"b": EMPTY, "c": OLD}), "abc", None) or ""
     )
+
+
+def witness(vacancies: int, size: int = 3) -> Report:
+    said = Said(seats=frozenset(range(1, size + 1)), vacancies=vacancies, committed=COMMITTED)
+    return Report(running=True, disk=Disk(2, AHEAD), testimony=said)
+
+
+@pytest.mark.parametrize("size", [3, 5])
+def test_the_absent_are_passed_over_just_when_no_majority_avoids_the_witnesses(size: int) -> None:
+    names, majority = "abcde"[:size], size // 2 + 1
+    for roles in itertools.product(["witness", "vacant", "absent", "stopped"], repeat=size - 1):
+        named = {role: [n for n, r in zip(names[1:], roles, strict=True) if r == role] for role in roles}
+        witnesses, vacant = named.get("witness", []), named.get("vacant", [])
+        if len(witnesses) >= majority or len(vacant) >= majority or not {"vacant", "absent"} & set(roles):
+            continue
+        seen = reports(dict.fromkeys(["a", *named.get("stopped", ())], COMMITTED))
+        seen |= dict.fromkeys(witnesses, witness(len(vacant), size))
+        could_commit = itertools.combinations(sorted(set(names) - set(vacant)), majority)
+        safe = all(set(quorum) & set(witnesses) for quorum in could_commit)
+        assert (obstacle("a", seen, names, names, vacant=vacant) is None) is safe, roles
+
+
+@pytest.mark.parametrize(
+    ("mine", "starts"),
+    [
+        (Report(disk=Disk(1, COMMITTED)), True),
+        (Report(disk=Disk(1, (4, 11))), True),
+        (Report(disk=Disk(1, BEHIND)), False),
+        (Report(disk=Disk(9, COMMITTED)), False),
+        (Report(disk=Disk(1, COMMITTED), damaged=True), False),
+        (Report(), False),
+    ],
+)
+def test_beside_a_witness_only_a_disk_with_all_that_it_knows_committed_starts(
+    mine: Report, starts: bool
+) -> None:
+    assert (obstacle("b", {"a": witness(1), "b": mine}, "abc", "abc", vacant="c") is None) is starts
+
+
+def test_a_stale_disk_waits_until_the_member_that_lost_its_seat_has_stopped() -> None:
+    logs = {"a": AHEAD, "b": OLD, "c": BEHIND}
+    assert "lost its seat" in (obstacle("b", reports(logs, frozenset("ac")), "abc", "abc", vacant="c") or "")
+    assert obstacle("b", reports(logs, frozenset("a")), "abc", "abc", vacant="c") is None
+
+
+def test_a_vacant_seat_is_taken_only_in_place_of_an_excused_voter() -> None:
+    everyone = reports({"a": AHEAD, "b": OLD, "c": BEHIND}, frozenset("a"))
+    assert obstacle("c", everyone, "abc", "abc", vacant="c")
+    assert obstacle("c", everyone, "abc", "abc", excused="", vacant="c")
+    del everyone["b"]
+    assert obstacle("c", everyone, "abc", "abc", vacant="c")
+    assert obstacle("c", everyone, "abc", "abc", excused="b", vacant="c") is None

@@ -5,18 +5,21 @@ the TLS handshake: a paused server's kernel still accepts connections, but canno
 """
 
 import http.client
+import os
 import re
 import socket
 import ssl
 import time
 from collections.abc import Generator
 from contextlib import closing
+from pathlib import Path
 from typing import Any, TypeVar, overload
 from urllib.parse import urlencode, urlsplit
 
 import msgspec
 
-from switchback.config import TLS_NAME, ClientConfig, load_config
+from switchback.config import CONFIG_VARIABLE, TLS_NAME, ClientConfig, load_config
+from switchback.deploy.claims import check_config_is_no_copy
 from switchback.errors import FormatError, InputError, NotFoundError, SwitchbackError, UnavailableError
 from switchback.wire.limits import NAME_PATTERN
 
@@ -39,12 +42,19 @@ def segment(name: str) -> str:
     return name
 
 
+def own_config() -> ClientConfig:
+    """The one that the environment names, unless its addresses lead to another folder's servers."""
+    config = load_config()
+    check_config_is_no_copy(Path(os.environ[CONFIG_VARIABLE]))
+    return config
+
+
 class Client:
     def __init__(
         self, config: ClientConfig | None = None, timeout_s: float = 15, patience_s: float = 8
     ) -> None:
         """Wait `timeout_s` for a connected server to answer. Start new rounds for `patience_s`."""
-        self.config = config or load_config()
+        self.config = config or own_config()
         self._timeout_s = timeout_s
         self.patience_s = patience_s
         self._tls = self.config.tls()

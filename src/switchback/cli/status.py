@@ -6,9 +6,9 @@ import click
 from msgspec.structs import replace
 
 from switchback.cli.blocks import print_waiting
-from switchback.cli.client import Client
+from switchback.cli.client import Client, own_config
 from switchback.cli.output import json_option, print_json, print_table, say
-from switchback.config import CONFIG_VARIABLE, load_config
+from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import LocalServer, local_servers
 from switchback.errors import UnavailableError
 from switchback.server.reports.views import ServerStatus, Status
@@ -21,10 +21,12 @@ PATIENCE_S = 1
 @json_option
 def status(as_json: bool) -> None:
     """Show the servers, the experiments, and the blocks that wait."""
-    config = load_config()
+    config = own_config()
     local = local_servers(os.environ[CONFIG_VARIABLE])
     if local and not any(server.up for server in local):
-        report = Status(servers=[], problems=["No server is running. `switchback up DIR` starts them."])
+        stopped = not any(server.etcd_waiting for server in local)
+        problems = ["No server is running. `switchback up DIR` starts them."] if stopped else []
+        report = Status(servers=[], problems=problems)
     else:
         try:
             report = Client(config, ANSWER_TIMEOUT_S, PATIENCE_S).get("/v1/status", type=Status)
@@ -32,7 +34,10 @@ def status(as_json: bool) -> None:
             if not local:
                 raise
             report = Status(servers=[], problems=[str(error)])
-    report = replace(report, servers=_joined(report.servers, local))
+    waits = [
+        f"etcd on {seen.name} does not vote: {seen.etcd_waiting}." for seen in local if seen.etcd_waiting
+    ]
+    report = replace(report, servers=_joined(report.servers, local), problems=[*waits, *report.problems])
     return print_json(report) if as_json else _print(report)
 
 

@@ -15,6 +15,8 @@ from switchback.wire.addresses import address_of
 
 AWAIT_RESTORE = "await-restore"
 """A file in a server's data folder. A new install that starts with it admits no node until it is restored."""
+HAD_DATA = "had-data"
+"""A file in a bundle, which names the folder in which its server last held the install's metadata."""
 FIXED_PORTS = 5
 PORTS_PER_SERVER = 20
 """Those after the fixed ones are for workers."""
@@ -79,6 +81,10 @@ class Bundle:
     @property
     def settings_file(self) -> Path:
         return self.folder / "settings.toml"
+
+    @property
+    def had_data_file(self) -> Path:
+        return self.folder / HAD_DATA
 
     @property
     def log_file(self) -> Path:

@@ -32,10 +32,21 @@ class Etcd(NamedTuple):
     path: str
     version: tuple[int, int]
 
+    def misfit(self, cluster: tuple[int, int]) -> str | None:
+        """Why it cannot be a member of a cluster of that version, or None if it can."""
+        major, minor = cluster
+        if self.version in (cluster, (major, minor + 1)):
+            return None
+        return (
+            f"{self.path} is etcd {self.version[0]}.{self.version[1]}, but this install's etcd cluster runs "
+            f"{major}.{minor}. Name etcd {major}.{minor} or {major}.{minor + 1} in {ETCD_VARIABLE}, or put "
+            "it on PATH. This member's data is untouched"
+        )
+
     def command(
         self, bundle: Bundle, data_dir: Path, bind: str, peers: Mapping[str, str], new: bool
     ) -> list[str]:
-        """`peers` (URLs by name) and `new` matter only to a member with no log."""
+        """`peers` (comma-separated URLs by name) and `new` matter only to a member with no log."""
         me = (machine := bundle.machine()).server
         experimental = "experimental-" if self.version < (3, 6) else ""
         flags = {
@@ -44,8 +55,8 @@ class Etcd(NamedTuple):
             "listen-client-urls": f"https://{address_of(bind, me.port + 3)}",
             "listen-peer-urls": f"https://{address_of(bind, me.port + 4)}",
             "advertise-client-urls": me.etcd_url,
-            "initial-advertise-peer-urls": me.etcd_peer_url,
-            "initial-cluster": ",".join(f"{name}={url}" for name, url in peers.items()),
+            "initial-advertise-peer-urls": peers.get(me.name, me.etcd_peer_url),
+            "initial-cluster": ",".join(f"{name}={url}" for name in peers for url in peers[name].split(",")),
             "initial-cluster-state": "new" if new else "existing",
             "initial-cluster-token": machine.install,
             "client-cert-auth": "true",

@@ -2,6 +2,7 @@
 
 import base64
 import functools
+import re
 from typing import Any
 
 import aiohttp
@@ -27,6 +28,16 @@ class Seat(msgspec.Struct, frozen=True):
     learner: bool = False
     used: bool = True
     """Whether a member has ever announced itself in it."""
+    marker: str = ""
+    """A second URL, which `vacancy` gives it. etcd lets only a member that names both take the seat."""
+
+    @property
+    def vacant(self) -> bool:
+        return bool(self.marker) and not self.used
+
+    @property
+    def urls(self) -> str:
+        return f"{self.peer_url},{self.marker}" if self.marker else self.peer_url
 
 
 class EtcdAdmin:
@@ -56,8 +67,11 @@ class EtcdAdmin:
     async def mark_removed(self, via: Server, name: str) -> None:
         await self.call(via, "kv/put", key=_key(f"removed/{name}"))
 
+    async def is_removed(self, via: Server, name: str) -> bool:
+        return "kvs" in await self.call(via, "kv/range", key=_key(f"removed/{name}"))
+
     async def check_not_removed(self, via: Server, name: str) -> None:
-        if "kvs" in await self.call(via, "kv/range", key=_key(f"removed/{name}")):
+        if await self.is_removed(via, name):
             raise InputError(
                 f"{name} was removed from this install. To add the machine again, make a new bundle."
             )
@@ -71,9 +85,16 @@ class EtcdAdmin:
         if not entries:
             raise UnavailableError(f"etcd on {member.name} has not read its list of members yet")
         return [
-            Seat(entry["id"], entry["peerURLs"][0], entry.get("isLearner", False), "clientURLs" in entry)
+            Seat(entry["id"], url, entry.get("isLearner", False), "clientURLs" in entry, "".join(marker))
             for entry in entries
+            for url, *marker in [sorted(entry["peerURLs"])]
         ]
+
+    async def cluster_version(self, member: Server) -> tuple[int, int]:
+        answer = msgspec.json.decode(await self._request(f"{member.etcd_peer_url}/version", None))
+        if not (match := re.match(r"(\d+)\.(\d+)", answer["etcdcluster"])):
+            raise UnavailableError(f"etcd on {member.name} does not know its cluster's version yet")
+        return int(match[1]), int(match[2])
 
     async def _request(self, url: str, body: bytes | None, timeout_s: float = TIMEOUT_S) -> bytes:
         method = "GET" if body is None else "POST"

@@ -10,11 +10,11 @@ import fcntl
 import itertools
 import os
 import signal
-import ssl
 import subprocess
 import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -24,16 +24,19 @@ from switchback.config import ClientConfig, load_config
 from switchback.deploy import processes
 from switchback.deploy.bundle import AWAIT_RESTORE, Bundle, Server, read_toml
 from switchback.deploy.certificates import is_ip
+from switchback.deploy.claims import check_not_copies, is_claimed
 from switchback.deploy.etcd import find_etcd
 from switchback.deploy.manifest import MAX_SERVERS, Manifest, check_count
 from switchback.deploy.ports import check_address, free_ports
 from switchback.deploy.remote import launcher_state, not_ready
+from switchback.deploy.state import State
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
 from switchback.service.logs import message_of
 from switchback.storage.bucket import Bucket
 
 READY_TIMEOUT_S = 120.0
+_STATUS_TIMEOUT_S = 0.5
 
 
 class LocalServer(msgspec.Struct, frozen=True):
@@ -43,12 +46,22 @@ class LocalServer(msgspec.Struct, frozen=True):
     dir: str
     pids: list[int]
     """The launcher, etcd, the server and its workers, where they are alive."""
+    etcd_waiting: str = ""
+    """Why its etcd member does not vote, if its launcher says so. Only `local_servers` asks."""
 
 
 def local_servers(config_path: str | os.PathLike[str]) -> list[LocalServer]:
     """The servers that `up` runs beside this `client.toml`, alive or not. Empty if the file is a copy."""
     install = Install(Path(config_path).resolve().parent)
-    return install.servers() if os.access(install.manifest_file, os.R_OK) and install.manifest().local else []
+    if not (os.access(install.manifest_file, os.R_OK) and install.manifest().local):
+        return []
+
+    def with_reason(server: LocalServer) -> LocalServer:
+        state = _state(install.bundle(server.name), _STATUS_TIMEOUT_S) if server.pids else None
+        return msgspec.structs.replace(server, etcd_waiting=(state and state.etcd_waiting) or "")
+
+    with ThreadPoolExecutor() as pool:
+        return list(pool.map(with_reason, install.servers()))
 
 
 class Install:
@@ -112,17 +125,25 @@ class Install:
                 for server in manifest.servers:
                     make_folder(self.data(server.name))
                     write_secret(self.data(server.name) / AWAIT_RESTORE, b"")
+            self._check_data(manifest)
             self.apply(manifest, timeout_s)
 
     def down(self) -> None:
         with self.locked():
-            self.stop(*(server.name for server in self._local_manifest().servers))
+            names = [server.name for server in self._local_manifest().servers]
+            self.stop(*names)
+            self._await_strays(names)
 
     def apply(self, manifest: Manifest, timeout_s: float = READY_TIMEOUT_S) -> None:
         """Save the manifest, and bring the processes in line with it. The caller holds the lock."""
         manifest.save(self.folder)
         names = [server.name for server in manifest.servers]
         self.send(signal.SIGCONT, *names)
+        self._await_strays(names)
+        check_not_copies(map(self.bundle, names))
+        for name in filter(lambda name: is_claimed(self.bundle(name)), names):
+            if (state := _state(self.bundle(name))) and state.etcd_misfit:
+                self.stop(name)  # This command may know of a better program.
         self.wait_ready(names, timeout_s, start=True)
         states = {s.name: launcher_state(self.bundle(s.name).tls(), s) for s in manifest.servers}
         # One at a time, and new etcd members before old ones, so that a quorum serves throughout.
@@ -184,8 +205,11 @@ class Install:
             for server, reason in reasons.items():
                 if server.name in started and started[server.name].returncode is not None:
                     raise self._failure(server, "its launcher ended")
-                if server.name in started and _keeps_failing(tls, server):
-                    raise self._failure(server, "its server process keeps failing")
+                if server.name in started and (state := _state(self.bundle(server.name))):
+                    if state.etcd_misfit:
+                        raise InputError(f"{server.name} cannot start etcd: {state.etcd_waiting}.")
+                    if state.server_failures >= 3:
+                        raise self._failure(server, "its server process keeps failing")
                 if time.monotonic() > deadline_s:
                     raise self._failure(server, reason)
             if waiting := list(reasons):
@@ -208,6 +232,33 @@ class Install:
                 os.close(held)
         except OSError as error:
             raise InputError(f"Cannot use {self.folder} for an install: {error}") from error
+
+    def _await_strays(self, names: Sequence[str]) -> None:
+        """A launcher that was started before the folder was moved has its old path, and is about to end."""
+        deadline_s = time.monotonic() + processes.STOP_GRACE_S
+        while claimed := [bundle for bundle in map(self.bundle, names) if is_claimed(bundle)]:
+            strays = [b for b, roles in processes.find(claimed).items() if "launcher" not in roles.values()]
+            if not strays:
+                return
+            if time.monotonic() > deadline_s:
+                raise InputError(
+                    f"{strays[0].folder.name} was started when {self.folder} had another path, and still "
+                    "runs. Move the folder back, and run `switchback down` there."
+                )
+            time.sleep(0.1)
+
+    def _check_data(self, manifest: Manifest) -> None:
+        names = [server.name for server in manifest.members or manifest.servers]
+        marks = AWAIT_RESTORE, "etcd*/member/wal" if manifest.members else "server/metadata.sqlite"
+        if not any(any(self.data(name).glob(mark)) for name in names for mark in marks) and any(
+            self.bundle(name).had_data_file.exists()
+            or (self.bundle(name).settings_file.exists() and not self.data(name).exists())
+            for name in names
+        ):
+            raise InputError(
+                f"This install has run before, but its data is gone from {self.folder / 'data'}. Put it "
+                "back or mount its disk, or restore a backup. To start afresh, use a new folder."
+            )
 
     def _check_unused(self) -> None:
         if taken := [name for name in ("client.toml", "servers", "data") if (self.folder / name).exists()]:
@@ -249,7 +300,7 @@ class Install:
         return UnavailableError(f"{server.name} is not ready: {reason}. {file} ends:\n{tail}")
 
 
-def _keeps_failing(tls: ssl.SSLContext, server: Server) -> bool:
+def _state(bundle: Bundle, timeout_s: float = 3) -> State | None:
     with suppress(UnavailableError):
-        return launcher_state(tls, server).server_failures >= 3
-    return False
+        return launcher_state(bundle.tls(), bundle.machine().server, timeout_s)
+    return None

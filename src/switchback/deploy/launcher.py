@@ -4,7 +4,6 @@ Its port serves other launchers and the operator's commands, and needs a server'
 """
 
 import asyncio
-import fcntl
 import logging
 import os
 import resource
@@ -22,11 +21,13 @@ from aiohttp import web
 from switchback.deploy import processes
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
+from switchback.deploy.claims import claim
 from switchback.deploy.etcd_admin import EtcdAdmin
 from switchback.deploy.guard import POLL_S, SETTLED_S, Guard
 from switchback.deploy.ports import check_free
 from switchback.deploy.state import State
 from switchback.deploy.upkeep import Upkeep
+from switchback.deploy.vacancy import Vacancies
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
 from switchback.service.http import json_response
@@ -43,7 +44,9 @@ class Launcher:
         self._tls = bundle.tls()
         self._fingerprint = bundle.fingerprint()
         self._server_failures = 0
+        self._settings = bundle.settings(data / "server", bind)
         self._guard: Guard | None = None
+        self._vacancies: Vacancies | None = None
 
     async def run(self) -> None:
         """Until SIGTERM or SIGINT."""
@@ -52,10 +55,12 @@ class Launcher:
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stopping.set)
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._tls)) as session:
-            duties = [self._trim_log]
+            duties = [self._trim_log, self._end_if_moved, self._note_data]
             if self._me.etcd:
                 self._guard = Guard(self._bundle, self._data / "etcd", self._bind, session)
-                duties += [self._guard.run, Upkeep(EtcdAdmin(session), self._me, self._members).run]
+                self._vacancies = Vacancies(session, self._me, self._members)
+                upkeep = Upkeep(EtcdAdmin(session), self._me, self._members)
+                duties += [self._guard.run, upkeep.run, self._vacancies.run]
             runner = await self._listen()
             try:
                 await first(self._serve_until(stopping, EtcdAdmin(session)), *(duty() for duty in duties))
@@ -64,15 +69,13 @@ class Launcher:
 
     def _claim(self) -> None:
         """Become the only user of the bundle, its data and its ports."""
-        try:  # The descriptor stays open, and so locked, for the life of this process.
-            fcntl.flock(os.open(self._bundle.folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(f"A server is already running from {self._bundle.folder}.") from None
+        claim(self._bundle)
         processes.stop(processes.orphans(self._bundle), grace_s=2.0)
         check_free(self._bind, self._me.port)
         make_folder(self._data)
-        settings = self._bundle.settings(self._data / "server", self._bind)
-        write_secret(self._bundle.settings_file, msgspec.toml.encode(settings))
+        if self._settings.await_restore:
+            self._bundle.had_data_file.unlink(missing_ok=True)
+        write_secret(self._bundle.settings_file, msgspec.toml.encode(self._settings))
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (min(most, 1 << 20), most))
 
@@ -89,13 +92,15 @@ class Launcher:
         return runner
 
     async def _state(self, _: web.Request) -> web.Response:
-        waiting = self._guard.waiting if self._guard else None
+        misfit, waiting = (self._guard.misfit, self._guard.waiting) if self._guard else (None, None)
         return json_response(
             State(
                 fingerprint=self._fingerprint,
                 has_etcd=self._me.etcd,
-                etcd_waiting=waiting,
+                etcd_waiting=misfit or waiting,
                 server_failures=self._server_failures,
+                etcd_misfit=bool(misfit),
+                bundle=str(self._bundle.folder),
             )
         )
 
@@ -111,6 +116,8 @@ class Launcher:
     async def _serve_until(self, stopping: asyncio.Event, admin: EtcdAdmin) -> None:
         """The server ends before etcd does, so that it can hand over its shards."""
         await first(stopping.wait(), self._keep_server(admin))
+        if self._vacancies:
+            await self._vacancies.before_stopping()
 
     async def _check_not_removed(self, admin: EtcdAdmin, via: Server) -> None:
         while True:
@@ -123,6 +130,7 @@ class Launcher:
             await first(*(self._check_not_removed(admin, member) for member in self._members))
         folder = self._data / "server"
         while True:
+            self._check_data()
             began_s = time.monotonic()
             async with child(processes.server_command(self._bundle), grace_s=5.0) as process:
                 code = await first(process.wait(), displaced(folder))
@@ -130,6 +138,33 @@ class Launcher:
             self._server_failures = self._server_failures + 1 if failed else 0
             log.warning("the server ended with status %s", code)
             await asyncio.sleep(RESTART_PAUSE_S * min(max(1, self._server_failures - 1), 10))
+
+    def _check_data(self) -> None:
+        """The only server has nobody to refill it. For more servers, `turn` has the same rule."""
+        note = self._bundle.had_data_file
+        if note.exists() and not (self._members or self._settings.metadata_file.exists()):
+            raise InputError(
+                f"This server had its data in {os.fsdecode(note.read_bytes())}, and there is none in "
+                f"{self._data}. Put it back or mount its disk, or restore a backup. To start empty instead, "
+                f"delete {note}."
+            )
+
+    async def _note_data(self) -> None:
+        """So that a later start can tell lost data from a new install."""
+        while True:
+            if self._guard.waiting is None if self._guard else self._settings.metadata_file.exists():
+                with suppress(OSError):
+                    write_secret(self._bundle.had_data_file, os.fsencode(self._data))
+                    await asyncio.Event().wait()
+            await asyncio.sleep(POLL_S)
+
+    async def _end_if_moved(self) -> None:
+        """No command could find this launcher any more, and it could restart nothing."""
+        while self._bundle.folder.exists():
+            await asyncio.sleep(RESTART_PAUSE_S / 2)
+        raise InputError(
+            f"{self._bundle.folder} was moved or deleted while its server ran, so it has stopped."
+        )
 
     async def _trim_log(self) -> None:
         """Under `up`, all three processes append to one file. A service manager keeps its own log."""

@@ -34,8 +34,8 @@ def fetch(
     return answer
 
 
-def launcher_state(tls: ssl.SSLContext, server: Server) -> State:
-    return msgspec.json.decode(fetch(tls, f"{server.launcher_url}/state"), type=State)
+def launcher_state(tls: ssl.SSLContext, server: Server, timeout_s: float = 3) -> State:
+    return msgspec.json.decode(fetch(tls, f"{server.launcher_url}/state", timeout_s=timeout_s), type=State)
 
 
 def require_ready(tls: ssl.SSLContext, servers: Iterable[Server]) -> None:

@@ -11,3 +11,7 @@ class State(msgspec.Struct, frozen=True, kw_only=True):
     """What keeps its etcd member from voting, if it has one."""
     server_failures: int
     """How many times in a row the server process has failed soon after starting."""
+    etcd_misfit: bool = False
+    """It waits for another etcd program."""
+    bundle: str = ""
+    """The folder that it runs from."""

@@ -13,6 +13,8 @@ import google_crc32c
 import msgspec
 
 _METADATA, _ENTRY, _CRC, _SNAPSHOT = 1, 2, 4, 5
+_PLAIN_ENTRY = b"\x08\x00"
+"""How an entry begins if it does not change the list of members."""
 _MAX_RECORD_BYTES = 64 << 20
 
 
@@ -21,25 +23,31 @@ class Disk(msgspec.Struct, frozen=True):
     """0 if the log is too damaged to tell."""
     position: tuple[int, int]
     """The last entry's term and index. Raft prefers the greater."""
+    members_changed_by: int = 0
+    """No entry after this index changes the list of members."""
 
 
 def read_disk(data_dir: Path) -> Disk | None:
     """None if the member has no log."""
     files = sorted((data_dir / "member" / "wal").glob("*.wal"))
-    member_id, entry, snapshot = 0, None, (0, 0)
+    member_id, entry, snapshot, changed_by = 0, None, (0, 0), 0
     for file in reversed(files):
         for kind, data in _records(file):
             if kind == _METADATA:
                 member_id = _fields(data).get(1, 0)
             elif kind == _ENTRY:
+                if not data.startswith(_PLAIN_ENTRY):
+                    changed_by = _fields(data)[3]
+                elif entry is None:
+                    changed_by = _fields(data)[3] - 1  # Earlier files are not read.
                 entry = data  # The last, not the greatest: a later record overwrites earlier ones.
             elif kind == _SNAPSHOT:
                 fields = _fields(data)
                 snapshot = max(snapshot, (fields.get(2, 0), fields.get(1, 0)))
         if entry is not None:
             fields = _fields(entry)
-            return Disk(member_id, max(snapshot, (fields[2], fields[3])))
-    return Disk(member_id, snapshot) if files else None
+            return Disk(member_id, max(snapshot, (fields[2], fields[3])), changed_by)
+    return Disk(member_id, snapshot, snapshot[1]) if files else None
 
 
 def _records(file: Path) -> Iterator[tuple[int, bytes]]:

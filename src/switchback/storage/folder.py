@@ -66,6 +66,7 @@ class FolderDisk:
         self._readers = ThreadPoolExecutor(THREADS, "disk-read")
         self._writers = ThreadPoolExecutor(THREADS, "disk-write")
         self._waiting_bytes = 0
+        self._made = False
         self._naming = threading.Lock()
         self._named: set[str] = set()
         """Files whose entry in the folder this process has synced. One that died may not have."""
@@ -104,9 +105,16 @@ class FolderDisk:
         await asyncio.wait([future])
         return future.result()
 
+    def _make_folder(self) -> None:
+        """If the folder around it has gone, it may have been moved, and a write here would be lost."""
+        if self._made:
+            self._folder.parent.stat()
+        make_folder(self._folder)
+        self._made = True
+
     def _write(self, name: str, offset: int, data: bytes) -> int:
         with self._naming:
-            make_folder(self._folder)
+            self._make_folder()
             file = os.open(self._folder / name, os.O_WRONLY | os.O_CREAT, 0o600)
             try:
                 before = os.fstat(file).st_size
@@ -158,7 +166,7 @@ class FolderDisk:
 
     def _sizes(self) -> dict[str, int]:
         with self._naming:
-            make_folder(self._folder)
+            self._make_folder()
         with os.scandir(self._folder) as entries:
             return {entry.name: entry.stat().st_size for entry in entries}
 

@@ -1,0 +1,74 @@
+"""An install's folder that is copied, moved, or has lost its data."""
+
+import shutil
+
+import psutil
+import pytest
+
+from switchback.config import CONFIG_VARIABLE
+from switchback.deploy.install import Install
+from switchback.errors import UnavailableError
+from switchback.storage.folder import FolderDisk
+from tests.deploy.etcd_tools import waiting
+from tests.waiting import until
+
+
+@pytest.fixture
+def other(tmp_path):
+    other = Install(tmp_path / "other")
+    yield other
+    other.kill("s1")
+
+
+def test_a_copy_never_passes_for_the_original(one_server, other, cli, monkeypatch, tmp_path):
+    shutil.copytree(one_server.folder, other.folder)
+    monkeypatch.setenv(CONFIG_VARIABLE, str(other.config_path))
+    for command in ("up", other.folder), ("halt", "any"), ("status",):
+        assert f"the servers of {one_server.folder} are running" in cli(*command, check=False).stderr
+    assert not other.servers()[0].pids
+
+    monkeypatch.setenv(CONFIG_VARIABLE, str(shutil.copy(other.config_path, tmp_path)))
+    cli("status")
+    one_server.down()
+    other.up()
+    monkeypatch.setenv(CONFIG_VARIABLE, str(one_server.config_path))
+    assert f"the servers of {other.folder} are running" in cli("halt", "any", check=False).stderr
+
+
+def test_down_after_a_move_leaves_nothing_running(one_server, other, cli):
+    running = [psutil.Process(pid) for pid in one_server.servers()[0].pids]
+    one_server.folder.rename(other.folder)
+    cli("down", other.folder)
+    assert not psutil.wait_procs(running, timeout=5)[1]
+    assert not one_server.folder.exists()
+    other.up()
+
+
+async def test_nothing_is_stored_at_the_old_path_of_a_moved_folder(tmp_path):
+    disk = FolderDisk(tmp_path / "server/segments")
+    await disk.write("a", 0, b"1")
+    (tmp_path / "server").rename(tmp_path / "moved")
+    with pytest.raises(FileNotFoundError):
+        await disk.write("a", 1, b"2")
+
+
+@pytest.mark.parametrize("servers", [1, 3])
+def test_an_install_whose_data_is_gone_does_not_start_empty(install, cli, servers):
+    install.up(servers)
+    names = [server.name for server in install.servers()]
+    until(lambda: all(install.bundle(name).had_data_file.exists() for name in names))
+    install.down()
+    (install.folder / "data").rename(install.folder / "away")
+    assert "its data is gone from" in cli("up", install.folder, check=False).stderr
+    if servers == 1:
+        said = cli("server", install.bundle("s1").folder, "--data", install.data("s1"), check=False).stderr
+        assert "This server had its data in" in said
+    else:
+        install.start(*names)
+        until(lambda: "no server has etcd's data" in waiting(install, "s1"))
+        with pytest.raises(UnavailableError):
+            install.wait_ready(names, timeout_s=1)
+        install.down()
+    shutil.rmtree(install.folder / "data")
+    (install.folder / "away").rename(install.folder / "data")
+    install.up()
