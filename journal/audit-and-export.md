@@ -79,3 +79,19 @@ the trip for each segment: a pipe, the server's loop, a hedging task, a disk thr
 The load was 30 to 65. The first two rows include about 0.2 CPU-s a second of idle servers, and the later commit also has a faster fold.
 The last two ran side by side. An export is now bound by its rows: writing Parquet takes 137 ns of each, over 20 columns with none above 30.
 Declaring columns as required saved 1 ns each, and delta coding the integer labels saved nothing and doubled their bytes, so neither was kept.
+
+## Encodings that every reader takes
+
+Metrics were written with `BYTE_STREAM_SPLIT`. Spark 4.1.4 refuses that in a struct, and fastparquet 2026.11 everywhere. Trying them showed two
+more faults. With pyarrow 27's default second version of data pages, fastparquet failed on every list and gave 1970 for every time, with no error.
+With the first version and delta coding, it still gave wrong times after large jumps, as late batches make: 19,500 rows of 2 million.
+
+| Bytes a value, with zstd, over 2 million made-up rows | Before | Plain |
+|---|---|---|
+| `time` | 2.02 | 2.20 |
+| `row` | 0.01 | 0.05 |
+| A log-normal double | 7.08 | 7.58 |
+| The same, narrowed to 32 bits | 3.77 | 4.38 |
+| 0 or 1 | 0.36 | 0.32 |
+
+So all values are now plain or in a dictionary, for about a tenth more bytes.

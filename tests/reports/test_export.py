@@ -8,6 +8,7 @@ from array import array
 from pathlib import Path
 
 import duckdb
+import fastparquet
 import msgspec
 import pyarrow.parquet as pq
 import pytest
@@ -103,6 +104,36 @@ async def test_the_documented_query_reproduces_every_seal(meta, store, tmp_path,
     one = owner.scan("export", blocks=range(2, 3), late={2: late[2]})
     _, some = await exported(store, one, tmp_path)
     assert repr(some) == repr([row for row in rows if row["block"] == 2])
+
+
+async def test_fastparquet_reads_what_pyarrow_does(store, a, tmp_path):
+    seconds = range(20)
+    groups = [([a.stamp(0)], seconds, {"x": [1 / (1 + s) for s in seconds], "y": seconds})]
+    await a.step(0)
+    await a.step(21, a.batch("s0", 21, *groups, ([], [9], {"y": [8]})), a.batch("s1", 21, *groups))
+    await a.step(25)
+    _, rows = await exported(store, a.scan("export"), tmp_path)
+    with open(tmp_path / "out/raw/a.parquet", "rb") as file:
+        raw = fastparquet.ParquetFile(file).to_pandas()
+    assert [None if math.isnan(x) else x for x in raw["metrics.x"]] == [row["metrics"]["x"] for row in rows]
+    assert [time.timestamp() for time in raw["time"]] == [row["time"].timestamp() for row in rows]
+    for name in ("row", "tally", "other_metrics"):
+        assert list(raw[name]) == [row[name] for row in rows]
+    with open(path := tmp_path / "out/sealed/a.parquet", "rb") as file:
+        sealed = fastparquet.ParquetFile(file).to_pandas()
+    (seal,) = pq.read_table(path).to_pylist(maps_as_pydicts="strict")
+    for name in ("digest", "included", "excluded_by_reason", "slice_edges_us", "slice_confirmed"):
+        assert list(sealed[name]) == [seal[name]]
+
+
+async def test_a_row_from_a_doubted_clock_keeps_its_stamp_and_is_excluded(store, a, tmp_path):
+    doubted = msgspec.structs.replace(a.batch("s0", 21, ([a.stamp(0)], [9], {"x": [1]})), clock_in_doubt=True)
+    await a.step(0)
+    await a.step(21, doubted, a.batch("s1", 21))
+    await a.step(25)
+    _, (row,) = await exported(store, a.scan("export"), tmp_path)
+    assert (row["stamp_status"], row["tally"], row["reason"]) == ("confirmed", "excluded", "clock")
+    assert [row[-1] for row in documented_check(tmp_path)] == [True]
 
 
 async def test_any_text_can_name_a_metric(meta, store, tmp_path):

@@ -211,6 +211,9 @@ def _print_story(story: Story) -> None:
             (g.node, g.stream, format_instant(g.from_us), format_instant(g.to_us), g.reason, g.count or "")
             for g in seal.missing
         ],
+        ("GONE NODE", "STREAM", "SINCE"): [
+            (g.node, g.stream, format_instant(g.since_us)) for g in story.detail.gone
+        ],
         ("UNCONFIRMED CACHE", "FROM", "TO"): [
             (d.cache, format_instant(d.from_us), format_instant(d.to_us)) for d in story.detail.doubts
         ],
@@ -223,6 +226,8 @@ def _print_story(story: Story) -> None:
         if rows:
             say()
             print_table(headers, rows)
+    if story.detail.unlisted:
+        say(f"{story.detail.unlisted:,} more streams reported and closed in order.")
 
 
 COMMANDS = [blocks, nodes, mark]

@@ -14,6 +14,7 @@ from switchback.server.reports.views import (
     BlockPage,
     Counts,
     Gap,
+    GoneStream,
     LateStream,
     MetricDetail,
     Reporter,
@@ -107,6 +108,8 @@ def detail(seal: Seal) -> SealDetail:
         slice_excluded=seal.excluded,
         metrics={name: _metric_detail(summary) for name, summary in seal.metrics.items()},
         doubts=[Unconfirmed(doubt.cache, doubt.from_us, doubt.to_us) for doubt in seal.doubts],
+        gone=[GoneStream(gone.stream, gone.node, gone.since_us) for gone in seal.gone],
+        unlisted=seal.unlisted,
     )
 
 

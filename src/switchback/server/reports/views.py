@@ -84,6 +84,14 @@ class Unconfirmed(msgspec.Struct, frozen=True):
     to_us: int
 
 
+class GoneStream(msgspec.Struct, frozen=True):
+    """It left the roster before the block began, without having closed."""
+
+    stream: str
+    node: str
+    since_us: int
+
+
 class SealDetail(msgspec.Struct, frozen=True):
     """What a seal holds beyond its line in the list."""
 
@@ -94,6 +102,9 @@ class SealDetail(msgspec.Struct, frozen=True):
     slice_excluded: dict[str, tuple[int, ...]]
     metrics: dict[str, MetricDetail]
     doubts: list[Unconfirmed] = []
+    gone: list[GoneStream] = []
+    unlisted: int = 0
+    """How many more streams reported and closed in order, for which `roster` had no room."""
 
 
 class Node(msgspec.Struct, frozen=True):

@@ -27,6 +27,8 @@ from switchback.storage.segments import SegmentStore
 
 _CHUNK_BYTES = 1 << 19
 _SEALS_A_GROUP = 64
+_FOR_EVERY_READER = {"compression": "zstd", "data_page_version": "1.0"}
+"""Values are plain or in a dictionary. Spark and fastparquet refuse or misread later pages and encodings."""
 
 
 class _ParquetStream:
@@ -36,7 +38,7 @@ class _ParquetStream:
         self._table = table
         self._written = io.BytesIO()
         self._writer = pq.ParquetWriter(
-            pa.PythonFile(self._written, "w"), schema, compression="zstd", store_schema=False, **options
+            pa.PythonFile(self._written, "w"), schema, store_schema=False, **_FOR_EVERY_READER, **options
         )
         self._writer.add_key_value_metadata({"switchback.format": "1"})
 

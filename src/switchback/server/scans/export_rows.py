@@ -107,10 +107,6 @@ class RawRows:
             "use_dictionary": [*_LABEL_TYPES, "other_metrics.key_value.key"],
             "write_statistics": ["block", "time", "late"],
             "write_batch_size": 1 << 16,
-            "column_encoding": {
-                **dict.fromkeys(("row", "time"), "DELTA_BINARY_PACKED"),
-                **{f"metrics.{name}": "BYTE_STREAM_SPLIT" for name in self._declared},
-            },
         }
 
     @property
@@ -122,11 +118,14 @@ class RawRows:
         node, role = joined[batch.stream]
         planes = unpack_payload(batch)
         first_row, had = 0, len(self._pieces)
-        for run in runs_of(batch, planes, shift_of(batch, record.shift_us), arrived_us):
+        for run in runs_of(
+            batch, planes, shift_of(batch, record.shift_us), arrived_us, record.clock_in_doubt
+        ):
             stamp = stamp_for(self._grid.name, run.group.stamps)
+            tallied = stamp_for(self._grid.name, run.stamps)
             for window, start, end in self._cut(run):
                 if plan := window.plan:
-                    tally, reason = self._tally(plan, window.name, exclusion(stamp, plan) or window.doubt)
+                    tally, reason = self._tally(plan, window.name, exclusion(tallied, plan) or window.doubt)
                     shown = ((stamp,) if stamp else ()) if window.held_back else run.group.stamps
                     labels = _Labels(
                         experiment=plan.experiment,

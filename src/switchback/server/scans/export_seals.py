@@ -42,6 +42,8 @@ def sealed_schema() -> Any:
             "missing": pa.list_(pa.struct(gap)),
             "doubts": pa.list_(pa.struct({"cache": text, "from_us": _INT, "to_us": _INT})),
             "roster": pa.list_(pa.struct({"stream": text, "node": text, "role": text})),
+            "unlisted": _INT,
+            "gone": pa.list_(pa.struct({"stream": text, "node": text, "since_us": _INT})),
             "versions_seen": pa.list_(_INT),
             "slice_edges_us": pa.list_(_INT),
             "slice_confirmed": pa.list_(_INT),
