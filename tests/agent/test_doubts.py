@@ -11,8 +11,10 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
+from switchback.ledger.caches import MAX_CACHES, OTHERS, Caches
 from switchback.ledger.records import Join, Leave, Open, Sealed, Step, Withdraw
 from switchback.ledger.seal import Doubt
+from switchback.schedule.grants import Schedule
 from switchback.server.refolder import Refolder
 from switchback.server.scans.audit import audit
 from switchback.server.scans.events import Chunk
@@ -21,7 +23,7 @@ from switchback.storage.log import LogWriter
 from switchback.storage.sqlite import SqliteMeta
 from switchback.wire.batch import decode_batch
 from switchback.wire.stamp import Arm
-from switchback.wire.vouch import CacheReport, Vouch
+from switchback.wire.vouch import CacheReport, CacheState, Vouch
 from tests.reports.logs import BLOCK_S, T0, MemoryStore, Owner, S, history
 
 
@@ -159,6 +161,43 @@ async def test_an_experiment_that_does_not_touch_the_cache_needs_no_vouch(new_ow
     await owner.tick(20, *owner.apps(0))
     await owner.settle(20)
     assert owner.seals[0].doubts == ()
+
+
+async def test_a_span_in_which_the_cache_served_nothing_needs_no_vouch(new_owner):
+    owner = await new_owner()
+    report = owner.report("g", 20, (0, 5), idle=((at(4), at(9)), (at(12), at(30))))
+    await owner.tick(20, agent("g"), *owner.apps(0), report)
+    await owner.settle(20)
+    assert owner.seals[0].doubts == (Doubt("valkey", at(9), at(12)),)
+    assert await problems(owner) == []
+
+
+def test_retired_caches_are_forgotten_once_no_open_block_needs_them():
+    caches, schedule = Caches(), Schedule(history())
+    for second in range(100):
+        plans, name = schedule.plans("a", second // BLOCK_S, at(second)), f"cache-{second}"
+        caches.enrol(name, at(second - 1))
+        report = CacheReport(retired_us=at(second), state=CacheState(at(second), "down"))
+        caches.take(name, report, plans, at(second))
+    assert list(caches.known) == [f"cache-{second}" for second in range(81, 100)]
+    assert len(caches.doubts(plans[0])) == 19 and caches.troubles("a", (), plans, at(99)) == []
+
+
+def test_caches_that_vanish_take_bounded_room_and_stay_in_doubt():
+    caches, (plan,) = Caches(), Schedule(history()).plans("a", 0, at(0))
+    for number in range(MAX_CACHES + 100):
+        caches.enrol(f"cache-{number}", at(number))
+    assert len(caches.known) == MAX_CACHES
+    assert caches.doubts(plan) == (Doubt(OTHERS, at(0), at(20)),)
+
+
+def test_an_older_report_does_not_replace_what_a_cache_is_owed():
+    caches = Caches()
+    for second, debt in (2, b"owed"), (1, b""):
+        caches.take("v", CacheReport(state=CacheState(at(second), debt=debt)), [], at(3))
+    assert caches.state_of("v").debt == b"owed"
+    assert [each.trouble for each in caches.troubles("a", (), [], at(3))] == ["left_on_treatment"]
+    assert caches.troubles("a", {"v"}, [], at(3)) == []
 
 
 async def test_a_block_waits_for_raw_data_that_cannot_be_read(new_owner, monkeypatch):

@@ -71,6 +71,7 @@ def problems_of(catalog: Catalog, reports: list[SelfReport]) -> list[str]:
         for server in (report.server for report in reports)
         if server.storage and server.storage.full
     ]
+    problems += [fault for report in reports for fault in report.faults]
     return problems + cache_problems(reports)
 
 
