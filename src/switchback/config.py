@@ -28,6 +28,8 @@ class ClientConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     node_token: str = ""
     reader_token: str = ""
     admin_token: str = ""
+    halt_token: str | msgspec.UnsetType = msgspec.UNSET
+    """Left out unless it is set, since older releases refuse a file that has it."""
 
     def tls(self) -> ssl.SSLContext:
         """Connect with this context and `server_hostname=TLS_NAME`."""

@@ -13,6 +13,8 @@ from switchback.config import ClientConfig
 from switchback.deploy import certificates
 from switchback.server.access import token_hash
 from switchback.server.api import base, credentials, experiments
+from switchback.server.halt_disk import HaltDisk
+from switchback.server.halts import Halts
 from tests.schedule.world import World
 
 TOKENS = {role: f"first-{role}" for role in ("node", "reader", "admin")}
@@ -20,9 +22,14 @@ FIRST_TOKENS = {role: token_hash(token) for role, token in TOKENS.items()}
 SERVER_TOKEN = "between-servers"
 
 
-def application(world: World, *more: web.RouteDef) -> web.Application:
+def application(world: World, folder: Path, *more: web.RouteDef) -> web.Application:
     catalog = world.server(FIRST_TOKENS)
-    routes = [*experiments.routes(catalog), *credentials.routes(catalog), *more]
+    halts = Halts(catalog)
+    routes = [
+        *experiments.routes(catalog, halts, HaltDisk(halts, folder)),
+        *credentials.routes(catalog),
+        *more,
+    ]
     return base.application(catalog, SERVER_TOKEN, routes)
 
 
@@ -35,7 +42,7 @@ def served(world: World, folder: Path) -> Iterator[ClientConfig]:
     tls.load_cert_chain(folder / "server.pem")
 
     loop = asyncio.new_event_loop()
-    runner = web.AppRunner(application(world))
+    runner = web.AppRunner(application(world, folder))
     loop.run_until_complete(runner.setup())
     loop.run_until_complete(web.TCPSite(runner, "127.0.0.1", 0, ssl_context=tls).start())
     thread = threading.Thread(target=loop.run_forever)

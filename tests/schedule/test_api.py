@@ -29,7 +29,7 @@ async def bug(request):
 
 
 @pytest.fixture
-async def servers(world):
+async def servers(world, tmp_path):
     """Two functions, each of which asks one server and gives the status and the JSON."""
     more = [
         web.get("/health", base.public(functools.partial(fine))),
@@ -48,8 +48,8 @@ async def servers(world):
         return ask
 
     async with (
-        TestClient(TestServer(application(world, *more))) as one,
-        TestClient(TestServer(application(world, *more))) as two,
+        TestClient(TestServer(application(world, tmp_path / "one", *more))) as one,
+        TestClient(TestServer(application(world, tmp_path / "two", *more))) as two,
     ):
         yield asker(one), asker(two)
 
@@ -196,3 +196,17 @@ async def test_two_admins_cannot_revoke_each_other_at_once(world, ask, seed):
 
     answers = await asyncio.gather(revoke(ADMIN), revoke(token_hash("second")[:12]), return_exceptions=True)
     assert answers.count(None) == 1 and any("last admin" in str(answer) for answer in answers)
+
+
+async def test_a_halt_credential_halts_and_does_nothing_else(ask):
+    assert (await ask("/v1/credentials", {"sha256": token_hash("pager"), "role": "halt"}))[0] == 200
+    await ask("/v1/experiments", {"experiment": experiment()})
+    for path, body in (
+        ("/v1/experiments", None),
+        ("/v1/status", None),
+        ("/v1/credentials", None),
+        ("/v1/experiments/eviction/edit", {"experiment": experiment(seed=2)}),
+    ):
+        assert (await ask(path, body, "pager"))[0] == 403
+    status, summary = await ask("/v1/experiments/eviction/halt", {}, "pager")
+    assert (status, summary["state"]) == (200, "halted")

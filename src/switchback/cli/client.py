@@ -35,6 +35,15 @@ class _Problem(msgspec.Struct):
     error: str
 
 
+class NoServerError(UnavailableError):
+    """No server could do what was asked."""
+
+    def __init__(self, message: str, answers: dict[str, bytes]) -> None:
+        super().__init__(message)
+        self.answers = answers
+        """By server, the bodies that came with status 503, the latest of each."""
+
+
 def segment(name: str) -> str:
     """A name or an id that the user typed, as one segment of a path."""
     if not re.match(NAME_PATTERN, name):
@@ -113,6 +122,7 @@ class Client:
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         deadline = time.monotonic() + self.patience_s
         connect_timeout_s, sent = FIRST_CONNECT_TIMEOUT_S, False
+        answers: dict[str, bytes] = {}
         while True:
             problems: dict[str, object] = {}
             for server in self._servers:
@@ -126,7 +136,7 @@ class Client:
                     if response.status != 503:
                         self._servers = [server, *(other for other in self._servers if other != server)]
                         return response.status, answer
-                    problems[server] = _message(response.status, answer)
+                    problems[server], answers[server] = _message(response.status, answer), answer
                 except (OSError, http.client.HTTPException) as error:
                     problems[server] = error
                 finally:
@@ -139,10 +149,11 @@ class Client:
                 )
             if time.monotonic() >= deadline:
                 doubt = "\nThe change may have been made. Check before you rely on either outcome."
-                raise UnavailableError(
+                raise NoServerError(
                     "No server could answer. `switchback up DIR` restarts those that are down."
                     + _listed(problems)
-                    + (doubt if sent and method != "GET" else "")
+                    + (doubt if sent and method != "GET" else ""),
+                    answers,
                 )
             time.sleep(RETRY_PAUSE_S)
             connect_timeout_s = min(2 * connect_timeout_s, MAX_CONNECT_TIMEOUT_S)

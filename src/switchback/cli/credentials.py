@@ -56,7 +56,12 @@ def list_credentials(as_json: bool) -> None:
         return
     mine = {
         _id(token)
-        for token in (client.config.node_token, client.config.reader_token, client.config.admin_token)
+        for token in (
+            client.config.node_token,
+            client.config.reader_token,
+            client.config.admin_token,
+            client.config.halt_token or "",
+        )
     }
     print_table(
         ("ID", "ROLE", "STATE", "CLUSTERS", "LABEL"),

@@ -7,22 +7,23 @@ import click
 import msgspec
 
 from switchback.analysis.report import MIN_PAIRS
-from switchback.cli.client import Client, segment
+from switchback.cli.client import Client, NoServerError, decode_answer, segment
 from switchback.cli.options import clusters_option
 from switchback.cli.output import clean, json_option, note, print_json, print_table, say
-from switchback.errors import InputError, NotFoundError
+from switchback.errors import InputError, NotFoundError, UnavailableError
 from switchback.schedule import rules
 from switchback.schedule.changes import Change
 from switchback.schedule.durations import format_duration, format_instant, format_second
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.files import MAX_FILE_BYTES, ExperimentFile, parse_experiment
 from switchback.schedule.versions import Version
-from switchback.schedule.views import Listing, ScheduleView, Summary
+from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary
 
 BAND_BLOCKS = 60
 GROUP_BLOCKS = 10
 DEFAULT_ROWS = 40
 _FILE_FIELDS = {"weights": "clusters", "blocks": "duration", "control": "arms", "treatment": "arms"}
+_NODE_SWITCH = "To halt the nodes of one machine with no server, create the file /etc/switchback/halt on it."
 
 file_argument = click.argument("file", type=click.File("rb"))
 
@@ -79,7 +80,23 @@ def edit(file: BinaryIO, as_json: bool) -> None:
 @json_option
 def halt(name: str, as_json: bool) -> None:
     """Put an experiment's nodes on control at once. This is final."""
-    summary = Client().post(f"/v1/experiments/{segment(name)}/halt", type=Summary)
+    client = Client()
+    if not (token := client.config.admin_token or client.config.halt_token):
+        raise InputError("This command needs `admin_token` or `halt_token` in the client configuration.")
+    try:
+        summary = client.call("POST", f"/v1/experiments/{segment(name)}/halt", type=Summary, token=token)
+    except NoServerError as error:
+        answers = {server: decode_answer(body, PartialHalt) for server, body in error.answers.items()}
+        if not (holding := {server: answer for server, answer in answers.items() if answer.partial}):
+            raise UnavailableError(f"{error}\n{_NODE_SWITCH}") from error
+        if as_json:
+            print_json({"name": name, "state": "partial", "servers": holding})
+        raise UnavailableError(
+            f"The halt of {name} is partial, because the servers have no quorum."
+            + "".join(f"\n  {server}: {answer.error}" for server, answer in holding.items())
+            + "\nIt is committed by itself when a quorum is back. Other nodes go on until then, "
+            f"or until their `lease` ends. {_NODE_SWITCH}"
+        ) from error
     if as_json:
         print_json(summary)
     else:
@@ -200,9 +217,10 @@ def _state(summary: Summary) -> str:
             f"Even cut-off nodes run control by {format_instant(loss.leases_end_us)}."
         )
     if summary.halted_us is not None and summary.leases_end_us is not None:
+        why = f", by itself: {clean(str(summary.trip))}" if summary.trip else ""
         return (
-            f"Halted at {format_instant(summary.halted_us)}. Connected nodes run control within a second, "
-            f"and cut-off nodes by {format_instant(summary.leases_end_us)}."
+            f"Halted at {format_instant(summary.halted_us)}{why}. Connected nodes run control within a "
+            f"second, and cut-off nodes by {format_instant(summary.leases_end_us)}."
         )
     return (
         f"Running block {summary.block}." if summary.state == "running" else f"{summary.state.capitalize()}."

@@ -30,6 +30,7 @@ from switchback.deploy.upkeep import Upkeep
 from switchback.deploy.vacancy import Vacancies
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
+from switchback.server.settings import HALTS_FILE, STANDBY_VARIABLE
 from switchback.service.http import json_response
 
 MAX_LOG_BYTES = 16 << 20
@@ -125,9 +126,20 @@ class Launcher:
                 return await admin.check_not_removed(via, self._me.name)
             await asyncio.sleep(POLL_S)
 
+    async def _stand_by(self) -> None:
+        """Take halts until cancelled, if this server has run before. A quorum that is up answers sooner."""
+        while True:
+            await asyncio.sleep(RESTART_PAUSE_S)
+            if (self._data / "server" / HALTS_FILE).exists():
+                command, env = processes.server_command(self._bundle), {**os.environ, STANDBY_VARIABLE: "1"}
+                async with child(command, grace_s=1.0, env=env) as process:
+                    await process.wait()
+
     async def _keep_server(self, admin: EtcdAdmin) -> None:
         if self._members:  # One heartbeat would make a removed server part of the install again.
-            await first(*(self._check_not_removed(admin, member) for member in self._members))
+            await first(
+                self._stand_by(), *(self._check_not_removed(admin, member) for member in self._members)
+            )
         folder = self._data / "server"
         while True:
             self._check_data()

@@ -13,9 +13,12 @@ import asyncio
 import hashlib
 import logging
 from collections import deque
+from collections.abc import Collection
 from enum import Enum, auto
 from random import Random
 from typing import Protocol
+
+from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Clock, Fix, Interval
 from switchback.errors import FormatError
@@ -112,6 +115,7 @@ class Link:
         """Whether a server may have heard of this stream."""
         self.acked_seq: int | None = None
         """What the last Ack said comes next. None if a server has refused a message since."""
+        self._granted_us = 0
         self._session: _Session | None = None
         self._warned = ""
 
@@ -138,6 +142,20 @@ class Link:
         """Send what has been cut."""
         if self._session:
             self._session.step()
+
+    def take_grant(self, grant: wire.Grant) -> None:
+        """A halt is final, so one that any server has told of outlasts every later grant."""
+        held = self.grant.experiments if self.grant else ()
+        self.grant = _with_halts(grant, {experiment.name for experiment in held if experiment.halted})
+        self.spool.grants, self._granted_us = self.grant.experiments, self.clock.monotonic_us()
+        self.listener.on_grant(self.grant)
+
+    def take_halts(self, names: Collection[str]) -> None:
+        """The listener hears of them as a grant, whose leases end when the last one's did."""
+        if self.grant and (halted := _with_halts(self.grant, names)) != self.grant:
+            age_us = self.clock.monotonic_us() - self._granted_us
+            aged = (replace(one, lease_us=max(0, one.lease_us - age_us)) for one in halted.experiments)
+            self.take_grant(replace(halted, experiments=tuple(aged)))
 
     async def run(self) -> None:
         """Return once the spool has ended and its Close is committed, or a courier can do no more."""
@@ -185,6 +203,7 @@ class Link:
         self.acked_seq, self.checked_seq = None, 0
 
     async def _refused(self, refusal: wire.Refuse) -> None:
+        self.take_halts(refusal.halted)
         self.dialer.problem = f"refused ({refusal.code}): {refusal.message!r}"
         self.dialer.turn_away()
         self.wary = True
@@ -331,10 +350,12 @@ class _Session:
     def _on_grant(self, grant: wire.Grant, now_us: int) -> None:
         link = self._link
         _check(grant)
-        if grant.stream != link.spool.origin.stream or (link.grant and grant.revision < link.grant.revision):
+        if grant.stream != link.spool.origin.stream:
             return
-        link.grant, link.spool.grants = grant, grant.experiments
-        link.listener.on_grant(grant)
+        if link.grant and grant.revision < link.grant.revision:
+            link.take_halts({experiment.name for experiment in grant.experiments if experiment.halted})
+            return
+        link.take_grant(grant)
         wait_us = MAX_RENEW_INTERVAL_US
         for experiment in grant.experiments:
             left_us = experiment.expires_us - link.fix.at(now_us).high_us if link.fix else 0
@@ -454,6 +475,11 @@ class _Session:
         self._outgoing.append(message)
         if self._waiting_us is None:
             self._waiting_us = now_us
+
+
+def _with_halts(grant: wire.Grant, names: Collection[str]) -> wire.Grant:
+    experiments = (replace(one, halted=True) if one.name in names else one for one in grant.experiments)
+    return replace(grant, experiments=tuple(experiments))
 
 
 def _check(grant: wire.Grant) -> None:

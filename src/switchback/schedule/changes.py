@@ -92,10 +92,13 @@ def edit(
     return _admitted(histories, history.extended(experiment, now_us, author, request), now_us)
 
 
-def halt(history: History, now_us: int, author: str, trip: Trip | None = None) -> History:
+def halt(
+    history: History, now_us: int, author: str, trip: Trip | None = None, asked_us: int | None = None
+) -> History:
+    """A halt that had to wait for a quorum since `asked_us` is recorded even after the end."""
     if history.halted_us is not None:
         return history
-    if history.state(now_us) == "finished":
+    if history.state(min(now_us, asked_us or now_us)) == "finished":
         raise InputError(
             f"{history.name} finished at {format_instant(history.end_us)}, so there is nothing to halt."
         )

@@ -60,6 +60,16 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         )
 
 
+class PartialHalt(msgspec.Struct, frozen=True):
+    """A halt that is not committed. Other answers with status 503 have only `error`."""
+
+    error: str
+    partial: bool = False
+    """This server stops the nodes that reach it, and commits the halt when it has a quorum."""
+    synced: bool = False
+    """The halt is on its disk."""
+
+
 class Listing(msgspec.Struct, frozen=True):
     experiments: list[Summary]
     broken: dict[str, str]

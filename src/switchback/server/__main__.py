@@ -16,20 +16,24 @@ import msgspec
 import uvloop
 
 from switchback.errors import SwitchbackError
-from switchback.server.settings import ServerSettings
+from switchback.server.settings import STANDBY_VARIABLE, ServerSettings
 from switchback.service.logs import add_fields, start_logging
 from switchback.storage.heap import keep_freed_buffers
 
 
 async def _serve_until_signalled(settings: ServerSettings) -> None:
     from switchback.server.app import serve  # loads numpy, so it must follow the settings in `main`
+    from switchback.server.standby import stand_by
     from switchback.server.worker import work
 
     gc.freeze()
     command = [sys.executable, "-m", "switchback.server", sys.argv[1]]
-    serving = asyncio.create_task(
-        work(settings, int(sys.argv[2])) if sys.argv[2:] else serve(settings, command)
-    )
+    if STANDBY_VARIABLE in os.environ:
+        serving = asyncio.create_task(stand_by(settings))
+    else:
+        serving = asyncio.create_task(
+            work(settings, int(sys.argv[2])) if sys.argv[2:] else serve(settings, command)
+        )
     for number in signal.SIGTERM, signal.SIGINT:
         asyncio.get_running_loop().add_signal_handler(number, serving.cancel)
     with contextlib.suppress(asyncio.CancelledError):

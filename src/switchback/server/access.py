@@ -1,4 +1,4 @@
-"""Credentials: who may send measurements, read results, or change things.
+"""Credentials: who may send measurements, read results, halt, or change things.
 
 A token is 256 random bits, made by whoever asks for it. Servers store only its SHA-256, which needs no salt
 or stretching at that strength. A revoked credential stays on record, so that neither a retried request nor
@@ -23,7 +23,7 @@ ID_DIGITS = 12
 DEFAULT_GRACE_US = 86_400 * SECOND_US
 MAX_GRACE_US = 90 * DEFAULT_GRACE_US
 
-Role = Literal["node", "reader", "admin"]
+Role = Literal["node", "reader", "halt", "admin"]
 State = Literal["active", "expiring", "expired", "revoked"]
 TokenHash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 

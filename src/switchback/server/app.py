@@ -21,6 +21,7 @@ from switchback.server.api import (
     time,
 )
 from switchback.server.crew import Crew
+from switchback.server.halt_disk import HaltDisk
 from switchback.server.history import keep_trimmed
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.reports.model import ReadModel
@@ -62,6 +63,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             cleanup.push_async_callback(segments.close)
             pack_routes, upkeep = peer.routes(segments.local), functools.partial(segments.run)
         core = process.core(segments)
+        halt_disk = HaltDisk(core.halts, settings.data)
         crew = Crew(membership, meta, len(settings.worker_ports), command)
         reports = ReadModel(meta, segments, settings.data / "reports.sqlite")
         panels = Panels(reports, settings.data / "panels")
@@ -76,7 +78,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *metrics.routes(core, meta, process.transport, segments.health),
             *time.routes(core),
             *pack_routes,
-            *experiments.routes(core.catalog),
+            *experiments.routes(core.catalog, core.halts, halt_disk),
             *credentials.routes(core.catalog),
             *blocks.routes(core.catalog, reports, panels, owners, scans),
             *retention.routes(core.catalog, keeper),
@@ -92,6 +94,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         log.info("server %s is listening for nodes on port %d", settings.name, settings.ingest_port)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(core.run())
+            tasks.create_task(halt_disk.keep_saved())
             tasks.create_task(upkeep())
             tasks.create_task(keeper.run(segments.expire))
             tasks.create_task(reports.run())

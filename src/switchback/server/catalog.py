@@ -8,7 +8,7 @@ least as new as the copy.
 
 import itertools
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -20,7 +20,7 @@ from switchback.schedule.changes import MAX_HISTORY_BYTES, Change
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.grants import Schedule, frozen
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History, decode_history
+from switchback.schedule.versions import History, Trip, decode_history
 from switchback.server.access import Access, Credential, decode_credential, describe, first_credentials
 from switchback.server.catalog_key import RecentWrites
 from switchback.server.restoration import RESTORE, UNFINISHED, Restoration, restoration_in
@@ -67,6 +67,7 @@ class Catalog:
         self._items: dict[str, Schedule | Credential | str] = {}
         self._by_cluster: dict[str, dict[str, Schedule]] = {}
         self._grants: dict[str, tuple[ExperimentGrant, ...]] = {}
+        self._halting: frozenset[str] = frozenset()
         self._tickets = itertools.count(1)
         self._written_us: int | None = None
         """No earlier than the last write that the copy holds."""
@@ -117,8 +118,15 @@ class Catalog:
             read_us = self._read_us
             live = (one for one in self._by_cluster[cluster].values() if read_us < one.granted_until_us)
             grants = filter(None, (schedule.grant(cluster, read_us) for schedule in live))
-            self._grants[cluster] = tuple(sorted(grants, key=lambda grant: grant.name))
+            self._grants[cluster] = tuple(
+                msgspec.structs.replace(grant, halted=True) if grant.name in self._halting else grant
+                for grant in sorted(grants, key=lambda grant: grant.name)
+            )
         return self._grants[cluster]
+
+    def treat_as_halted(self, names: Collection[str]) -> None:
+        """In grants, whatever is stored. This replaces the last call's names."""
+        self._halting, self._grants = frozenset(names), {}
 
     def plans(
         self, cluster: str, opened: Mapping[str, int], now_us: int, limit: int | None = None
@@ -184,9 +192,11 @@ class Catalog:
 
         return await self._write(decide)
 
-    async def halt(self, name: str, author: str = "") -> History:
+    async def halt(
+        self, name: str, author: str = "", trip: Trip | None = None, asked_us: int | None = None
+    ) -> History:
         def decide(now_us: int) -> tuple[dict[str, bytes], History]:
-            history = changes.halt(self.history(name), now_us, author)
+            history = changes.halt(self.history(name), now_us, author, trip, asked_us)
             return self._history_put(history), history
 
         return await self._write(decide)

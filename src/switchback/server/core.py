@@ -11,6 +11,7 @@ from switchback.server.connection import Connection
 from switchback.server.credit import Credit
 from switchback.server.door import FrontDoor
 from switchback.server.fleet_time import AskTime, FleetTime
+from switchback.server.halts import Halts
 from switchback.server.membership import Membership
 from switchback.server.meters import Meters
 from switchback.server.placement import Placement
@@ -41,6 +42,7 @@ class Core:
         self.membership = membership
         self.time = FleetTime(membership, clock, ask_time, copies_needed)
         self.catalog = Catalog(meta, self.time.now, first_tokens)
+        self.halts = Halts(self.catalog, self._send_grants)
         self.time.may_rewind_to = self.catalog.at_rest_since
         self.time.histories = lambda: self.catalog.histories.values() if self.catalog.revision else None
         self.placement = Placement(membership, self.time, self.catalog, meta, segments, clock)
@@ -49,7 +51,7 @@ class Core:
         )
         self.placement.can_store = self.committer.can_store
         self._door = FrontDoor(
-            clock, self.time, self.catalog, self.placement, credit, self.meters, open_relay
+            clock, self.time, self.catalog, self.halts, self.placement, credit, self.meters, open_relay
         )
 
     @property
@@ -62,8 +64,14 @@ class Core:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for loop in self.time.run, self.placement.run, self.committer.run, self._refresh, self._sweep:
+            for loop in self.time.run, self.placement.run, self.committer.run, self._refresh, self.sweep:
                 tasks.create_task(loop())
+            if not self.membership.worker_of:
+                tasks.create_task(self.halts.run())
+
+    def _send_grants(self) -> None:
+        for shard in self.placement.shards.values():
+            shard.send_grants()
 
     async def _refresh(self) -> None:
         changes = self.catalog.changes
@@ -74,11 +82,10 @@ class Core:
                 log.warning("cannot read the catalog: %s", error)
             if changes != self.catalog.changes:
                 changes = self.catalog.changes
-                for shard in self.placement.shards.values():
-                    shard.send_grants()
+                self._send_grants()
             await asyncio.sleep(_BETWEEN_REFRESHES_US / SECOND_US)
 
-    async def _sweep(self) -> None:
+    async def sweep(self) -> None:
         while True:
             await asyncio.sleep(_SWEEP_US / SECOND_US)
             self.placement.dismiss_if_cut_off()

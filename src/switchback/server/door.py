@@ -7,10 +7,11 @@ from switchback.server.catalog import Catalog
 from switchback.server.connection import Connection
 from switchback.server.credit import Credit
 from switchback.server.fleet_time import FleetTime
+from switchback.server.halts import Halts
 from switchback.server.meters import Meters
 from switchback.server.placement import Placement
 from switchback.server.relay import Opener, Relay
-from switchback.wire.messages import PROTOCOL, Hello
+from switchback.wire.messages import PROTOCOL, Hello, Refuse
 
 MAX_STRANGERS = 10_000
 """Connections that have not shown a credential yet. Past this, the oldest is closed."""
@@ -26,6 +27,7 @@ class FrontDoor:
         clock: Clock,
         time: FleetTime,
         catalog: Catalog,
+        halts: Halts,
         placement: Placement,
         credit: Credit,
         meters: Meters,
@@ -34,6 +36,7 @@ class FrontDoor:
         self.clock = clock
         self._time = time
         self._catalog = catalog
+        self._halts = halts
         self._placement = placement
         self._credit = credit
         self._meters = meters
@@ -70,7 +73,10 @@ class FrontDoor:
         if hello.protocol != PROTOCOL:
             connection.refuse("protocol", f"this server speaks protocol {PROTOCOL}, not {hello.protocol}")
         elif not (self._placement.serving and self._catalog.revision):
-            connection.refuse("unavailable", "this server is starting, or is cut off from the others")
+            why = "this server is starting, or is cut off from the others"
+            connection.finish(
+                Refuse("unavailable", why, halted=self._halts.news_for(hello.token, hello.cluster))
+            )
         elif not self._catalog.restoration.done:
             connection.refuse("denied", "this install is waiting for `switchback restore` to finish")
         elif self._admit(connection):

@@ -42,7 +42,8 @@ def _acts_in(history: History) -> Iterator[Act]:
         detail = f"version {version.number}, from block {version.first_block}"
         yield Act(version.created_us, version.author, action, name, detail)
     if (halted_us := history.loss.halted_us if history.loss else history.halted_us) is not None:
-        yield Act(halted_us, history.halted_by, "halt", name, "")
+        by, why = ("switchback", str(history.trip)) if history.trip else (history.halted_by, "")
+        yield Act(halted_us, by, "halt", name, why)
 
 
 def _touching(history: History, stored: list[Act]) -> Iterator[Act]:

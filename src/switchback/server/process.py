@@ -53,10 +53,18 @@ def open_bucket(bucket: Bucket, install: str) -> "S3Segments":
 class Process:
     """All that it opens is closed by `cleanup`."""
 
-    def __init__(self, settings: ServerSettings, identity: Beat, cleanup: contextlib.AsyncExitStack) -> None:
+    def __init__(
+        self,
+        settings: ServerSettings,
+        identity: Beat,
+        cleanup: contextlib.AsyncExitStack,
+        meta: MetaStore | None = None,
+    ) -> None:
         self._settings, self._cleanup, self._clock = settings, cleanup, SystemClock()
         self.meta: MetaStore
-        if settings.etcd:
+        if meta:
+            self.meta, self.copies_needed = meta, 2
+        elif settings.etcd:
             self.meta, self.copies_needed = EtcdMeta(settings.etcd, settings.calling_tls()), 2
         else:
             self.meta, self.copies_needed = SqliteMeta(settings.metadata_file), 1

@@ -8,6 +8,11 @@ import msgspec
 from switchback.config import TLS_CURVE
 from switchback.storage.bucket import Bucket
 
+STANDBY_VARIABLE = "SWITCHBACK_STANDBY"
+"""The launcher sets it to run `server.standby` in the server's place."""
+HALTS_FILE = "halts.json"
+"""In `data_dir`."""
+
 
 class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format: int = 1

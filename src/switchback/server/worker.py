@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from switchback.server.api import metrics, status
 from switchback.server.crew import worker_name
+from switchback.server.halt_disk import HaltDisk
 from switchback.server.placement import Placement
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.reports.owners import Here, Owners
@@ -44,13 +45,16 @@ async def work(settings: ServerSettings, slot: int) -> None:
             )
             cleanup.push_async_callback(segments.close)
         core = process.core(segments)
+        halt_disk = HaltDisk(core.halts, settings.data)
         owners = Owners(core, Here(core, me), settings.calling_tls(), settings.server_token)
         await process.serve_api(core, [*status.peer_routes(owners), *metrics.worker_routes(core)], private)
         process.serve_nodes(core)
         async with asyncio.TaskGroup() as tasks:
             running = tasks.create_task(core.run())
+            following = tasks.create_task(halt_disk.follow())
             await _until_dismissed(core.placement)
             running.cancel()
+            following.cancel()
 
 
 async def _until_dismissed(placement: Placement) -> None:

@@ -1,8 +1,9 @@
 """What every route shares: credentials, fresh reads, JSON bodies and errors.
 
-Under `/v1/`, GET takes a reader's or an admin's token and any other method an admin's. The catalog is read
-after the request arrives and before anything else, so every server gives the same answer, and a revoked
-token stops working everywhere at once. Under `/peer/`, only the servers' own token works.
+Under `/v1/`, GET takes a reader's or an admin's token and any other method an admin's. A token with the role
+`halt` can only halt. The catalog is read after the request arrives and before anything else, so every server
+gives the same answer, and a revoked token stops working everywhere at once. Under `/peer/`, only the servers'
+own token works.
 """
 
 import asyncio
@@ -33,6 +34,7 @@ RESPONSES = web.AppKey("responses", Counter[int])
 """How many, by status, to requests under `/v1/`."""
 _CALLER = web.RequestKey("caller", Credential)
 _WORKS_OFFLINE = "works_offline"
+_OPEN_TO_HALT_ROLE = "open_to_halt_role"
 _PUBLIC = "public"
 
 
@@ -58,6 +60,11 @@ async def _count(request: web.Request, response: web.StreamResponse) -> None:
 def works_offline(handler: H) -> H:
     """Marks a handler that must answer while the metadata store is down. It then sees the last copy."""
     setattr(handler, _WORKS_OFFLINE, True)
+    return handler
+
+
+def open_to_halt_role(handler: H) -> H:
+    setattr(handler, _OPEN_TO_HALT_ROLE, True)
     return handler
 
 
@@ -149,7 +156,10 @@ class _Gate:
             raise web.HTTPForbidden(
                 text="This needs a reader or admin credential, and the token is a node's."
             )
-        if request.method not in ("GET", "HEAD"):
+        if credential.role == "halt":
+            if not hasattr(request.match_info.handler, _OPEN_TO_HALT_ROLE):
+                raise web.HTTPForbidden(text="This token can only halt. Use a reader or admin credential.")
+        elif request.method not in ("GET", "HEAD"):
             require_admin(request)
 
     async def _read(self) -> None:

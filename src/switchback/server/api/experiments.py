@@ -1,21 +1,26 @@
 """Routes that create, edit, halt and show experiments."""
 
+import asyncio
 import secrets
+import time
+from collections.abc import Collection
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
-from switchback.errors import InputError
+from switchback.errors import InputError, UnavailableError
 from switchback.schedule import rules
 from switchback.schedule.assignment import Coin
 from switchback.schedule.changes import Change
 from switchback.schedule.experiment import DEFAULT_COIN, Experiment
 from switchback.schedule.versions import History
-from switchback.schedule.views import Listing, ScheduleView, Summary, schedule_view
-from switchback.server.api.base import caller
+from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary, schedule_view
+from switchback.server.api.base import caller, open_to_halt_role, works_offline
 from switchback.server.api.routes import get, post
 from switchback.server.catalog import Catalog
+from switchback.server.halt_disk import HaltDisk
+from switchback.server.halts import AskedHalt, Halts
 
 
 class SubmittedExperiment(Experiment, frozen=True, kw_only=True):
@@ -39,7 +44,7 @@ class _Window(msgspec.Struct, frozen=True):
     blocks: int | None = None
 
 
-def routes(catalog: Catalog) -> list[web.RouteDef]:
+def routes(catalog: Catalog, halts: Halts, disk: HaltDisk) -> list[web.RouteDef]:
     def now_us() -> int:
         return catalog.known_now().middle_us
 
@@ -82,9 +87,18 @@ def routes(catalog: Catalog) -> list[web.RouteDef]:
             )
         return await catalog.edit(submitted(body), caller(request).id, body.request, body.webhook)
 
-    async def halt(request: web.Request) -> Summary:
-        """Put every node on control, for good."""
-        return Summary.of(await catalog.halt(request.match_info["name"], caller(request).id), now_us())
+    @works_offline
+    @open_to_halt_role
+    async def halt(request: web.Request) -> Summary | PartialHalt:
+        """Put every node on control, for good. With no quorum it holds on this server, which answers 503."""
+        name, now = request.match_info["name"], catalog.now()
+        rules.check_name("name", name)
+        halts.ask(name, AskedHalt(now.middle_us if now else time.time_ns() // 1000, caller(request).id))
+        saving = asyncio.create_task(disk.save())
+        try:
+            return Summary.of(await halts.commit(name), now_us())
+        except UnavailableError:
+            return _partial(name, halts.last_read.experiments, synced=await saving)
 
     return [
         get("/v1/histories", histories),
@@ -93,5 +107,14 @@ def routes(catalog: Catalog) -> list[web.RouteDef]:
         get("/v1/experiments/{name}", show),
         get("/v1/experiments/{name}/schedule", schedule),
         post("/v1/experiments/{name}/edit", edit),
-        post("/v1/experiments/{name}/halt", halt),
+        post("/v1/experiments/{name}/halt", halt, {Summary: 200, PartialHalt: 503}),
     ]
+
+
+def _partial(name: str, known: Collection[str], synced: bool) -> PartialHalt:
+    text = "The halt is partial. With no quorum, this server stops only the nodes that reach it."
+    if not synced:
+        text += " It cannot write the halt to its disk, so it would forget it in a restart."
+    if name not in known:
+        text += f" It has not heard of {name}, so check the name.{rules.suggestion(name, known)}"
+    return PartialHalt(text, partial=True, synced=synced)

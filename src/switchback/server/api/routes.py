@@ -8,7 +8,7 @@
 
 import functools
 import inspect
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, get_args, get_origin, get_type_hints
 
 import msgspec
@@ -26,11 +26,18 @@ def get(path: str, handler: TypedHandler, **options: Any) -> web.RouteDef:
     return _route("GET", path, handler, options)
 
 
-def post(path: str, handler: TypedHandler) -> web.RouteDef:
-    return _route("POST", path, handler, {})
+def post(path: str, handler: TypedHandler, statuses: Mapping[type, int] | None = None) -> web.RouteDef:
+    """Give `statuses` for a handler that returns one of several types."""
+    return _route("POST", path, handler, {}, statuses)
 
 
-def _route(method: str, path: str, handler: TypedHandler, options: dict[str, Any]) -> web.RouteDef:
+def _route(
+    method: str,
+    path: str,
+    handler: TypedHandler,
+    options: dict[str, Any],
+    statuses: Mapping[type, int] | None = None,
+) -> web.RouteDef:
     hints = get_type_hints(handler, include_extras=True)
     media = next((each for each in get_args(hints["return"]) if isinstance(each, Media)), None)
     fields = msgspec.structs.fields(hints["query"]) if "query" in hints else ()
@@ -45,12 +52,14 @@ def _route(method: str, path: str, handler: TypedHandler, options: dict[str, Any
         if "body" in hints:
             given["body"] = await read_json(request, hints["body"])
         answer = await handler(request, **given)
-        return answer if media else json_response(answer)
+        return answer if media else json_response(answer, statuses[type(answer)] if statuses else 200)
 
     operation = Operation(
         name=f"{handler.__module__.rpartition('.')[2]}_{handler.__name__}",
         summary=" ".join((inspect.getdoc(handler) or "").split()),
-        answers={200: media or hints["return"]},
+        answers={status: kind for kind, status in statuses.items()}
+        if statuses
+        else {200: media or hints["return"]},
         body=hints.get("body"),
         query=kinds,
         public=is_public(handler),

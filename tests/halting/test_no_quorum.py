@@ -1,0 +1,179 @@
+"""A halt needs no quorum."""
+
+import asyncio
+import json
+import time
+from contextlib import ExitStack
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from msgspec.structs import replace
+
+import switchback
+from simulation.loop import simulated
+from switchback.errors import NotFoundError, UnavailableError
+from switchback.server.crew import LEAST_VARIABLE
+from switchback.server.halt_disk import HaltDisk
+from switchback.server.halts import AskedHalt, Halts
+from switchback.server.settings import HALTS_FILE
+from switchback.wire.messages import Refuse
+from switchback.wire.stamp import Status
+from tests.node.world import World as NodeWorld
+from tests.schedule.served import FIRST_TOKENS, TOKENS
+from tests.schedule.world import T0, S, World, experiment
+from tests.waiting import until
+
+CLUSTERS = [f"cache-{number}" for number in range(6)]
+FILE = """
+name = "{name}"
+clusters = {clusters}
+start = {start}
+block = "1h"
+duration = "2d"
+seed = 1
+primary = "ms"
+metrics.ms.better = "lower"
+"""
+ASKED = AskedHalt(T0, "someone")
+
+
+def status(gate, name="eviction"):
+    return next((stamp.status for stamp in gate.begin().stamps if stamp.experiment == name), None)
+
+
+def test_the_last_server_halts_before_and_after_a_restart(install, cli, tmp_path, monkeypatch):
+    monkeypatch.setenv(LEAST_VARIABLE, "1")
+    install.up(3)
+    pager = tmp_path / "pager.toml"
+    cli("credentials", "issue", "halt", "--out", pager)
+    for name in ("first", "second", "spared"):
+        start = (datetime.now(UTC) + timedelta(seconds=5)).isoformat()
+        (tmp_path / name).write_text(FILE.format(name=name, clusters=json.dumps(CLUSTERS), start=start))
+        cli("create", tmp_path / name)
+
+    with ExitStack() as stack:
+        nodes = [switchback.connect(cluster, spool_dir=tmp_path / "spool") for cluster in CLUSTERS]
+        for node in nodes:
+            stack.callback(node.close, timeout=0)
+
+        def everywhere(name, wanted):
+            return all(status(node, name) is wanted for node in nodes)
+
+        def halt_partly(name):
+            answer = cli("--config", pager, "halt", name, "--json", check=False)
+            return answer.returncode == 1 and "is partial" in answer.stderr and json.loads(answer.stdout)
+
+        until(lambda: everywhere("spared", Status.CONFIRMED))
+        install.kill("s2", "s3")
+        until(lambda: not any(node.stats().connected for node in nodes))
+        assert halt_partly("first")["state"] == "partial"
+        until(lambda: everywhere("first", Status.HALTED))
+
+        install.kill("s1")
+        install.start("s1")
+        until(lambda: halt_partly("second"))
+        until(lambda: everywhere("second", Status.HALTED))
+
+        install.kill("s1")
+        install.up(3)
+        states = {"first": "halted", "second": "halted", "spared": "running"}
+        until(
+            lambda: {one["name"]: one["state"] for one in json.loads(cli("list", "--json").stdout)} == states
+        )
+        until(lambda: all(node.stats().connected for node in nodes))
+        assert everywhere("first", Status.HALTED) and everywhere("spared", Status.CONFIRMED)
+        assert "Halted at" in cli("--config", pager, "halt", "spared").stdout
+
+
+@simulated
+async def test_a_halt_in_a_refusal_outranks_later_grants():
+    with NodeWorld() as world:
+        node = await world.ready_node()
+        world.platform.sessions[-1].send(Refuse("unavailable", "no quorum", halted=("eviction", "other")))
+        await asyncio.sleep(0.1)
+        assert status(node) is Status.HALTED
+        world.platform.revision += 1
+        await asyncio.sleep(200)
+        assert node.stream.stats().connected and status(node) is Status.HALTED
+
+
+@simulated
+async def test_a_halt_in_an_older_grant_counts():
+    with NodeWorld() as world:
+        node = await world.ready_node()
+        world.platform.halted = True
+        world.platform.sessions[-1].send(replace(world.platform.grant(node.id), revision=0))
+        await asyncio.sleep(0.1)
+        assert status(node) is Status.HALTED
+
+
+@simulated
+async def test_the_halt_of_another_experiment_changes_nothing():
+    with NodeWorld() as world:
+        node = await world.ready_node()
+        world.platform.sessions[-1].send(Refuse("unavailable", "no quorum", halted=("other",)))
+        await asyncio.sleep(0.1)
+        assert status(node) in (Status.CONFIRMED, Status.CLOCK)
+
+
+@pytest.fixture
+async def world():
+    world = World()
+    await world.server(FIRST_TOKENS).create(experiment())
+    return world
+
+
+async def started(world, folder):
+    catalog = world.server(FIRST_TOKENS)
+    halts = Halts(catalog)
+    disk = HaltDisk(halts, folder)
+    if not world.store.down:
+        await catalog.read()
+    return catalog, halts, disk
+
+
+async def test_a_worker_follows_its_servers_disk(world, tmp_path):
+    _, halts, disk = await started(world, tmp_path)
+    catalog, _, workers_disk = await started(world, tmp_path)
+    following = asyncio.create_task(workers_disk.follow())
+    world.store.down = True
+    halts.ask("eviction", ASKED)
+    assert await disk.save()
+    deadline_s = time.monotonic() + 60
+    while not catalog.grants("a")[0].halted:
+        assert time.monotonic() < deadline_s
+        await asyncio.sleep(0.02)
+    following.cancel()
+
+
+async def test_only_the_clusters_own_nodes_hear_of_it_after_a_restart(world, tmp_path):
+    catalog, _, disk = await started(world, tmp_path)
+    await catalog.halt("eviction")
+    await disk.save()
+    world.store.down, world.knows_time = True, False
+    _, halts, _ = await started(world, tmp_path)
+    assert halts.news_for(TOKENS["node"], "a") == ("eviction",)
+    assert halts.news_for(TOKENS["node"], "elsewhere") == halts.news_for("guess", "a") == ()
+
+
+async def test_a_halt_that_waited_past_the_end_is_still_recorded(world, tmp_path):
+    _, halts, _ = await started(world, tmp_path)
+    world.store.down = True
+    for name in "eviction", "misspelt":
+        halts.ask(name, ASKED)
+        with pytest.raises(UnavailableError):
+            await halts.commit(name)
+    world.store.down, world.now_us = False, T0 + 5000 * S
+    assert (await halts.commit("eviction")).halted_by == "someone"
+    with pytest.raises(NotFoundError):
+        await halts.commit("misspelt")
+    assert not halts.uncommitted
+
+
+async def test_a_damaged_or_unwritable_file_does_not_stop_a_halt(world, tmp_path):
+    (tmp_path / HALTS_FILE).write_bytes(b"\xff{")
+    (tmp_path / f"{HALTS_FILE}.new").symlink_to(tmp_path / "missing" / "file")
+    catalog, halts, disk = await started(world, tmp_path)
+    halts.ask("eviction", ASKED)
+    assert not await disk.save() and catalog.grants("a")[0].halted
+    assert await disk.save()
