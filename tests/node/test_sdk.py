@@ -17,6 +17,7 @@ from switchback.deploy.certificates import new_authority
 from switchback.errors import InputError
 from switchback.node.nursery import nursery_path
 from tests.node.processes import run
+from tests.node.servers import TREATMENT
 from tests.waiting import until
 
 
@@ -169,3 +170,31 @@ def test_time_zones_change_nothing(platform, monkeypatch):
         assert node.flush(90)
     """)
     assert before_us <= platform.rows()[0].time_us <= platform.now_us()
+
+
+def test_a_request_cannot_change_another_s_settings(platform, monkeypatch):
+    platform.pattern = b"\1"
+    monkeypatch.setitem(TREATMENT, "tiers", [{"size": 1}])
+    with switchback.connect("cache-01") as node:
+        assert node.wait_ready(90)
+        node.begin().settings("eviction")["tiers"][0]["size"] = 2
+        assert node.begin().settings("eviction")["tiers"] == [{"size": 1}]
+
+
+def test_what_is_not_kept_is_logged_once(platform, caplog):
+    with switchback.connect("cache-01") as node:
+        for _ in range(3):
+            node.begin().record(n="12.5", absent=None)
+            assert node.flush(90)
+    node.begin().record(n=1)
+    until(lambda: "recorded after it had closed" in caplog.text)
+    assert caplog.text.count("is not a number") == caplog.text.count("'n' that is not") == 1
+
+
+def test_no_file_is_mapped_where_a_full_disk_would_kill_the_process(platform, spools, monkeypatch):
+    monkeypatch.setattr("switchback.node.folder.copies_on_write", lambda _: True)
+    with switchback.connect("cache-01") as node:
+        node.begin().record(n=1)
+        assert node.flush(90)
+        assert list(spools.rglob("cuts-*")) and not list(spools.rglob("page-*"))
+    assert platform.values() == [1]

@@ -1,4 +1,5 @@
 /* What a process does that Python cannot watch: a fatal signal, C's exit, and a fork from C.
+ * Also the one question about a file system that Python cannot ask.
  * _process.pyi documents the calls, and exits.py says how they fit together.
  */
 #define PY_SSIZE_T_CLEAN
@@ -8,7 +9,11 @@
 #include <pthread.h>
 #include <signal.h>
 #include <stdbool.h>
+#include <stdint.h>
 #include <unistd.h>
+#ifdef __linux__
+#include <sys/vfs.h>
+#endif
 
 static volatile sig_atomic_t watched_pid; /* A forked child inherits all of this, and must not act on it. */
 static volatile sig_atomic_t wake_descriptor, deadline_s, received;
@@ -165,7 +170,28 @@ static PyObject *note_python_fork(PyObject *Py_UNUSED(module), PyObject *Py_UNUS
     Py_RETURN_NONE;
 }
 
+/* File systems */
+
+static PyObject *copies_on_write(PyObject *Py_UNUSED(module), PyObject *args) {
+    int descriptor;
+    if (!PyArg_ParseTuple(args, "i", &descriptor)) {
+        return NULL;
+    }
+#ifdef __linux__
+    static const uint32_t btrfs = 0x9123683e, zfs = 0x2fc12fc1, bcachefs = 0xca451a4e;
+    struct statfs found;
+    if (fstatfs(descriptor, &found) != 0) {
+        return PyErr_SetFromErrno(PyExc_OSError);
+    }
+    uint32_t type = (uint32_t)found.f_type;
+    return PyBool_FromLong(type == btrfs || type == zfs || type == bcachefs);
+#else
+    Py_RETURN_FALSE;
+#endif
+}
+
 static PyMethodDef methods[] = {
+    {"copies_on_write", copies_on_write, METH_VARARGS, NULL},
     {"delay_default", delay_default, METH_VARARGS, NULL},
     {"stop_if_dying", stop_if_dying, METH_NOARGS, NULL},
     {"watch", watch, METH_VARARGS, NULL},

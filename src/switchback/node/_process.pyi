@@ -24,3 +24,6 @@ def hook_c_forks() -> None:
 
 def note_python_fork() -> None:
     """Say that this thread's next fork runs Python's hooks already."""
+
+def copies_on_write(descriptor: int, /) -> bool:
+    """Whether the file is on Btrfs, ZFS or bcachefs, where a write over old data needs new space."""

@@ -26,7 +26,28 @@ typedef union {
 #define MAX_ARMS 128    /* Names in a pin, known or not. */
 #define STACK_WORDS 128 /* A longer row is built on the heap. */
 
-static PyObject *control, *stamps_name, *settings_name, *merged_name, *slowly_name;
+static PyObject *control, *stamps_name, *settings_name, *merged_name, *slowly_name, *overruling_name;
+
+/* Where Python runs without the GIL, one critical section around every call takes its place. Like the GIL, it is
+ * let go only when the thread blocks. LOCKED(f) is the function to register, and LOCK_N defines it for N arguments. */
+#ifdef Py_GIL_DISABLED
+static PyObject *lock_holder;
+#define LOCKED(function) function##_locked
+#define LOCK(function, parameters, arguments)       \
+    static PyObject *LOCKED(function) parameters { \
+        PyObject *result;                          \
+        Py_BEGIN_CRITICAL_SECTION(lock_holder);    \
+        result = function arguments;               \
+        Py_END_CRITICAL_SECTION();                 \
+        return result;                             \
+    }
+#else
+#define LOCKED(function) function
+#define LOCK(function, parameters, arguments)
+#endif
+#define LOCK_2(function, Self, Other) LOCK(function, (Self *self, Other *other), (self, other))
+#define LOCK_4(function) \
+    LOCK(function, (Request *self, PyObject *const *args, Py_ssize_t count, PyObject *names), (self, args, count, names))
 
 /* `clock` is the id of a system clock, or a function that returns nanoseconds. */
 static bool read_ns(PyObject *clock, int64_t *now_ns) {
@@ -128,6 +149,14 @@ static PyObject *appender_seal(Appender *self, PyObject *Py_UNUSED(nothing)) {
     Py_RETURN_NONE;
 }
 
+static PyObject *appender_written(Appender *self, void *Py_UNUSED(closure)) {
+    return PyLong_FromSsize_t(self->written_bytes);
+}
+
+LOCK_2(appender_write, Appender, PyObject)
+LOCK_2(appender_seal, Appender, PyObject)
+LOCK_2(appender_written, Appender, void)
+
 static PyTypeObject AppenderType = {
     PyVarObject_HEAD_INIT(NULL, 0)
     .tp_name = "switchback.node._request.Appender",
@@ -135,12 +164,12 @@ static PyTypeObject AppenderType = {
     .tp_new = appender_new,
     .tp_dealloc = (destructor)appender_dealloc,
     .tp_methods = (PyMethodDef[]){
-        {"write", (PyCFunction)appender_write, METH_O, NULL},
-        {"seal", (PyCFunction)appender_seal, METH_NOARGS, NULL},
+        {"write", (PyCFunction)LOCKED(appender_write), METH_O, NULL},
+        {"seal", (PyCFunction)LOCKED(appender_seal), METH_NOARGS, NULL},
         {0},
     },
-    .tp_members = (PyMemberDef[]){
-        {"written_bytes", T_PYSSIZET, offsetof(Appender, written_bytes), READONLY, NULL},
+    .tp_getset = (PyGetSetDef[]){
+        {.name = "written_bytes", .get = (getter)LOCKED(appender_written)},
         {0},
     },
 };
@@ -249,7 +278,7 @@ static PyObject *call_pin(Request *self, PyObject *method, PyObject *argument) {
     return result;
 }
 
-static PyObject *request_arm(Request *self, PyObject *const *args, Py_ssize_t positional, PyObject *names) {
+static PyObject *pinned_arm(Request *self, PyObject *const *args, Py_ssize_t positional, PyObject *names) {
     if (!check_argument("experiment", positional, names)) {
         return NULL;
     }
@@ -263,13 +292,35 @@ static PyObject *request_arm(Request *self, PyObject *const *args, Py_ssize_t po
     return arm || PyErr_Occurred() ? arm : Py_NewRef(control);
 }
 
-static PyObject *request_settings(Request *self, PyObject *const *args, Py_ssize_t positional, PyObject *names) {
-    PyObject *arm = request_arm(self, args, positional, names); /* Checks the argument, and keeps an unknown name. */
-    if (!arm) {
-        return NULL;
+/* The request that answers for this one, which is another only once this has ended and its treatment has stopped. */
+static Request *answering(Request *self, PyObject *experiment, PyObject *arm) {
+    if (!self->recorded || arm == control) {
+        return (Request *)Py_NewRef(self);
     }
-    Py_DECREF(arm);
-    return call_pin(self, settings_name, args[0]);
+    PyObject *other = call_pin(self, overruling_name, experiment);
+    if (other && !Py_IS_TYPE(other, Py_TYPE(self))) {
+        Py_SETREF(other, Py_NewRef(self));
+    }
+    return (Request *)other;
+}
+
+static PyObject *request_arm(Request *self, PyObject *const *args, Py_ssize_t positional, PyObject *names) {
+    PyObject *arm = pinned_arm(self, args, positional, names);
+    if (arm && self->recorded) {
+        Request *other = answering(self, args[0], arm);
+        Py_SETREF(arm, other ? Py_NewRef(other == self ? arm : control) : NULL);
+        Py_XDECREF(other);
+    }
+    return arm;
+}
+
+static PyObject *request_settings(Request *self, PyObject *const *args, Py_ssize_t positional, PyObject *names) {
+    PyObject *arm = pinned_arm(self, args, positional, names); /* Checks the argument, and keeps an unknown name. */
+    Request *other = arm ? answering(self, args[0], arm) : NULL;
+    PyObject *settings = other ? call_pin(other, settings_name, args[0]) : NULL;
+    Py_XDECREF(other);
+    Py_XDECREF(arm);
+    return settings;
 }
 
 static PyObject *request_merge(Request *self, PyObject *const *args, Py_ssize_t positional, PyObject *names) {
@@ -291,7 +342,7 @@ static PyObject *request_merge(Request *self, PyObject *const *args, Py_ssize_t 
 }
 
 /* What is not a number becomes NaN, which the ledger counts as invalid. Only an interrupt gets out. */
-static bool read_number(PyObject *value, double *number) {
+static bool read_number(Pin *pin, PyObject *name, PyObject *value, double *number) {
     bool whole = PyLong_CheckExact(value) || PyBool_Check(value);
     *number = whole ? PyLong_AsDouble(value) : PyFloat_AsDouble(value);
     if (*number == -1.0 && PyErr_Occurred()) {
@@ -300,6 +351,11 @@ static bool read_number(PyObject *value, double *number) {
         }
         PyErr_Clear();
         *number = NAN;
+        if (value != Py_None) { /* None is how a caller says that there is no value. */
+            PyObject *result = PyObject_CallMethod((PyObject *)pin, "note_non_number", "O", name);
+            Py_XDECREF(result);
+            return result != NULL;
+        }
     }
     return true;
 }
@@ -308,7 +364,7 @@ static bool read_number(PyObject *value, double *number) {
 static PyObject *store(Pin *pin, PyObject *names, PyObject *const *values, Word *row) {
     Py_ssize_t count = PyTuple_GET_SIZE(names);
     for (Py_ssize_t index = 0; index < count; index++) {
-        if (!read_number(values[index], &row[1 + index].real)) {
+        if (!read_number(pin, PyTuple_GET_ITEM(names, index), values[index], &row[1 + index].real)) {
             return NULL;
         }
     }
@@ -381,6 +437,14 @@ static PyObject *request_token(Request *self, void *Py_UNUSED(closure)) {
     return Py_NewRef(self->pin->token);
 }
 
+LOCK_4(request_arm)
+LOCK_4(request_settings)
+LOCK_4(request_merge)
+LOCK_4(request_record)
+LOCK_2(request_stamps, Request, void)
+LOCK_2(request_experiments, Request, void)
+LOCK_2(request_token, Request, void)
+
 #define FAST_METHOD(name, function) {name, (PyCFunction)(void (*)(void))function, METH_FASTCALL | METH_KEYWORDS, NULL}
 
 static PyTypeObject RequestType = {
@@ -392,17 +456,17 @@ static PyTypeObject RequestType = {
     .tp_traverse = (traverseproc)request_traverse,
     .tp_dealloc = (destructor)request_dealloc,
     .tp_methods = (PyMethodDef[]){
-        FAST_METHOD("arm", request_arm),
-        FAST_METHOD("settings", request_settings),
-        FAST_METHOD("merge", request_merge),
-        FAST_METHOD("record", request_record),
+        FAST_METHOD("arm", LOCKED(request_arm)),
+        FAST_METHOD("settings", LOCKED(request_settings)),
+        FAST_METHOD("merge", LOCKED(request_merge)),
+        FAST_METHOD("record", LOCKED(request_record)),
         {0},
     },
     .tp_getset = (PyGetSetDef[]){
-        {.name = "stamps", .get = (getter)request_stamps},
-        {.name = "experiments", .get = (getter)request_experiments},
+        {.name = "stamps", .get = (getter)LOCKED(request_stamps)},
+        {.name = "experiments", .get = (getter)LOCKED(request_experiments)},
         {.name = "ended", .get = (getter)request_ended},
-        {.name = "token", .get = (getter)request_token},
+        {.name = "token", .get = (getter)LOCKED(request_token)},
         {0},
     },
 };
@@ -482,6 +546,9 @@ static PyObject *gate_begin(Gate *self, PyObject *Py_UNUSED(nothing)) {
     return (PyObject *)request;
 }
 
+LOCK_2(gate_begin, Gate, PyObject)
+LOCK_2(gate_follow, Gate, PyObject)
+
 static PyTypeObject GateType = {
     PyVarObject_HEAD_INIT(NULL, 0)
     .tp_name = "switchback.node._request.GateBase",
@@ -492,8 +559,8 @@ static PyTypeObject GateType = {
     .tp_clear = (inquiry)gate_clear,
     .tp_dealloc = (destructor)gate_dealloc,
     .tp_methods = (PyMethodDef[]){
-        {"begin", (PyCFunction)gate_begin, METH_NOARGS, "Start a request, and pin its stamps."},
-        {"_follow", (PyCFunction)gate_follow, METH_O, NULL},
+        {"begin", (PyCFunction)LOCKED(gate_begin), METH_NOARGS, "Start a request, and pin its stamps."},
+        {"_follow", (PyCFunction)LOCKED(gate_follow), METH_O, NULL},
         {0},
     },
     .tp_members = (PyMemberDef[]){
@@ -512,10 +579,16 @@ PyMODINIT_FUNC PyInit__request(void) {
         !(stamps_name = PyUnicode_InternFromString("stamps")) ||
         !(settings_name = PyUnicode_InternFromString("settings_of")) ||
         !(merged_name = PyUnicode_InternFromString("merged")) ||
+        !(overruling_name = PyUnicode_InternFromString("overruling")) ||
         !(slowly_name = PyUnicode_InternFromString("record_slowly")) ||
         PyModule_AddType(module, &AppenderType) || PyModule_AddType(module, &PinType) ||
         PyModule_AddType(module, &RequestType) || PyModule_AddType(module, &GateType)) {
         Py_CLEAR(module);
     }
+#ifdef Py_GIL_DISABLED
+    if (module && !(lock_holder = PyList_New(0))) {
+        Py_CLEAR(module);
+    }
+#endif
     return module;
 }

@@ -23,7 +23,7 @@ class Appender:
     def seal(self) -> None: ...
 
 class PinBase:
-    """A subclass gives `stamps`, `settings_of`, `merged` and `record_slowly`: see `request.Pin`."""
+    """A subclass gives all that is rare: see `request.Pin`."""
 
     def __init__(
         self,
@@ -45,7 +45,10 @@ class Request:
     """One request, under the stamps that held when it began."""
 
     def arm(self, experiment: str) -> str:
-        """`"treatment"` only if that was confirmed when the request began, and `"control"` otherwise."""
+        """`"treatment"` only if that was confirmed when the request began, and `"control"` otherwise.
+
+        A request that has ended also answers `"control"` once the experiment has stopped on this node.
+        """
 
     def settings(self, experiment: str) -> dict[str, Any]:
         """That arm's settings from the experiment file. Empty if the node has not heard of them."""

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from switchback.clock import SECOND_US
 from switchback.node.link import Link
+from switchback.node.recorder import Recorder
 
 FIRST_CONTACT_US = 10 * SECOND_US
 MAX_NAMES = 1024
@@ -19,6 +20,7 @@ class Adviser:
         self._link = link
         self._known: set[str] = set()
         self._told_unreached = False
+        self._told: set[str] = set()
 
     def review(self, asked: Iterable[str], now_us: int) -> None:
         """`asked` has the experiments whose arm or settings requests have asked for."""
@@ -33,6 +35,26 @@ class Adviser:
                 link.cluster,
                 link.dialer.problem or "no answer",
             )
+
+    def review_losses(self, recorder: Recorder) -> None:
+        spool = self._link.spool
+        for metric in recorder.non_numbers.copy():
+            self._tell(
+                f"was given a value for {metric[:160]!r} that is not a number. Such values count as invalid."
+            )
+        if recorder.overflowed:
+            self._tell("dropped measurements, because they came faster than its thread could spool them.")
+        if recorder.used_after_close:
+            self._tell("dropped measurements that were recorded after it had closed.")
+        if spool.dropped:
+            self._tell("dropped measurements from its spool, which was full or damaged. stats() counts them.")
+        if spool.late:
+            self._tell("delivered measurements after their block was sealed. stats() counts them as late.")
+
+    def _tell(self, news: str) -> None:
+        if news not in self._told:
+            self._told.add(news)
+            _log.warning("A node of %s %s", self._link.cluster, news)
 
     def _review_names(self, asked: Iterable[str], granted: list[str]) -> None:
         if len(self._known) >= MAX_NAMES:

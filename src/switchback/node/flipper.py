@@ -10,8 +10,9 @@ import logging
 from collections.abc import Awaitable, Callable, Mapping
 
 from switchback.clock import SECOND_US, Clock
+from switchback.node.restores import LOCK_RETRY_US, RestoreNotices
 from switchback.node.stamper import Choice, Knowledge, Settings, due
-from switchback.wire.stamp import Status
+from switchback.wire.stamp import Arm, Status
 
 FIRST_RETRY_US = 50_000
 MAX_RETRY_US = SECOND_US
@@ -21,6 +22,14 @@ Apply = Callable[[str, str, Settings], Awaitable[None]]
 _log = logging.getLogger("switchback")
 
 
+def without_treatments(applied: Mapping[str, Choice | Status]) -> dict[str, Choice | Status]:
+    """What still holds once another node may have restored control."""
+    return {
+        name: Status.APPLYING if isinstance(state, Choice) and state.arm is Arm.TREATMENT else state
+        for name, state in applied.items()
+    }
+
+
 class Flipper:
     def __init__(
         self,
@@ -28,7 +37,13 @@ class Flipper:
         knowledge: Callable[[], Knowledge],
         publish: Callable[[Mapping[str, Choice | Status]], None],
         clock: Clock,
+        notices: RestoreNotices | None = None,
     ) -> None:
+        self.mark = b""
+        """The treatments that are applied hold only while `notices` has this mark."""
+        self._notices = notices
+        self._alone: set[str] = set()
+        """Experiments whose lease has ended here, and perhaps nowhere else."""
         self._apply = apply
         self._knowledge = knowledge
         self._publish = publish
@@ -53,20 +68,35 @@ class Flipper:
         while True:
             self._changed.clear()
             now_us = self._clock.monotonic_us()
+            if self._notices:
+                self._see_mark(self._notices.mark)
             wanted, wake_us = self._wanted(now_us)
             if self._ending and not wanted:
                 return
             for name, choice in wanted.items():
                 failed, retry_us, _ = self._retries.get(name, (None, 0, 0))
                 if failed != choice or retry_us <= now_us:
-                    await self._flip(name, choice)
-                    break
+                    if choice.arm is Arm.CONTROL or self._may_apply_treatment():
+                        await self._flip(name, choice)
+                        break
+                    retry_us = now_us + LOCK_RETRY_US
                 wake_us = min(wake_us, retry_us)
             else:
                 with contextlib.suppress(TimeoutError):
                     # The loop's clock may stand still while the machine sleeps, so never wait long.
                     async with asyncio.timeout(min(wake_us - now_us, SECOND_US) / SECOND_US):
                         await self._changed.wait()
+
+    def _see_mark(self, mark: bytes) -> None:
+        if mark != self.mark:
+            self.mark, self._applied = mark, without_treatments(self._applied)
+            self._publish(dict(self._applied))
+
+    def _may_apply_treatment(self) -> bool:
+        mark = self._notices.quiet_mark() if self._notices else self.mark
+        if mark is not None:
+            self._see_mark(mark)
+        return mark is not None
 
     def _wanted(self, now_us: int) -> tuple[dict[str, Choice], int]:
         """The calls to make, and when to look again.
@@ -75,6 +105,9 @@ class Flipper:
         """
         decisions, until_us = due(self._knowledge(), now_us)
         running = {name: decision for name, decision in decisions.items() if decision.stamp}
+        self._alone = {
+            name for name, (stamp, _, _) in running.items() if stamp and stamp.status is Status.EXPIRED
+        }
         wanted = {}
         for name, control in list(self._controls.items()):
             if name in running:
@@ -95,8 +128,10 @@ class Flipper:
     async def _flip(self, name: str, choice: Choice) -> None:
         if name not in self._retries:
             self._set(name, Status.APPLYING)
+        notices = self._notices if self._ending or name in self._alone else None
         try:
-            await self._apply(name, choice.arm.label, choice.settings)
+            async with notices.announce() if notices else contextlib.nullcontext():
+                await self._apply(name, choice.arm.label, choice.settings)
         except Exception:
             _, _, wait_us = self._retries.get(name, (None, 0, 0))
             if not wait_us:

@@ -3,7 +3,6 @@
 On disk, a stream's process holds a flock on the folder, which the kernel frees when the process dies.
 """
 
-import _thread
 import contextlib
 import errno
 import fcntl
@@ -14,6 +13,8 @@ import stat
 from pathlib import Path
 from typing import ClassVar, Protocol
 
+from switchback.node import unpatched
+from switchback.node._process import copies_on_write
 from switchback.node.page import anonymous_memory
 from switchback.node.usage import BLOCK_BYTES, Usage, disk_bytes
 
@@ -162,6 +163,8 @@ class DiskFolder:
                 os.close(appending[1])
 
     def map(self, name: str, size_bytes: int) -> mmap.mmap:
+        if copies_on_write(self.descriptor):  # It reserves nothing, so a full disk would kill the process.
+            raise OSError(errno.ENOTSUP, "a file on a copy-on-write file system is not safe to map")
         self._reserve(size_bytes)
         descriptor = self._open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL)
         try:
@@ -219,7 +222,7 @@ def _release_in_child() -> None:
         folder.release()
 
 
-_not_forking = _thread.RLock()
+_not_forking = unpatched.RLock()
 """A child that was forked between a folder's opening and its entry in `held` would keep its lock for life."""
 os.register_at_fork(
     before=_not_forking.acquire, after_in_parent=_not_forking.release, after_in_child=_release_in_child

@@ -20,7 +20,15 @@ from switchback.node.proof import MARKER, Proof, is_local, leave_marker, proof_o
 from switchback.node.surroundings import Surroundings
 from switchback.node.usage import BLOCK_BYTES, Usage
 
-__all__ = ["SPOOL_VARIABLE", "adopt_orphans", "boot_id", "finish_orphans", "new_folder", "nursery_path"]
+__all__ = [
+    "SPOOL_VARIABLE",
+    "adopt_orphans",
+    "boot_id",
+    "finish_orphans",
+    "new_folder",
+    "nursery_path",
+    "spool_root",
+]
 
 SPOOL_VARIABLE = "SWITCHBACK_SPOOL"
 SEARCH_INTERVAL_S = 3.0
@@ -38,11 +46,14 @@ _log = logging.getLogger("switchback")
 _SPOOL_NAME = re.compile(r"([0-9]+)-([0-9a-f]{32})")
 
 
+def spool_root(spool_dir: str | os.PathLike[str] | None) -> Path:
+    return Path(spool_dir or os.environ.get(SPOOL_VARIABLE) or "/var/tmp").absolute()
+
+
 def nursery_path(spool_dir: str | os.PathLike[str] | None, authority: str, cluster: str) -> Path:
     """Installs and users are kept apart, so that nobody sends a spool to the wrong servers."""
     install = hashlib.sha256("".join(authority.split()).encode()).hexdigest()[:16]
-    root = Path(spool_dir or os.environ.get(SPOOL_VARIABLE) or "/var/tmp").absolute()
-    return root / f"switchback-{os.geteuid()}-{install}" / cluster
+    return spool_root(spool_dir) / f"switchback-{os.geteuid()}-{install}" / cluster
 
 
 def new_folder(nursery: Path, stream: str) -> Folder:

@@ -19,10 +19,13 @@ BURST_BYTES = 128 << 10
 
 class Recorder:
     def __init__(self, page: Page, on_full: Callable[[], object]) -> None:
-        """`on_full` is called on a request's thread, to ask for an early cut."""
+        """`on_full` is called on a request's thread, to ask for an early cut or a warning."""
         self.page = page
         self.heir: Callable[[], Recorder] | None = None
         """Set in a forked child, where this recorder's page is the parent's."""
+        self.non_numbers: set[str] = set()
+        """Metrics that were given a value such as text."""
+        self.overflowed = self.used_after_close = False
         self._on_full = on_full
         self._spill: Page | None = None
         self._closed = False
@@ -46,6 +49,11 @@ class Recorder:
                     return writer
             self._dropped += 1
         stop_if_dying()  # After a fatal signal, the caller must not go on as if this had counted.
+        if not self._closed:
+            self.overflowed = True
+        elif not self.used_after_close:
+            self.used_after_close = True
+            self._on_full()
         return None
 
     def _start_spill(self) -> bool:

@@ -5,8 +5,9 @@ the clock and checks that the pin still holds; `record` reads the clock and appe
 in _request.c, which comes back here for anything rare.
 """
 
+import copy
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -15,9 +16,9 @@ from switchback.errors import FormatError
 from switchback.node._request import GateBase, PinBase, Request
 from switchback.node.page import Shape
 from switchback.node.recorder import Recorder
-from switchback.node.stamper import Settings
+from switchback.node.stamper import Decision, Settings
 from switchback.wire.frames import decode
-from switchback.wire.stamp import Stamp, mixed_unless
+from switchback.wire.stamp import Stamp, Status, mixed_unless, stamp_for
 
 __all__ = ["Gate", "Pin", "Request"]
 
@@ -29,7 +30,7 @@ _token_decoder = msgspec.msgpack.Decoder(tuple[Stamp, ...])
 
 
 class Pin(PinBase):
-    __slots__ = ("arms", "merges", "recorder", "settings", "stamps")
+    __slots__ = ("arms", "gate", "merges", "nested", "recorder", "settings", "stamps")
 
     def __init__(
         self,
@@ -37,21 +38,48 @@ class Pin(PinBase):
         settings: dict[str, Settings],
         recorder: Recorder,
         clock: int | Callable[[], int],
+        gate: GateBase | None = None,
     ) -> None:
         self.arms = {stamp.experiment: sys.intern(stamp.arm.label) for stamp in stamps}
         """`Request.arm` and `settings` add the other names that they are asked for, as control."""
         super().__init__(self.arms, msgspec.msgpack.encode(stamps), {}, clock)
         self.stamps = stamps
         self.settings = settings
+        self.nested = any(
+            isinstance(value, dict | list) for each in settings.values() for value in each.values()
+        )
         self.recorder = recorder
+        self.gate = gate
         self.merges: dict[tuple[Stamp, ...], Pin] = {}
+
+    def under(self, decisions: Mapping[str, Decision]) -> "Pin":
+        """The pin for these decisions, which is this one if nothing has changed."""
+        stamps = tuple(decision.stamp for decision in decisions.values() if decision.stamp)
+        settings = {name: decision.choice.settings for name, decision in decisions.items()}
+        if stamps == self.stamps and settings == self.settings:
+            return self
+        return Pin(stamps, settings, self.recorder, self.clock, self.gate)
 
     @property
     def experiments(self) -> tuple[str, ...]:
         return tuple(self.settings)
 
     def settings_of(self, experiment: object) -> Settings:
-        return dict(self.settings.get(experiment, ())) if isinstance(experiment, str) else {}
+        """A copy that shares nothing with another request's."""
+        settings = self.settings.get(experiment, {}) if isinstance(experiment, str) else {}
+        return copy.deepcopy(settings) if self.nested else dict(settings)
+
+    def overruling(self, experiment: str) -> Request | None:
+        """For a request that has ended: a new one to ask instead, if the experiment has stopped here."""
+        if not self.gate:
+            return None
+        request = self.gate.begin()
+        stamp = stamp_for(experiment, request.stamps)
+        return request if not stamp or stamp.status in (Status.HALTED, Status.EXPIRED) else None
+
+    def note_non_number(self, metric: str) -> None:
+        if len(self.recorder.non_numbers) < MAX_CACHED:
+            self.recorder.non_numbers.add(metric)
 
     def merged(self, token: object) -> "Pin":
         stamps = mixed_unless(_read_token(token), self.stamps)
@@ -61,7 +89,7 @@ class Pin(PinBase):
         if pin is None:
             if len(self.merges) >= MAX_CACHED:
                 self.merges.clear()
-            pin = self.merges[stamps] = Pin(stamps, self.settings, self.recorder, self.clock)
+            pin = self.merges[stamps] = Pin(stamps, self.settings, self.recorder, self.clock, self.gate)
         return pin
 
     def record_slowly(self, names: tuple[str, ...], row: bytes) -> None:

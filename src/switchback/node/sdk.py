@@ -19,9 +19,12 @@ from switchback.errors import InputError
 from switchback.node._request import PinBase
 from switchback.node.cutlog import Origin
 from switchback.node.dialer import Connection
+from switchback.node.folder import DiskFolder
+from switchback.node.halt_file import HaltFile
 from switchback.node.nursery import boot_id, new_folder, nursery_path
 from switchback.node.process import EXIT_TIMEOUT_S, process
 from switchback.node.request import Gate
+from switchback.node.restores import RestoreNotices
 from switchback.node.runtime import CallbackThread, OnFlip, Runtime
 from switchback.node.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES, Spool
 from switchback.node.stream import Stats, Stream
@@ -99,7 +102,8 @@ class _Running:
         spool = Spool(new_folder(self._nursery, stream), origin, spool_bytes)
         self._callbacks = CallbackThread(on_flip) if on_flip else None
         apply = self._callbacks.apply if self._callbacks else None
-        self.stream = Stream(self._surroundings, spool, gate, self._call_soon, apply)
+        notices = RestoreNotices(self._nursery) if on_flip and isinstance(spool.folder, DiskFolder) else None
+        self.stream = Stream(self._surroundings, spool, gate, self._call_soon, apply, notices)
 
     def start(self) -> None:
         try:
@@ -113,9 +117,15 @@ class _Running:
                 )
             self.problem = f"cannot start a thread: {error}"
         else:
+            runtime.loop.call_soon_threadsafe(self._start_on_loop, runtime)
             self.runtime = runtime
-            runtime.loop.call_soon_threadsafe(self.stream.start, runtime.next_phase())
-            runtime.loop.call_soon_threadsafe(runtime.join_search, self._nursery, self._surroundings)
+
+    def _start_on_loop(self, runtime: Runtime) -> None:
+        self.runtime = runtime
+        halt_file = HaltFile(self._nursery.parent.parent)
+        self._watching = asyncio.create_task(halt_file.watch(self.stream.on_halt_file))
+        self.stream.start(runtime.next_phase())
+        runtime.join_search(self._nursery, self._surroundings)
 
     def _call_soon(self, callback: Callable[[], None]) -> None:
         if self.runtime:
@@ -142,6 +152,7 @@ class _Running:
     def _leave(self) -> None:
         if self.open and self.runtime:
             self.open = False
+            self._watching.cancel()
             self.runtime.leave_search(self._nursery)
 
 

@@ -14,16 +14,18 @@ import msgspec
 
 from switchback.clock import SECOND_US, Fix, Interval
 from switchback.node.advice import Adviser
-from switchback.node.flipper import Apply, Flipper
+from switchback.node.flipper import Apply, Flipper, without_treatments
+from switchback.node.halt_file import halted
 from switchback.node.page import Table
 from switchback.node.recorder import Recorder
 from switchback.node.request import Gate, Pin
+from switchback.node.restores import NOTICE_US, RestoreNotices
 from switchback.node.spool import Spool
-from switchback.node.stamper import Choice, Knowledge, decide
+from switchback.node.stamper import FOREVER_US, Choice, Knowledge, decide
 from switchback.node.surroundings import Surroundings
 from switchback.wire.batch import Dropped
 from switchback.wire.limits import BATCH_INTERVAL_US
-from switchback.wire.messages import Grant
+from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.stamp import Status
 
 PAGE_LASTS_US = 8 * SECOND_US
@@ -57,18 +59,23 @@ class Stream:
         gate: Gate,
         call_soon: Callable[[Callable[[], None]], object],
         apply: Apply | None = None,
+        notices: RestoreNotices | None = None,
     ) -> None:
         """Requests can begin at `gate` from now on. `call_soon` reaches the loop from a request's thread."""
         clock = surroundings.clock
         self.spool = spool
         self.recorder = Recorder(spool.new_page(0), lambda: call_soon(self.cut))
         self._gate = gate
-        self._pin = Pin((), {}, self.recorder, gate._clock)
+        self._call_soon = call_soon
+        self._notices = notices
+        self._granted: tuple[ExperimentGrant, ...] = ()
+        self._halted_here = False
+        self._pin = Pin((), {}, self.recorder, gate._clock, gate)
         self._clock = clock
         self._phase = surroundings.random.random()
         self._link = surroundings.link(spool, self, spool.origin.born_us)
         self._adviser = Adviser(self._link)
-        self._flipper = apply and Flipper(apply, lambda: self._knowledge, self._on_applied, clock)
+        self._flipper = apply and Flipper(apply, lambda: self._knowledge, self._on_applied, clock, notices)
         self._changed = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
         self._timer: asyncio.TimerHandle | None = None
@@ -116,8 +123,17 @@ class Stream:
 
     def on_grant(self, grant: Grant) -> None:
         if not self._closing:
-            now_us = self._clock.monotonic_us()
-            self._learn(self._knowledge._replace(experiments=grant.experiments, granted_us=now_us))
+            self._granted = grant.experiments
+            self._learn_grant(self._clock.monotonic_us())
+
+    def on_halt_file(self, present: bool) -> None:
+        self._halted_here = present
+        if not self._closing:
+            self._learn_grant(self._knowledge.granted_us)
+
+    def _learn_grant(self, granted_us: int) -> None:
+        experiments = halted(self._granted) if self._halted_here else self._granted
+        self._learn(self._knowledge._replace(experiments=experiments, granted_us=granted_us))
 
     def on_ack(self, next_seq: int) -> None:
         self._changed.set()
@@ -127,22 +143,22 @@ class Stream:
 
     def _learn(self, knowledge: Knowledge) -> None:
         self._knowledge = knowledge
-        self._gate._follow(partial(self._repin, knowledge))
+        self.repin = partial(self._repin, knowledge, self._flipper.mark if self._flipper else b"")
+        self._gate._follow(self.repin)
         self._changed.set()
         if self._flipper:
             self._flipper.poke()
 
-    def repin(self) -> tuple[int, Pin]:
-        return self._repin(self._knowledge)
-
-    def _repin(self, knowledge: Knowledge) -> tuple[int, Pin]:
-        decisions, until_us = decide(knowledge, self._clock.monotonic_us())
-        stamps = tuple(decision.stamp for decision in decisions.values() if decision.stamp)
-        settings = {name: decision.choice.settings for name, decision in decisions.items()}
-        pin = self._pin
-        if pin.stamps != stamps or pin.settings != settings:
-            pin = self._pin = Pin(stamps, settings, self.recorder, self._gate._clock)
-        return until_us * 1000, pin
+    def _repin(self, knowledge: Knowledge, mark: bytes) -> tuple[int, Pin]:
+        now_us, recheck_us = self._clock.monotonic_us(), FOREVER_US
+        if self._notices and self._flipper and knowledge.applied:
+            recheck_us = now_us + NOTICE_US
+            if self._notices.mark != mark:
+                knowledge = knowledge._replace(applied=without_treatments(knowledge.applied))
+                self._call_soon(self._flipper.poke)
+        decisions, until_us = decide(knowledge, now_us)
+        pin = self._pin = self._pin.under(decisions)
+        return min(until_us, recheck_us) * 1000, pin
 
     def _schedule_cut(self) -> None:
         loop = asyncio.get_running_loop()
@@ -165,6 +181,7 @@ class Stream:
         """Turn the rows so far into batches. A heartbeat is a batch even if there are none."""
         spool, recorder, progress = self.spool, self.recorder, self.spool.progress
         if progress.ended:
+            self._adviser.review_losses(recorder)
             return
         now_us = self._clock.monotonic_us()
         fix = self._knowledge.fix
@@ -184,6 +201,7 @@ class Stream:
             spool.remove_page(old_number)
         self._link.poke()
         self._adviser.review(self._pin.arms.copy(), now_us)
+        self._adviser.review_losses(recorder)
         self._changed.set()
 
     def now(self) -> Interval | None:
@@ -247,6 +265,7 @@ class Stream:
         finished = unheard_of or (sending.done() and not sending.exception())
         self.stop()
         await asyncio.wait(self._tasks)
+        self._adviser.review_losses(self.recorder)
         if finished:
             self.spool.folder.destroy()
         else:
