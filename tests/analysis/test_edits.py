@@ -8,7 +8,7 @@ from tests.analysis.test_results import answer, edited
 from tests.analysis.worlds import experiment
 
 LATENCY = {"latency_ms": Metric("lower")}
-PLAN = experiment(metrics=LATENCY | {"hit": Metric("higher")}, settles_within_us=0, seed=2)
+PLAN = experiment(metrics=LATENCY | {"hit": Metric("higher")}, settles_within_us=0)
 """Treatment lowers both by a fifth."""
 
 
@@ -21,7 +21,7 @@ PLAN = experiment(metrics=LATENCY | {"hit": Metric("higher")}, settles_within_us
     ],
 )
 def test_a_harmed_guardrail_cannot_be_edited_away(hit, note):
-    found = answer(*edited(30, replace(PLAN, metrics=LATENCY | hit), PLAN))
+    found = answer(*edited(24, replace(PLAN, metrics=LATENCY | hit), PLAN))
     assert found.verdict == "withheld" and "an edit turned it from harmful to better" in found.headline
     assert note in found.notes[0]
 
