@@ -21,6 +21,7 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
+from typing import get_args
 
 import changing_job
 import psutil
@@ -29,6 +30,8 @@ from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
+from switchback.schedule.assignment import Coin
+from switchback.schedule.experiment import DEFAULT_COIN
 
 COMMAND = [sys.executable, "-m", "switchback"]
 POLL_S = 0.1
@@ -237,8 +240,10 @@ def main() -> None:
     parser.add_argument("--cache-keys", type=int, default=5000, help="fewer settle sooner, for a low rate")
     changing = parser.add_argument_group("on a fleet that changes")
     changing.add_argument("--changing", action="store_true")
+    changing.add_argument("--day", type=int, help="seconds in the daily cycle; by default, those of the run")
     changing.add_argument("--deploys", type=int, default=3)
     changing.add_argument("--vanish", type=float, default=0.05, help="the share of the machines")
+    changing.add_argument("--coin", choices=get_args(Coin), default=DEFAULT_COIN)
     changing.add_argument("--treatment", choices=changing_job.TREATMENTS, default="lfu")
     options = parser.parse_args()
     if options.treatment != "lfu" and not options.changing:

@@ -75,6 +75,22 @@ def _plain():
     return _wrapped(WsgiMiddleware, app)
 
 
+def _plain_asgi():
+    async def app(scope, receive, send):
+        """It never listens for a client that leaves."""
+        if scope["type"] != "http":
+            return
+        _note(name := scope["path"].rpartition("/")[2])
+        await asyncio.sleep(PAUSE_S * (name == "impatient"))
+        await send({"type": "http.response.start", "status": 200, "headers": []})
+        if name in ("stream", "leave", "impatient"):
+            async for chunk in _async_chunks():
+                await send({"type": "http.response.body", "body": chunk, "more_body": True})
+        await send({"type": "http.response.body", "body": b""})
+
+    return _wrapped(AsgiMiddleware, app)
+
+
 def _flask():
     import flask
 
@@ -98,6 +114,7 @@ def _starlette():
 
     async def view(request):
         _note(name := request.path_params["name"])
+        await asyncio.sleep(PAUSE_S * (name == "impatient"))
         if name == "leave":
             await request.body()  # Raises, as the client hangs up before it has sent it.
         if name == "file":
@@ -129,5 +146,5 @@ def _django(is_async):
 
 
 if framework := os.environ.get("FRAMEWORK"):
-    makers = {"plain": _plain, "flask": _flask, "starlette": _starlette}
+    makers = {"plain": _plain, "plain-asgi": _plain_asgi, "flask": _flask, "starlette": _starlette}
     app = makers[framework]() if framework in makers else _django(framework == "django-asgi")

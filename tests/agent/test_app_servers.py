@@ -25,7 +25,7 @@ SERVERS = {
     "uwsgi": "uwsgi --module sample_apps:app --http-socket 127.0.0.1:{port}",
 }
 PAIRS = [
-    *product(("uvicorn", "hypercorn", "granian-asgi"), ("starlette", "django-asgi")),
+    *product(("uvicorn", "hypercorn", "granian-asgi"), ("plain-asgi", "starlette", "django-asgi")),
     *product(("granian-wsgi", "gunicorn", "uwsgi"), ("plain", "flask", "django-wsgi")),
 ]
 ROUTES = ("health", "whole", "stream", "file", "crash")
@@ -79,9 +79,14 @@ def test_answers_are_unchanged_and_each_request_is_measured_once(server, framewo
             client.settimeout(PAUSE_S * 3 if unsent else None)
             with contextlib.suppress(TimeoutError):
                 client.recv(1)
-        rows = until(lambda: measured(5))
+        with socket.create_connection(("127.0.0.1", port)) as client:
+            client.sendall(b"GET /impatient HTTP/1.1\r\nHost: a\r\n\r\n")
+            client.settimeout(PAUSE_S / 2)
+            with contextlib.suppress(TimeoutError):
+                client.recv(1)
+        rows = until(lambda: measured(6))
     by_route = {list(row)[-1]: row for row in rows}
     errors = {route: row["error"] for route, row in by_route.items()}
-    assert errors == {"whole": False, "stream": False, "file": False, "crash": True, "leave": False}
-    assert len(rows) == 5
+    assert errors == {route: route == "crash" for route in (*ROUTES[1:], "leave", "impatient")}
+    assert len(rows) == 6
     assert by_route["stream"]["latency_ms"] >= PAUSE_S * 1000
