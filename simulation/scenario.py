@@ -17,6 +17,7 @@ from simulation import checkers
 from simulation.clocks import EPOCH_US, true_us
 from simulation.evidence import Evidence
 from simulation.faults import Faults
+from simulation.long_storm import SMALL_LIMITS, long_storm
 from simulation.loop import running_process, simulate, virtual_loop
 from simulation.network import LONGEST_DELAY_S
 from simulation.nodes import EXPERIMENTS
@@ -26,7 +27,7 @@ from simulation.world import StuckError, World
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import DEFAULT_LEASE_US, DEFAULT_MISSING_AFTER_US, Experiment
 from switchback.server import limits
-from switchback.storage import log, repair, writer
+from switchback.storage import archive, log, repair, writer
 
 FAULTS_LAST_S = 22
 
@@ -34,32 +35,37 @@ FAULTS_LAST_S = 22
 class Result(NamedTuple):
     seed: int
     failures: dict[str, list[str]]
-    """By promise, or `progress`, or `crash` for an exception in the production code."""
+    """By promise, or `progress`, or `bounds`, or `crash` for an exception in the production code."""
     counts: Counter[str]
     fingerprint: str
     """Of the whole history."""
     trace: list[str]
 
 
-def run_seed(seed: int, *, trace: bool = False, crash_at: str | None = None) -> Result:
+def run_seed(seed: int, *, trace: bool = False, crash_at: str | None = None, long: bool = False) -> Result:
     """`crash_at` is a step at which servers keep dying, on top of the seed's own faults."""
     gc.collect()
     with patch.object(logging, "lastResort", logging.NullHandler()):  # Nodes warn while the loop unwinds.
-        return simulate(_run(seed, trace, crash_at))
+        return simulate(_run(seed, trace, crash_at, long))
 
 
-async def _run(seed: int, trace: bool, crash_at: str | None) -> Result:
+async def _run(seed: int, trace: bool, crash_at: str | None, long: bool) -> Result:
     world = World(seed, servers=(3, 3, 3, 1, 3, 3, 3, 3, 3, 5)[seed % 10])
     evidence, failures = world.evidence, {}
-    with _small_limits(world), _logs(evidence, trace):
+    with _patched(world, SMALL_LIMITS if long else _small_limits(world)), _logs(evidence, trace):
         try:
-            await _storm(world, crash_at)
-            await world.settle()
+            await (long_storm(world) if long else _storm(world, crash_at))
+            await world.all_seal()
+            if not world.install.oversized:
+                await world.settle()
         except* StuckError as stuck:
             failures["progress"] = list(map(str, stuck.exceptions))
     if errors := virtual_loop().errors:
         failures["crash"] = ["".join(traceback.format_exception(error)) for error in errors]
         errors.clear()
+    if sizes := world.install.oversized:
+        failures["bounds"] = [f"{size:,} bytes did not fit in a segment" for size in sizes]
+        return Result(seed, failures, evidence.counts, "", [])
     stored = Stored(world.install)
     failures.update(checkers.broken_promises(evidence, stored))
     _count(evidence, stored)
@@ -68,18 +74,30 @@ async def _run(seed: int, trace: bool, crash_at: str | None) -> Result:
     return Result(seed, failures, evidence.counts, fingerprint, story(evidence, stored) if trace else [])
 
 
-@contextlib.contextmanager
-def _small_limits(world: World) -> Iterator[None]:
-    """So that half a minute of light traffic reaches checkpoints, new packs, full cycles and scrubs."""
+def _small_limits(world: World) -> list[tuple[Any, str, float]]:
+    """So that half a minute of light traffic reaches checkpoints, new packs, full steps and scrubs."""
     choices: list[tuple[Any, str, list[float]]] = [
         (log, "CHAPTER_SEGMENTS", [3, 8, 20]),
         (writer, "PACK_BYTES", [32 << 10]),
         (limits, "BUDGET_BYTES", [8 << 10]),
         (repair, "MIN_SCRUB_REST_S", [5, 10, 10]),
+        (limits, "STEP_OPENS", [2]),
+        (limits, "STEP_SEALS", [1]),
+        (limits, "OPEN_SUMMARIES", [3]),
+        (limits, "ARCHIVE_MARKS", [1, 2]),
+        (limits, "ARCHIVE_ANSWERS_BYTES", [1, 100]),
+        (archive, "PAGE_MARKS", [1]),
     ]
+    return [
+        (module, name, world.random.choice([*small, getattr(module, name)]))
+        for module, name, small in choices
+    ]
+
+
+@contextlib.contextmanager
+def _patched(world: World, values: list[tuple[Any, str, float]]) -> Iterator[None]:
     with contextlib.ExitStack() as patches:
-        for module, name, values in choices:
-            value = world.random.choice([*values, getattr(module, name)])
+        for module, name, value in values:
             patches.enter_context(patch.object(module, name, value))
             world.evidence.note(f"{name} = {value}")
         yield
@@ -89,12 +107,16 @@ def _small_limits(world: World) -> Iterator[None]:
 def _logs(evidence: Evidence, wanted: bool) -> Iterator[None]:
     class Notes(logging.Handler):
         def emit(self, record: logging.LogRecord) -> None:
-            process = running_process()
-            evidence.note(f"  {process.place if process else ''}: {record.getMessage()}")
+            error = record.exc_info and record.exc_info[1]
+            if error and record.name.startswith("switchback.server"):  # It was contained, but is a bug.
+                virtual_loop().errors.append(error)
+            if wanted:
+                process = running_process()
+                evidence.note(f"  {process.place if process else ''}: {record.getMessage()}")
 
     logger = logging.getLogger("switchback")
     level = logger.level
-    logger.setLevel(logging.INFO if wanted else logging.CRITICAL)
+    logger.setLevel(logging.INFO if wanted else logging.ERROR)
     try:
         with patch.object(logger, "handlers", [Notes()]), patch.object(logger, "propagate", False):
             yield

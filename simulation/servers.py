@@ -24,6 +24,7 @@ from switchback.server.fleet_time import Reading
 from switchback.server.membership import Beat, Membership
 from switchback.storage.disks import DiskSegments
 from switchback.storage.log import HEADS, Chapter, Reports
+from switchback.storage.parts import parts_in
 from switchback.storage.segments import Peer, Ref, Shelf
 from switchback.storage.transaction import Transaction
 from switchback.storage.transport import Replica
@@ -49,6 +50,8 @@ class Install:
         self.copies_needed = min(2, servers)
         self.traps: dict[str, Callable[[Machine], None]] = {}
         """By step: what befalls the first server to reach it."""
+        self.oversized: list[int] = []
+        """The sizes of what had to be stored in parts."""
         self.damages = 0
         self.puts: dict[object, tuple[Process, int]] = {}
         """In progress, each with the count of damages when it began."""
@@ -179,6 +182,7 @@ class Server:
 
     async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
         install, key = self._install, object()
+        install.oversized += (sum(ref.size for ref in parts) for s in segments if (parts := parts_in(s)))
         if shelf == "raw":
             self._kinds = ["commit"]
             if install.traps and any(map(_is_chapter, segments)):

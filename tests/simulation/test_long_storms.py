@@ -1,0 +1,26 @@
+"""Larger fleets keep every promise through long outages, and nothing in a shard outgrows a segment."""
+
+import pytest
+
+from simulation import scenario
+from simulation.long_storm import SMALL_LIMITS
+from simulation.scenario import run_seed
+from switchback.server import limits
+
+
+@pytest.mark.parametrize("seed", range(1, 13))
+def test_every_promise_and_bound_holds(seed):
+    result = run_seed(seed, long=True)
+    assert result.failures == {}
+    assert result.counts["seals"] >= 20
+
+
+@pytest.mark.parametrize(
+    "lifted",
+    [("ARCHIVE_ANSWERS_BYTES", "MOST_ANSWERS_BYTES", "ARCHIVE_MARKS"), ("STEP_SEALS", "STEP_SEAL_BYTES")],
+    ids=["late answers stay in the checkpoint", "every due block seals in one step"],
+)
+def test_the_simulation_finds_a_missing_bound(lifted, monkeypatch):
+    kept = [limit for limit in SMALL_LIMITS if limit[1] not in lifted]
+    monkeypatch.setattr(scenario, "SMALL_LIMITS", [*kept, *((limits, name, 1 << 40) for name in lifted)])
+    assert any("bounds" in run_seed(seed, long=True).failures for seed in range(1, 30))
