@@ -16,6 +16,17 @@ class SimulatedClock:
         self.drift_ppm = drift_ppm
         self.booted_us = booted_us
 
+    def hold_back(self, span_us: int) -> None:
+        """Both clocks have stood still for this long."""
+        self.booted_us -= span_us
+        self.wall_error_us -= span_us
+
+    def slew(self, by_ppm: int) -> None:
+        """Change the monotonic clock's rate from now on."""
+        before_us = self.monotonic_us()
+        self.drift_ppm += by_ppm
+        self.booted_us += before_us - self.monotonic_us()
+
     def monotonic_us(self) -> int:
         now_us = loop_us()
         return self.booted_us + now_us + now_us * self.drift_ppm // 1_000_000

@@ -64,6 +64,17 @@ class Client:
     """An operator has asked to mark it."""
     abandoned: bool = False
     """Its process and its spool are both gone."""
+    copied_away: bool = False
+    """Another machine has had a copy of its spool."""
+    clock_lied: bool = False
+    """Its monotonic clock has been frozen or slewed."""
+    lineage: set[str] = field(default_factory=set)
+    """If its process was cloned, or is a clone: every stream id that it has had."""
+    acknowledged: list[bytes] = field(default_factory=list)
+    """The batches that its own process took to be stored."""
+
+    def owns(self, stream: str) -> bool:
+        return stream == self.stream or stream in self.lineage
 
     def see_fix(self, fix: Fix) -> None:
         self.clock_error_us = max(self.clock_error_us or 0, fix.then.high_us - fix.then.low_us)
@@ -112,8 +123,10 @@ class Evidence:
         """Bounds on the time that its node may give a measurement. None if only a wall clock can date it."""
         if served.finished_us is None or (error_us := served.client.clock_error_us) is None:
             return None
+        if served.client.clock_lied or served.client.lineage:  # A clone may date it, by its own clock.
+            return None
         if not served.knew_time:
-            if served.client.rebooted:
+            if served.client.rebooted or served.client.copied_away:
                 return None
             error_us += (true_us() - served.finished_us) * _SLACK_PPM // 1_000_000  # It was dated later.
         low_us, high_us = self.fleet_time(served.finished_us)

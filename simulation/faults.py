@@ -11,8 +11,9 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 from simulation import meta
+from simulation.clocks import true_us
 from simulation.network import EVERYONE, Side
-from simulation.nodes import Node
+from simulation.nodes import NODE_DRIFT_PPM, Node
 from simulation.servers import STEPS, Machine
 from simulation.world import World
 from switchback.clock import SECOND_US
@@ -39,7 +40,8 @@ class Faults:
         repeats = [self.echo, self.echo, self.replay]
         disks = [self.disk_loses_data, self.disk_refuses]
         nodes = [self.node_dies, self.node_pauses, self.churn, self.overflow, self.node_ails, self.mark]
-        return [*servers, *links, *repeats, *disks, *nodes]
+        machines = [self.spool_copied, self.node_cloned, self.node_frozen, self.node_slewed]
+        return [*servers, *links, *repeats, *disks, *nodes, *machines]
 
     def _note(self, name: str, detail: object = "") -> None:
         self._world.evidence.counts[name] += 1
@@ -244,6 +246,38 @@ class Faults:
             node.process.pause()
             await self._lasts(f"pause of {node.place}")
             node.process.resume()
+
+    async def spool_copied(self) -> None:
+        if node := self._node():
+            self._note("node.spool_copied", node.place)
+            if self._random.random() < 0.5:
+                self._tasks.create_task(self._cut("partition", (node.place,), ("s",)))
+                await asyncio.sleep(self._random.uniform(0, 3))
+            if node.serving:
+                await node.pass_on_copy(elsewhere=self._random.random() < 0.5)
+
+    async def node_cloned(self) -> None:
+        if (node := self._node()) and not node.folder.full:
+            self._note("node.cloned", node.place)
+            node.clone()
+
+    async def node_frozen(self) -> None:
+        if node := self._node():
+            self._note("node.frozen", node.place)
+            node.client.clock_lied, began_us = True, true_us()
+            node.process.pause()
+            await self._lasts(f"freeze of {node.place}")
+            node.clock.hold_back(true_us() - began_us)
+            node.process.resume()
+
+    async def node_slewed(self) -> None:
+        if (node := self._node()) and abs(node.clock.drift_ppm) <= NODE_DRIFT_PPM:
+            clock, by_ppm = node.clock, self._random.choice([-83_333, 83_333])
+            self._note("node.slewed", f"{node.place} by {by_ppm} ppm")
+            node.client.clock_lied = True
+            clock.slew(by_ppm)
+            await self._lasts(f"slew of {node.place}")
+            clock.slew(-by_ppm)
 
     async def churn(self) -> None:
         if node := self._node():

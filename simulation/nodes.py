@@ -1,12 +1,13 @@
 """Production streams with an application on top, which writes down all that it does and is told."""
 
 import asyncio
+import copy
 import errno
 from random import Random
 from typing import Any
 
 from simulation.clocks import SimulatedClock, true_us
-from simulation.evidence import Client, Served
+from simulation.evidence import Client, Evidence, Served
 from simulation.loop import Process
 from simulation.network import Socket
 from simulation.servers import TOKEN, Install
@@ -14,6 +15,7 @@ from switchback.clock import SECOND_US, Fix
 from switchback.node.adoption import Orphan
 from switchback.node.cutlog import Origin
 from switchback.node.folder import MemoryFolder
+from switchback.node.page import Table
 from switchback.node.proof import Proof
 from switchback.node.request import Gate, Request
 from switchback.node.spool import DEFAULT_SPOOL_BYTES, Spool
@@ -72,7 +74,8 @@ class Witness:
             messages.insert(0, network.random.choice(grants))
         for message in messages:
             if isinstance(message, Grant) and self.hears_grants:
-                client.grants.append(message)
+                if message.stream == client.stream or not client.owns(message.stream):
+                    client.grants.append(message)
             elif isinstance(message, Ack):
                 answered = [seq for seq in self._unanswered if seq < message.next_seq]
                 self._unanswered = [seq for seq in self._unanswered if seq >= message.next_seq]
@@ -92,6 +95,47 @@ class FailingFolder(MemoryFolder):
         super().append(name, data[: len(data) // 2] if self.full else data)
         if self.full:
             raise OSError(errno.ENOSPC, "No space left on device")
+
+
+class _Spool(Spool):
+    client: Client
+    evidence: Evidence
+
+    def answer(self, ack: Ack) -> None:
+        entries = [
+            entry for entry in self.backlog.entries.values() if entry.seq < ack.next_seq and entry.count
+        ]
+        batches, dropped = [self.backlog.read(entry) for entry in entries], self.dropped
+        super().answer(ack)
+        if self.dropped == dropped:
+            self.client.acknowledged += filter(None, batches)
+
+    def restart(self, stream: str, now_us: int) -> None:
+        super().restart(stream, now_us)
+        _renamed(self.client, stream, self.evidence)
+
+
+def _renamed(client: Client, stream: str, evidence: Evidence) -> None:
+    assert client.lineage, f"{client.name} gave up its stream, and has no clone"
+    evidence.counts["node.restarted_stream"] += 1
+    evidence.note(f"{client.name} goes on as stream {stream[:8]}")
+    client.stream = stream
+    client.lineage.add(stream)
+    _share(client, evidence)
+
+
+def _share(client: Client, evidence: Evidence) -> None:
+    """Nobody may be left to close a stream that has had two processes, so an operator may mark it gone."""
+    evidence.clients = {**evidence.clients, client.name: client}  # Others may be going through the old one.
+    evidence.clients[client.stream] = Client(
+        client.stream, client.name, client.cluster, client.born_us, abandoned=True, lineage={client.stream}
+    )
+
+
+def _copy_of(folder: MemoryFolder) -> FailingFolder:
+    copied = FailingFolder()
+    copied.files = {name: bytearray(file) for name, file in folder.files.items()}
+    return copied
 
 
 class _Stream(Stream):
@@ -120,6 +164,7 @@ class Node:
         cache: bool = False,
         spool_bytes: int = DEFAULT_SPOOL_BYTES,
         rate: float = 5.0,
+        clone_of: "Node | None" = None,
     ) -> None:
         self.install = install
         self.random = random = Random(install.random.getrandbits(64))
@@ -130,7 +175,7 @@ class Node:
         """What it sent on its last connection."""
         self.place = f"{cluster}/{name}"
         self.process = Process(self.place)
-        self.clock = self._boot()
+        self.clock: SimulatedClock = copy.copy(clone_of.clock) if clone_of else self._boot()
         self.folder = FailingFolder()
         self.in_force: dict[str, Any] | None = {} if cache else None
         self.flips_fail = False
@@ -142,7 +187,10 @@ class Node:
         now_us = self.clock.monotonic_us()
         role: Any = "cache" if cache else "app"
         origin = Origin(self.client.stream, name, role, "boot-1", now_us, self.clock.wall_us() - now_us)
-        self.spool = Spool(self.folder, origin, spool_bytes)
+        spool = _Spool(self.folder, origin, spool_bytes)
+        spool.client, spool.evidence = self.client, install.evidence
+        self.spool: Spool = spool
+        self._rate = rate
         self.stream = _Stream(
             self._surroundings(),
             self.spool,
@@ -151,6 +199,8 @@ class Node:
             self._apply if cache else None,
         )
         self.stream.client = install.evidence.clients[self.client.stream] = self.client
+        if clone_of:
+            self._take_memory_of(clone_of)
         self.process.run(self.stream.start)
         for task in self.stream._tasks:
             self.process.watch(task)
@@ -158,6 +208,66 @@ class Node:
             self.process.start(self._serve(rate))
         fleet.append(self)
         install.evidence.note(f"{self.place} starts stream {self.client.stream[:8]} as {role}")
+
+    def clone(self) -> "Node":
+        """A snapshot of its machine is resumed beside it."""
+        return Node(self.install, self._fleet, self.client.cluster, rate=self._rate, clone_of=self)
+
+    def _take_memory_of(self, other: "Node") -> None:
+        spool, link, evidence = self.spool, self.stream._link, self.install.evidence
+        page = spool.progress.page, spool.progress.read_bytes
+        self.folder.files = {
+            name: file for name, file in self.folder.files.items() if name.startswith("page")
+        }
+        self.folder.files |= {
+            name: file for name, file in _copy_of(other.folder).files.items() if "cuts" in name
+        }
+        spool.backlog = copy.deepcopy(other.spool.backlog, {id(other.folder): self.folder})
+        spool.origin, spool.progress = other.spool.origin, copy.copy(other.spool.progress)
+        spool.progress.page, spool.progress.read_bytes = page
+        link.born_us, link.acked_seq = other.stream._link.born_us, other.stream._link.acked_seq
+        link.grant, link.introduced = other.stream._link.grant, True
+        if fix := other.stream._link.fix:
+            link.fix = fix
+        self.stream._learn(other.stream._knowledge._replace(applied=None))
+        uncut = Table()
+        for each in other.stream.recorder._pages():
+            each.read_into(uncut, consume=False)
+        for shape, rows in uncut.items():
+            for at in range(0, len(rows), shape.words * 8):
+                self.stream.recorder.append(shape, bytes(rows[at + 8 : at + shape.words * 8]))
+        spool.log([])
+        del evidence.clients[self.client.stream]
+        other.client.lineage.add(other.client.stream)
+        self.grants += other.grants
+        self.client.stream, self.client.lineage = other.client.stream, set(other.client.lineage)
+        self.client.clock_error_us, self.client.clock_lied = (
+            other.client.clock_error_us,
+            other.client.clock_lied,
+        )
+        _share(other.client, evidence)
+        _share(self.client, evidence)
+
+    async def pass_on_copy(self, elsewhere: bool) -> None:
+        """A node starts on a copy of its spool, on this machine or another. That one is never cut off alone."""
+        process = Process(f"{self.client.cluster}/copy")
+        self.client.copied_away |= elsewhere
+
+        async def connect(address: str) -> Socket:
+            return await self.install.network.connect(process, address)
+
+        async def finish() -> None:
+            surroundings = self._surroundings()._replace(open_connection=connect, clock=clock)
+            orphan = _Orphan(
+                surroundings, folder, self.client.stream, "other" if elsewhere else "boot-1", Proof.NONE
+            )
+            orphan.client = self.client
+            await orphan.finish()
+
+        folder, clock = _copy_of(self.folder), self._boot() if elsewhere else copy.copy(self.clock)
+        process.watch(task := process.spawn(finish()))
+        await asyncio.wait([task], timeout=20)
+        process.kill()
 
     def peer(self) -> "Node":
         return self.random.choice(self._fleet)
@@ -253,12 +363,18 @@ class Node:
             proof = Proof.REBOOTED if self.client.rebooted else Proof.DIED
             orphan = _Orphan(self._surroundings(), folder, self.client.stream, boot, proof)
             self.spool, orphan.client = orphan.spool, self.client
+            restart = orphan.spool.restart
+
+            def restarted(stream: str, now_us: int) -> None:
+                restart(stream, now_us)
+                _renamed(self.client, stream, self.install.evidence)
+
+            orphan.spool.restart = restarted  # type: ignore[method-assign]
             await orphan.finish()
             self.finished = True
             self.process.kill()
 
-        folder = FailingFolder()
-        folder.files = {name: bytearray(file) for name, file in self.folder.files.items()}
+        folder = _copy_of(self.folder)
         self.folder, self.process = folder, Process(self.place)
         self.process.start(finish())
 

@@ -7,7 +7,7 @@ from simulation.rawlog import Stored
 from simulation.story import seconds
 from switchback.clock import Interval
 from switchback.wire.messages import ExperimentGrant
-from switchback.wire.stamp import Stamp, Status
+from switchback.wire.stamp import Stamp, Status, stamp_for
 
 
 def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
@@ -26,16 +26,37 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
         for name, arm in served.arms.items():
             if arm != "control" and name not in confirmed:
                 yield f"{who} ran {arm} for {name} unconfirmed: {served.first_stamps}"
-        for name, stamp in confirmed.items():
+        for name, stamp in confirmed.items() if not served.client.clock_lied else ():
             if not any(_confirms(grant, stamp, now) for grant in _newest_grants(served, name)):
                 yield f"{who} claims {stamp}, which no grant that it held confirms"
             if now.low_us > leases_end_us.get(name, now.low_us):
                 yield f"{who} claims {stamp}, more than a lease after the halt"
+    yield from _included_in_time(evidence, stored)
+
+
+def _included_in_time(evidence: Evidence, stored: Stored) -> Iterator[str]:
+    """A node cannot know at once that its clock lies. What it then confirms must reach no other block's sum."""
+    for log in stored.logs.values() if evidence.time_was_steady else ():
+        for seal in log.seals:
+            plan, (opened, sealed) = seal.plan, log.span_of(seal)
+            for row in log.rows:
+                served, stamp = evidence.requests[row.n], stamp_for(plan.experiment, row.stamps)
+                if (
+                    stamp
+                    and (stamp.status, stamp.block, row.clock_in_doubt)
+                    == (Status.CONFIRMED, plan.block, False)
+                    and plan.start_us <= row.time_us < plan.end_us
+                    and opened < row.position < sealed
+                ):
+                    low_us, high_us = evidence.fleet_time(served.finished_us or 0)
+                    error_us = served.client.clock_error_us or 0
+                    if high_us + error_us < plan.start_us or low_us - error_us >= plan.end_us:
+                        yield f"measurement {row.n} finished at {seconds(served.finished_us)}, but is in {stamp}"
 
 
 def _newest_grants(served: Served, name: str) -> Iterator[ExperimentGrant]:
     client = served.client
-    held = [grant for grant in client.grants[: served.grants_seen] if grant.stream == client.stream]
+    held = [grant for grant in client.grants[: served.grants_seen] if client.owns(grant.stream)]
     revision = max((grant.revision for grant in held), default=0)
     for grant in held:
         if grant.revision == revision:

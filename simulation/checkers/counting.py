@@ -35,8 +35,11 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
             noted[note.stream, note.experiment, note.block] += note.count
         if noted != Counter((row.stream, seal.plan.experiment, seal.plan.block) for row, seal in late):
             yield f"the late notes of {cluster} are not the measurements that came after their seals"
+        batches = {data for _, _, data in log.batches}
         for client in evidence.clients.values():
-            if client.cluster == cluster:
+            if client.cluster == cluster and not batches.issuperset(client.acknowledged):
+                yield f"{client.name} counts a batch as acknowledged that is not logged"
+            if client.cluster == cluster and not client.lineage:
                 yield from _answers(client, log, [pair for pair in late if pair[0].stream == client.stream])
 
 

@@ -12,10 +12,8 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
         for row in log.rows:
             served = evidence.requests[row.n]
             who = f"measurement {row.n} of {served.client.name}"
-            if (cluster, row.stream, row.value) != (
-                served.client.cluster,
-                served.client.stream,
-                served.value,
+            if (cluster, row.value) != (served.client.cluster, served.value) or not served.client.owns(
+                row.stream
             ):
                 yield f"{who} is stored with another cluster, stream or value"
             if row.stamps != served.stamps:

@@ -19,7 +19,8 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
             yield f"{_name(seal)} is no longer what a reader saw at {seconds(at_us)}"
     recorded: defaultdict[str, list[tuple[int, Served]]] = defaultdict(list)
     for n, served in enumerate(evidence.requests):
-        if served.finished_us is not None:
+        # A clone declares what it gives up under its new id, which may not have been on the roster yet.
+        if served.finished_us is not None and not served.client.lineage:
             recorded[served.client.stream].append((n, served))
     for cluster, log in stored.logs.items():
         for name, times in Counter(map(_name, log.seals)).items():
@@ -56,7 +57,7 @@ def _complete(
     roster = {member.stream for member in seal.roster}
     until_us: dict[str, float] = {}
     for record, at_us, _ in log.records[:sealed]:
-        if isinstance(record, Join):
+        if isinstance(record, Join) and not record.courier:
             until_us[record.stream] = math.inf
         elif isinstance(record, Mark) and record.gone:
             until_us[record.stream] = at_us
@@ -87,7 +88,9 @@ def _justified(evidence: Evidence, log: Log, seal: Seal) -> Iterator[str]:
     """Only an operator or a long silence makes a stream missing."""
     _, sealed = log.span_of(seal)
     for gap in seal.missing:
-        if gap.reason == "operator" and not evidence.clients[gap.stream].marked:
+        if gap.reason == "operator" and not any(
+            c.marked and c.owns(gap.stream) for c in evidence.clients.values()
+        ):
             yield f"it says that an operator marked {gap.node}"
         if gap.reason == "silent" and sealed < len(log.records):
             heard = [position for position, batch, _ in log.batches if batch.stream == gap.stream]
@@ -96,6 +99,7 @@ def _justified(evidence: Evidence, log: Log, seal: Seal) -> Iterator[str]:
                 for at, (r, _, _) in enumerate(log.records)
                 if isinstance(r, Join) and r.stream == gap.stream
             ]
+            heard = [at for at in heard if not getattr(log.records[at].record, "courier", False)]
             heard_us = log.records[max(position for position in heard if position < sealed)].at_us
             silence_us = evidence.fleet_time(log.records[sealed].committed_us).high_us - heard_us
             if silence_us + evidence.time_spread_us < seal.plan.missing_after_us:

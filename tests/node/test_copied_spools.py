@@ -1,0 +1,192 @@
+"""Real processes and folders: what a lock proves, and what a machine's spools may take."""
+
+import asyncio
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+import pytest
+
+import switchback
+from switchback.node import folder as folders
+from switchback.node import nursery, proof
+from switchback.node.folder import DiskFolder
+from switchback.node.usage import Usage
+from switchback.wire.messages import Close
+from tests.node.processes import python, run
+from tests.waiting import until
+
+# The stand-in server loses answers, so the first ten stay in the log. The next five are only in the page.
+KILLED = """
+node = switchback.connect("cache-01")
+assert node.wait_ready(90)
+for number in range(15):
+    node.begin().record(n=number)
+    if number == 9:
+        node.flush(0.1)
+        node._running.runtime.loop.call_soon_threadsafe(node._running.stream.stop)
+        time.sleep(0.2)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+@pytest.fixture
+def orphan(platform, spools):
+    run(KILLED, returncode=-signal.SIGKILL)
+    (stream,) = platform.streams.values()
+    (path,) = spools.glob("*/*/*")
+    return stream, path
+
+
+def files_of(path):
+    return {file.name: file.read_bytes() for file in path.iterdir()}
+
+
+def pretend_another_boot(path, hardware):
+    (marker,) = path.glob("home-*")
+    _, _, ours, device, inode = marker.name.split("-")
+    marker.rename(path / f"home-0123-{ours if hardware == 'same' else 'abcd'}-{device}-{inode}")
+
+
+def test_a_copy_does_not_speak_for_a_live_stream(one_server, spools, tmp_path):
+    program = """
+        node = switchback.connect("cache-01")
+        assert node.wait_ready(90)
+        for count in map(int, sys.stdin):
+            for _ in range(count):
+                node.begin().record(n=1)
+            print(node.flush(60) if count == 1 else "recorded", node.stats().acknowledged, flush=True)
+    """
+    with subprocess.Popen(python(program), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as original:
+
+        def record(count):
+            print(count, file=original.stdin, flush=True)
+            return original.stdout.readline().split()
+
+        record(974)
+        original.send_signal(signal.SIGSTOP)
+        shutil.copytree(spools, tmp_path / "image")
+        (copy,) = (tmp_path / "image").glob("*/*/*")
+        try:
+            with switchback.connect("cache-01", spool_dir=tmp_path / "image"):
+                until(lambda: not copy.exists())
+        finally:
+            original.send_signal(signal.SIGCONT)
+        assert record(1) == ["True", "975"]
+        original.stdin.close()
+
+
+def test_a_copy_passes_on_only_what_was_cut_and_closes_nothing(platform, orphan, spools, tmp_path):
+    stream, path = orphan
+    stream.next_seq, stream.watermark_us, stream.rows = 0, 0, []
+    shutil.copytree(spools, tmp_path / "image")
+    with switchback.connect("cache-01", spool_dir=tmp_path / "image"):
+        until(lambda: not list((tmp_path / "image").glob(f"*/*/{path.name}")))
+    assert (platform.values(), stream.close) == (list(range(10)), None)
+    with switchback.connect("cache-01"):
+        assert until(lambda: stream.close) == Close()
+    assert platform.values() == list(range(15))
+
+
+def test_a_spool_that_another_machine_may_be_using_is_only_read(platform, orphan, monkeypatch):
+    stream, path = orphan
+    stream.next_seq, stream.watermark_us, stream.rows = 0, 0, []
+    pretend_another_boot(path, "other")
+    monkeypatch.setattr(proof, "_LOCAL_FILE_SYSTEMS", set())
+    monkeypatch.setattr(nursery, "IN_USE_S", 1)
+    before = files_of(path)
+    with switchback.connect("cache-01"):
+        until(lambda: len(platform.values()) == 10)
+        until(lambda: all(s.hung_up for s in platform.sessions if s.stream is stream))
+    assert (files_of(path), stream.close) == (before, None)
+
+
+@pytest.mark.skipif(not proof.hardware_id(), reason="this process can see no hardware")
+def test_after_a_reboot_of_the_same_machine_the_stream_is_closed(platform, orphan):
+    stream, path = orphan
+    pretend_another_boot(path, "same")
+    with switchback.connect("cache-01"):
+        until(lambda: stream.close and not path.exists())
+
+
+def test_a_spool_without_a_marker_is_finished_in_the_boot_that_wrote_it(platform, orphan):
+    stream, path = orphan
+    next(path.glob("home-*")).unlink()
+    with switchback.connect("cache-01"):
+        assert until(lambda: stream.close) == Close()
+    assert platform.values() == list(range(15))
+
+
+def test_a_spool_that_cannot_be_read_holds_up_no_other(platform, orphan, monkeypatch):
+    stream, _ = orphan
+    real, calls = nursery.Orphan, []
+
+    def fails_once(*arguments):
+        calls.append(arguments)
+        return real(*arguments) if len(calls) > 1 else [].pop()
+
+    monkeypatch.setattr(nursery, "Orphan", fails_once)
+    with switchback.connect("cache-01"):
+        assert until(lambda: stream.close) == Close()
+
+
+def test_a_child_forked_while_a_folder_is_opened_does_not_keep_its_lock(tmp_path, monkeypatch):
+    opened, real_flock = threading.Event(), folders.fcntl.flock
+    path, made = tmp_path / "a" / "b" / "c", []
+    path.mkdir(parents=True)
+
+    def slow_flock(*arguments):
+        opened.set()
+        time.sleep(0.2)
+        real_flock(*arguments)
+
+    monkeypatch.setattr(folders.fcntl, "flock", slow_flock)
+    thread = threading.Thread(target=lambda: made.append(DiskFolder(path)))
+    thread.start()
+    opened.wait()
+    if not (child := os.fork()):
+        time.sleep(60)
+        os._exit(0)
+    try:
+        thread.join()
+        made[0].release()
+        DiskFolder(path).release()
+    finally:
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
+
+
+def disk_used(spools):
+    return sum(file.stat().st_size for file in spools.rglob("*") if file.is_file())
+
+
+def test_all_the_spools_of_a_machine_share_one_bound(platform, spools):
+    platform.lose_answers, limit_bytes = True, 4 << 20
+    program = f"""
+        import random
+        node = switchback.connect("cache-%d" % os.getpid(), spool_bytes={limit_bytes})
+        for _ in range(20):
+            for _ in range(4000):
+                node.begin().record(n=random.random(), m=random.random())
+            node.flush(0)
+        os.kill(os.getpid(), signal.SIGKILL)
+    """
+    for _ in range(6):
+        run(program, returncode=-signal.SIGKILL)
+    (root,) = spools.iterdir()
+    assert limit_bytes * 0.8 < disk_used(spools) <= Usage(root).read_bytes() + 100 <= limit_bytes * 1.02
+
+
+def test_a_recount_mends_the_usage_and_clears_folders_that_hold_nothing(tmp_path):
+    root = tmp_path / "root"
+    kept, emptied = (nursery.new_folder(root / "a", digit * 32) for digit in "01")
+    kept.append("cuts-0000000000", bytes(10_000))
+    for folder in (kept, emptied):
+        folder.release()
+        os.utime(folder.path, (0, 0))
+    Usage(root).add(1 << 30)
+    asyncio.run(nursery._recount(root))
+    assert (Usage(root).read_bytes(), list(root.glob("a/*"))) == (4 * 4096, [kept.path])
