@@ -249,7 +249,7 @@ class Node:
         _share(self.client, evidence)
 
     async def pass_on_copy(self, elsewhere: bool) -> None:
-        """A node starts on a copy of its spool, on this machine or another. That one is never cut off alone."""
+        """A node starts on a copy of its spool, on this machine or another."""
         process = Process(f"{self.client.cluster}/copy")
         self.client.copied_away |= elsewhere
 

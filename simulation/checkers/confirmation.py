@@ -35,7 +35,7 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
 
 
 def _included_in_time(evidence: Evidence, stored: Stored) -> Iterator[str]:
-    """A node cannot know at once that its clock lies. What it then confirms must reach no other block's sum."""
+    """What a node confirms while its clock lies must reach no other block's sum."""
     for log in stored.logs.values() if evidence.time_was_steady else ():
         for seal in log.seals:
             plan, (opened, sealed) = seal.plan, log.span_of(seal)
@@ -51,7 +51,7 @@ def _included_in_time(evidence: Evidence, stored: Stored) -> Iterator[str]:
                     low_us, high_us = evidence.fleet_time(served.finished_us or 0)
                     error_us = served.client.clock_error_us or 0
                     if high_us + error_us < plan.start_us or low_us - error_us >= plan.end_us:
-                        yield f"measurement {row.n} finished at {seconds(served.finished_us)}, but is in {stamp}"
+                        yield f"measurement {row.n} finished at {seconds(served.finished_us)}, not in {stamp}"
 
 
 def _newest_grants(served: Served, name: str) -> Iterator[ExperimentGrant]:

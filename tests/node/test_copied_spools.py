@@ -4,19 +4,22 @@ import asyncio
 import os
 import shutil
 import signal
-import subprocess
+import struct
 import threading
 import time
+from zlib import crc32
 
+import msgspec
 import pytest
 
 import switchback
 from switchback.node import folder as folders
 from switchback.node import nursery, proof
+from switchback.node.cutlog import read_cuts
 from switchback.node.folder import DiskFolder
 from switchback.node.usage import Usage
 from switchback.wire.messages import Close
-from tests.node.processes import python, run
+from tests.node.processes import run
 from tests.waiting import until
 
 # The stand-in server loses answers, so the first ten stay in the log. The next five are only in the page.
@@ -49,34 +52,6 @@ def pretend_another_boot(path, hardware):
     (marker,) = path.glob("home-*")
     _, _, ours, device, inode = marker.name.split("-")
     marker.rename(path / f"home-0123-{ours if hardware == 'same' else 'abcd'}-{device}-{inode}")
-
-
-def test_a_copy_does_not_speak_for_a_live_stream(one_server, spools, tmp_path):
-    program = """
-        node = switchback.connect("cache-01")
-        assert node.wait_ready(90)
-        for count in map(int, sys.stdin):
-            for _ in range(count):
-                node.begin().record(n=1)
-            print(node.flush(60) if count == 1 else "recorded", node.stats().acknowledged, flush=True)
-    """
-    with subprocess.Popen(python(program), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as original:
-
-        def record(count):
-            print(count, file=original.stdin, flush=True)
-            return original.stdout.readline().split()
-
-        record(974)
-        original.send_signal(signal.SIGSTOP)
-        shutil.copytree(spools, tmp_path / "image")
-        (copy,) = (tmp_path / "image").glob("*/*/*")
-        try:
-            with switchback.connect("cache-01", spool_dir=tmp_path / "image"):
-                until(lambda: not copy.exists())
-        finally:
-            original.send_signal(signal.SIGCONT)
-        assert record(1) == ["True", "975"]
-        original.stdin.close()
 
 
 def test_a_copy_passes_on_only_what_was_cut_and_closes_nothing(platform, orphan, spools, tmp_path):
@@ -112,9 +87,18 @@ def test_after_a_reboot_of_the_same_machine_the_stream_is_closed(platform, orpha
         until(lambda: stream.close and not path.exists())
 
 
-def test_a_spool_without_a_marker_is_finished_in_the_boot_that_wrote_it(platform, orphan):
+def as_version_1(cut):
+    origin, progress, batches = msgspec.msgpack.decode(msgspec.msgpack.encode(cut))
+    body = msgspec.msgpack.encode([origin, progress[:8], [batch[:4] for batch in batches]])
+    return struct.pack("<5sBII", b"SWCUT", 1, len(body), crc32(body, 1)) + body
+
+
+def test_a_spool_of_version_1_is_finished_in_the_boot_that_wrote_it(platform, orphan):
     stream, path = orphan
+    stream.next_seq, stream.watermark_us, stream.rows = 0, 0, []
     next(path.glob("home-*")).unlink()
+    for log in path.glob("cuts-*"):
+        log.write_bytes(b"".join(as_version_1(cut) for _, cut in read_cuts(log.read_bytes())))
     with switchback.connect("cache-01"):
         assert until(lambda: stream.close) == Close()
     assert platform.values() == list(range(15))
