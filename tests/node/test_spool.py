@@ -194,6 +194,16 @@ async def test_a_full_disk_loses_nothing_while_the_process_lives():
 
 
 @simulated
+async def test_a_full_disk_does_not_gain_a_file_for_each_cut():
+    with World() as world:
+        node = await world.ready_node(folder=FaultyFolder())
+        node.folder.full = True
+        world.set("dead")
+        await node.serve(100)
+        assert len(node.folder.files) <= 2
+
+
+@simulated
 async def test_a_crash_on_a_full_disk_repeats_nothing_and_says_what_may_be_lost():
     with World() as world:
         node = await world.ready_node(folder=FaultyFolder())

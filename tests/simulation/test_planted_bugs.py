@@ -5,7 +5,7 @@ import pytest
 
 from simulation.scenario import run_seed
 from switchback.ledger import ledger, roster
-from switchback.node import cutter, link, spool, stamper, stream
+from switchback.node import adoption, cutter, dating, link, spool, stamper, stream
 from switchback.schedule import changes
 from switchback.server import committer, intake
 from switchback.storage import repair, writer
@@ -137,12 +137,28 @@ def nothing_is_repaired(patch):
     patch(repair.Repair, "_refill", idle)
 
 
+def a_node_never_doubts_its_clock(patch):
+    patch(dating.Dating, "contradicted_by", lambda *_: False)
+
+
+def a_copy_of_a_spool_is_taken_for_the_spool(patch):
+    start = adoption.Orphan.__init__
+    patch(adoption.Orphan, "__init__", lambda *given: start(*given[:-1], adoption.Proof.DIED))
+
+
+def a_clone_takes_any_answer_for_its_own(patch):
+    patch(spool.Spool, "contradicts", lambda *_: False)
+
+
 BUGS = [
     ("promise 1", a_cut_uses_its_latest_stamps),
     ("promise 1", an_arm_is_confirmed_before_it_is_applied),
     ("promise 2", a_lease_never_ends),
     ("promise 2", a_stale_grant_is_believed),
     ("promise 2", a_node_guesses_within_its_clock_error),
+    ("promise 2", a_node_never_doubts_its_clock),
+    ("promise 3", a_clone_takes_any_answer_for_its_own),
+    ("crash", a_copy_of_a_spool_is_taken_for_the_spool),
     ("promise 3", a_duplicate_is_taken),
     ("promise 3", nodes_are_answered_before_the_commit),
     ("promise 3", one_sync_is_enough),

@@ -20,6 +20,8 @@ CACHED_BYTES = 256 << 10
 NAMING_BYTES = 48
 """A batch starts with its stream and its number, which is enough to find it in a record."""
 
+_IN_MEMORY = -1
+"""In place of a file's number."""
 _log = logging.getLogger("switchback")
 
 
@@ -48,13 +50,13 @@ class Backlog:
         self._newest_record_file = 0
         self._file_bytes: Counter[int] = Counter()
         self._file_entries: Counter[int] = Counter()
-        self._waiting_bytes = 0
+        self._waiting_bytes = self._unwritten_bytes = 0
         self._failing = False
 
     @property
     def room_bytes(self) -> int:
         """A short backlog can wait in memory, so other streams that fill the disk do not starve this one."""
-        room_bytes = self._limit_bytes - sum(self._file_bytes.values())
+        room_bytes = self._limit_bytes - self._unwritten_bytes - sum(self._file_bytes.values())
         return (
             room_bytes if self._waiting_bytes < CACHED_BYTES else min(room_bytes, self._folder.room_bytes())
         )
@@ -76,7 +78,7 @@ class Backlog:
 
     def add(self, cut: Cut) -> bool:
         """False if the disk did not take it."""
-        if self._failing or self._file_bytes[self._file] >= self._file_limit_bytes:
+        if self._file_bytes[self._file] >= self._file_limit_bytes:
             self._file += 1
         record = encode_cut(cut)
         try:
@@ -85,15 +87,20 @@ class Backlog:
             if not self._failing:
                 _log.warning("Cannot write the spool, so batches wait in memory only: %s", error)
             self._failing = True
-        else:
-            self._failing = False
-            self._newest_record_file = self._file
-        keep = self._failing or self._waiting_bytes + len(record) <= CACHED_BYTES
+            self._index(cut, _IN_MEMORY, 0, record, 0, keep=True)
+            self._unwritten_bytes += sum(len(batch.data) for batch in cut.batches)
+            if not self._file_bytes[self._file]:
+                with contextlib.suppress(OSError):
+                    self._folder.remove(_name(self._file))
+            self._file += 1  # That one may end in half a record.
+            return False
+        self._failing, self._newest_record_file = False, self._file
+        keep = self._waiting_bytes + len(record) <= CACHED_BYTES
         self._index(cut, self._file, 0, record, self._file_bytes[self._file], keep=keep)
         self._file_bytes[self._file] += len(record)
         if len(self._file_bytes) > 1:
             self._prune()
-        return not self._failing
+        return True
 
     def _index(self, cut: Cut, file: int, at: int, data: bytes, base_bytes: int, *, keep: bool) -> None:
         """`cut` is encoded at `at` in `data`, which lies at `base_bytes` in `file`."""
@@ -134,7 +141,10 @@ class Backlog:
         del self.entries[entry.seq]
         self._waiting_bytes -= entry.size_bytes
         self._file_entries[entry.file] -= 1
-        self._prune(entry.file)
+        if entry.file == _IN_MEMORY:
+            self._unwritten_bytes -= entry.size_bytes
+        else:
+            self._prune(entry.file)
 
     def _prune(self, *files: int) -> None:
         for file in files or list(self._file_bytes):

@@ -16,7 +16,7 @@ import msgspec
 
 from switchback.clock import DRIFT_PPM, SECOND_US, SLEW_PPM, Fix, Interval, drift_us, observe
 from switchback.node.stamper import to_next_edge_us
-from switchback.wire.batch import Group
+from switchback.wire.batch import Batch
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Status
 
@@ -39,24 +39,29 @@ class Dating(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return _gap_us(self.fix, later) > (TOLERANCE_US if self.deadline_us else 0)
 
 
-def dating_of(groups: Iterable[Group], fix: Fix, grants: Iterable[ExperimentGrant]) -> Dating | None:
-    """None if no stamp is confirmed, so that nothing in the batch can reach an estimate."""
+def dating_of(batch: Batch, fix: Fix, grants: Iterable[ExperimentGrant]) -> Dating | None:
+    """None if it confirms no stamp and vouches for no cache, so that it cannot sway an estimate."""
     by_name = {grant.name: grant for grant in grants}
-    deadlines_us = [
-        _deadline_us(group, fix, by_name.get(stamp.experiment))
-        for group in groups
+    claims = [
+        (stamp.experiment, group.first_us, group.last_us)
+        for group in batch.groups
         for stamp in group.stamps
         if stamp.status is Status.CONFIRMED
+    ]
+    if batch.cache:
+        claims += [(vouch.experiment, vouch.from_us, vouch.to_us) for vouch in batch.cache.vouches]
+    deadlines_us = [
+        _deadline_us(by_name.get(name), first_us, last_us, fix) for name, first_us, last_us in claims
     ]
     return Dating(fix, min(deadlines_us)) if deadlines_us else None
 
 
-def _deadline_us(group: Group, fix: Fix, grant: ExperimentGrant | None) -> int:
+def _deadline_us(grant: ExperimentGrant | None, first_us: int, last_us: int, fix: Fix) -> int:
     if grant is None or not fix.steady:
         return 0
-    earliest_us = group.first_us - drift_us(group.last_us - fix.then.low_us, SLEW_PPM) - EDGE_US
+    earliest_us = first_us - drift_us(last_us - fix.then.low_us, SLEW_PPM) - EDGE_US
     end_us = min(earliest_us + to_next_edge_us(grant, earliest_us), grant.expires_us) - EDGE_US
-    return min(end_us, group.last_us + ARRIVES_WITHIN_US) if group.last_us < end_us else 0
+    return min(end_us, last_us + ARRIVES_WITHIN_US) if last_us < end_us else 0
 
 
 class FixKeeper:

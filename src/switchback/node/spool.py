@@ -143,7 +143,7 @@ class Spool:
             data=msgspec.msgpack.encode(msgspec.structs.replace(decoded, follows=progress.checksum)),
             follows=progress.checksum,
             floor_us=progress.watermark_us or 0,
-            dating=progress.fix and dating_of(decoded.groups, progress.fix, self.grants),
+            dating=progress.fix and dating_of(decoded, progress.fix, self.grants),
         )
         progress.next_seq += 1
         progress.watermark_us, progress.dropped, progress.checksum = watermark_us, None, crc32(batch.data)
