@@ -130,7 +130,6 @@ DRAINING = {
     "hypercorn": ("hypercorn shop:asgi --bind 127.0.0.1:{port}", 0),
     "granian-asgi": ("granian --interface asginl --port {port} --workers 2 shop:asgi", 0),
     "granian-wsgi": ("granian --interface wsgi --port {port} --workers 2 --blocking-threads 2 shop:wsgi", 0),
-    "gunicorn-max-requests": (GUNICORN + "--max-requests 5 shop:wsgi", 0),
     **{
         f"gunicorn-{name}{preload}": (f"{GUNICORN} {preload} {options}", 0)
         for preload in ("", "--preload")
@@ -155,6 +154,17 @@ def test_sigterm_drains_and_closes_every_stream(trial, tmp_path, server):
         assert app.stop() == status
         assert draining.result() == b"sync"
         assert app.counts().total() == 20
+
+
+@pytest.mark.parametrize("preload", ["", "--preload"])
+def test_workers_that_serve_a_few_requests_each_are_confirmed(trial, tmp_path, preload):
+    with App(trial, tmp_path, f"{GUNICORN} {preload} --max-requests 10 shop:wsgi", WAIT_READY=preload) as app:
+        assert until(app.get) == b"sync"
+        assert [app.get() for _ in range(99)] == [b"sync"] * 99
+        assert app.stop() == 0
+        counts = app.counts()
+    assert counts.total() == 100
+    assert counts["excluded"] < 10  # Those at a flip.
 
 
 @pytest.mark.parametrize("wait_ready", ["", "yes"])

@@ -179,7 +179,7 @@ def test_fork_workers_of_a_preloading_gunicorn_keep_flipping(platform, tmp_path)
                     blocks[stamp.arm].add(stamp.block)
             if not stream.close and all(len(blocks[arm]) >= 2 for arm in Arm):
                 pids.append(int(stream.hello.node.rpartition(":")[2]))
-        return pids
+        return [pid for pid in pids if pid != master.pid]  # Its stream has the young workers' rows.
 
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -203,6 +203,7 @@ if not (pid := os.fork()):
     sys.exit(not node.flush(90))
 assert os.waitpid(pid, 0)[1] == 0
 """
-    result = run(CONNECT + program)
+    alone = CONNECT.replace('"cache-01"', '"cache-01", on_flip=slice')  # Its children need their own streams.
+    result = run(alone + program)
     assert "Traceback" not in result.stderr
     assert platform.values() == list(range(100))

@@ -174,6 +174,20 @@ static PyTypeObject AppenderType = {
     },
 };
 
+static PyObject *compare_and_swap(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer memory;
+    Py_ssize_t at;
+    long long expected, next;
+    if (!PyArg_ParseTuple(args, "w*nLL", &memory, &at, &expected, &next)) {
+        return NULL;
+    }
+    bool inside = at >= 0 && at <= memory.len - WORD_BYTES && ((uintptr_t)memory.buf + (uintptr_t)at) % sizeof(Word) == 0;
+    bool swapped = inside && __atomic_compare_exchange_n((long long *)((char *)memory.buf + at), &expected, next, false,
+                                                         __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
+    PyBuffer_Release(&memory);
+    return inside ? PyBool_FromLong(swapped) : PyErr_Format(PyExc_ValueError, "no aligned word is at %zd", at);
+}
+
 /* PinBase. Its fields are set when it is made and never change, so whoever owns a pin may borrow them. */
 
 typedef struct {
@@ -571,7 +585,11 @@ static PyTypeObject GateType = {
 };
 
 PyMODINIT_FUNC PyInit__request(void) {
-    static PyMethodDef methods[] = {{"call_after_fork", call_after_fork, METH_O, NULL}, {0}};
+    static PyMethodDef methods[] = {
+        {"call_after_fork", call_after_fork, METH_O, NULL},
+        {"compare_and_swap", compare_and_swap, METH_VARARGS, NULL},
+        {0},
+    };
     static PyModuleDef definition = {
         PyModuleDef_HEAD_INIT, .m_name = "switchback.node._request", .m_size = -1, .m_methods = methods};
     PyObject *module = PyModule_Create(&definition);

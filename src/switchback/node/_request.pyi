@@ -10,6 +10,9 @@ _Clock: TypeAlias = int | Callable[[], int]
 def call_after_fork(callback: Callable[[], None], /) -> None:
     """In a forked child, the first `begin` or `record` calls this first, whoever forked."""
 
+def compare_and_swap(memory: mmap.mmap, at_bytes: int, expected: int, new: int, /) -> bool:
+    """Replace an aligned word if it is `expected`, as one step for every process that shares the memory."""
+
 @final
 class Appender:
     """Appends to `memory`, which cannot be closed until this is sealed or gone."""

@@ -16,6 +16,7 @@ from switchback.node.folder import UNLIMITED_BYTES, BorrowedFolder, Folder
 from switchback.node.link import Sender
 from switchback.node.page import HEADER_BYTES, Table, recover_page
 from switchback.node.proof import Proof
+from switchback.node.slots import SLOTS_NAME, Slots
 from switchback.node.spool import Spool, page_name
 from switchback.node.surroundings import Surroundings
 from switchback.wire.messages import Grant
@@ -101,7 +102,15 @@ class Orphan:
                 if data.strip(b"\0"):
                     whole &= recover_page(data, HEADER_BYTES, table)
         except OSError:
-            return False
+            whole = False
+        try:
+            if (
+                SLOTS_NAME in folder.names()
+            ):  # Children may be alive, so their slots are sealed and not just read.
+                with folder.map_existing(SLOTS_NAME) as memory:
+                    whole &= Slots(memory).take(table, progress.child_cuts, last=True)[1]
+        except (OSError, ValueError):
+            whole = False
         # A row's time is its last word, so one that the kill cut short has none.
         earliest_us = max(1, self.spool.origin.born_us - FIRST_ROW_US)
         return not keep_between(table, earliest_us, self._clock.monotonic_us() + 1) and whole

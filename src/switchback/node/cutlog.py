@@ -64,6 +64,8 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
     """The oldest under which the rows that are not yet cut were stamped."""
     shared_until_us: Count = 0
     """A clone of this process may have the rows from before this too. On the monotonic clock."""
+    child_cuts: Count = 0
+    """How many cuts have taken rows from the slots of forked children."""
 
 
 class SpooledBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):

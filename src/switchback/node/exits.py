@@ -26,6 +26,7 @@ from switchback.node import _process
 POLITE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 DEADLINE_S = 3
 """A signal takes effect after this long even if the streams have not closed, as when C code keeps the GIL."""
+_LOCKING_MODULES = ("switchback.node.recorder", "switchback.node.child")
 
 
 class ExitWatch:
@@ -89,7 +90,7 @@ def _delay_default(number: int) -> None:
 def _stop_main_thread() -> None:
     """A thread inside the recorder may hold a lock that closing needs. It stops at its next `record`."""
     frame = inspect.currentframe()
-    while frame and frame.f_globals.get("__name__") != "switchback.node.recorder":
+    while frame and frame.f_globals.get("__name__") not in _LOCKING_MODULES:
         frame = frame.f_back
     if not frame:
         _process.stop_if_dying()

@@ -42,6 +42,9 @@ class Folder(Protocol):
     def map(self, name: str, size_bytes: int) -> mmap.mmap:
         """A new file of zeros, with its space reserved."""
 
+    def map_existing(self, name: str) -> mmap.mmap:
+        """Raises ValueError if the file is empty."""
+
     def remove(self, name: str) -> None: ...
 
     def release(self) -> None:
@@ -74,6 +77,11 @@ class MemoryFolder:
 
     def map(self, name: str, size_bytes: int) -> mmap.mmap:
         memory = self.files[name] = anonymous_memory(size_bytes)
+        return memory
+
+    def map_existing(self, name: str) -> mmap.mmap:
+        memory = anonymous_memory(len(data := self.read(name)))
+        memory.write(data)
         return memory
 
     def remove(self, name: str) -> None:
@@ -185,6 +193,10 @@ class DiskFolder:
             raise
         finally:
             os.close(descriptor)
+
+    def map_existing(self, name: str) -> mmap.mmap:
+        with open(name, "r+b", opener=self._open) as file:
+            return mmap.mmap(file.fileno(), 0)
 
     def remove(self, name: str) -> None:
         if self._appending and self._appending[0] == name:

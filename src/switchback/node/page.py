@@ -59,6 +59,14 @@ def anonymous_memory(size_bytes: int) -> mmap.mmap:
     return mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
 
 
+def definition(number: int, shape: Shape) -> tuple[bytes, bytes]:
+    """The entry that defines a shape, and the tag that starts each of its rows."""
+    body = msgspec.msgpack.encode(shape)
+    padded = body + bytes(-len(body) % WORD_BYTES)
+    entry = _DEFINITION.pack(2 + len(padded) // WORD_BYTES, number, len(body)) + padded
+    return entry, _TAG.pack(number << 32 | shape.words)
+
+
 class Page:
     def __init__(self, memory: mmap.mmap) -> None:
         self.memory = memory
@@ -76,11 +84,9 @@ class Page:
         return self._writers[shape]
 
     def _define(self, shape: Shape) -> Writer:
-        number = next(self._numbers)
-        body = msgspec.msgpack.encode(shape)
-        padded = body + bytes(-len(body) % WORD_BYTES)
-        self._appender.write(_DEFINITION.pack(2 + len(padded) // WORD_BYTES, number, len(body)) + padded)
-        return self._appender, _TAG.pack(number << 32 | shape.words)
+        entry, tag = definition(next(self._numbers), shape)
+        self._appender.write(entry)
+        return self._appender, tag
 
     @property
     def written_bytes(self) -> int:

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import sys
+from pathlib import Path
 from typing import Protocol
 
 from switchback.node import _process, _request, unpatched
@@ -14,17 +15,21 @@ from switchback.node.runtime import Runtime
 EXIT_TIMEOUT_S = 2.0
 FORK_WAIT_S = 0.25
 
+_FORKED_WITHOUT_EXEC = 0x40
 _log = logging.getLogger("switchback")
 
 
 class OpenNode(Protocol):
+    def _expect_children(self) -> None:
+        """Before a fork, while the background thread stands still."""
+
     def _disown(self) -> None:
         """In a forked child: leave the parent's stream to the parent."""
 
     def _start_for_exit(self) -> None:
         """Get a thread, if the node has measurements and has had none so far."""
 
-    async def _close_stream(self, timeout_s: float | None) -> bool: ...
+    async def _close_stream(self, timeout_s: float | None, *, at_exit: bool = False) -> bool: ...
 
 
 class NodeProcess:
@@ -43,11 +48,15 @@ class NodeProcess:
     def _begin(self) -> None:
         self.lock = unpatched.RLock()
         self.nodes: set[OpenNode] = set()
-        """Those with an open stream in this process."""
+        """Those with an open stream in this process, or with their parent's."""
         self._pid = os.getpid()
         self._runtime: Runtime | None = None
         self._paused: dict[int, Runtime] = {}
         """By the thread that is forking."""
+
+    @property
+    def has_runtime(self) -> bool:
+        return self._runtime is not None
 
     def runtime(self) -> Runtime:
         """Raises OSError or RuntimeError if the process is out of file descriptors or threads."""
@@ -62,6 +71,8 @@ class NodeProcess:
         _process.note_python_fork()
         if self._runtime and self._runtime.busy.acquire(timeout=FORK_WAIT_S):
             self._paused[unpatched.get_ident()] = self._runtime
+            for node in list(self.nodes):
+                node._expect_children()
 
     def _after_fork_in_parent(self) -> None:
         if runtime := self._paused.pop(unpatched.get_ident(), None):
@@ -80,7 +91,7 @@ class NodeProcess:
             node._disown()
 
     async def _close_nodes(self) -> None:
-        await asyncio.gather(*(node._close_stream(EXIT_TIMEOUT_S) for node in list(self.nodes)))
+        await asyncio.gather(*(node._close_stream(EXIT_TIMEOUT_S, at_exit=True) for node in list(self.nodes)))
 
     async def _on_signal(self) -> None:
         try:
@@ -95,6 +106,15 @@ class NodeProcess:
         if self._runtime and self.nodes:
             with contextlib.suppress(TimeoutError):
                 self._runtime.run(self._close_nodes(), 2 * EXIT_TIMEOUT_S)
+
+
+def is_forked_worker() -> bool:
+    """Whether this process was forked and has run no program since. Only Linux tells."""
+    try:
+        flags = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[6])
+    except OSError:
+        return False
+    return bool(flags & _FORKED_WITHOUT_EXEC)
 
 
 def _prepare_uwsgi() -> None:

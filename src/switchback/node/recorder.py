@@ -6,6 +6,7 @@ a pointer or to append, never over I/O.
 
 import contextlib
 from collections.abc import Callable
+from typing import Protocol
 
 from switchback.node import unpatched
 from switchback.node._process import stop_if_dying
@@ -17,11 +18,19 @@ BURST_BYTES = 128 << 10
 """A page is replaced while it still has this much room, or a quarter of its size if that is more."""
 
 
+class RowSink(Protocol):
+    """A recorder, or in a forked child the way to its parent's stream."""
+
+    non_numbers: set[str]
+
+    def append(self, shape: Shape, row: bytes) -> Writer | None: ...
+
+
 class Recorder:
     def __init__(self, page: Page, on_full: Callable[[], object]) -> None:
         """`on_full` is called on a request's thread, to ask for an early cut or a warning."""
         self.page = page
-        self.heir: Callable[[], Recorder] | None = None
+        self.heir: Callable[[], RowSink] | None = None
         """Set in a forked child, where this recorder's page is the parent's."""
         self.non_numbers: set[str] = set()
         """Metrics that were given a value such as text."""
@@ -104,7 +113,7 @@ class Recorder:
             dropped = self._dropped
             return self._taken + table.rows + dropped, dropped
 
-    def disown(self, heir: Callable[[], "Recorder"]) -> None:
+    def disown(self, heir: Callable[[], RowSink]) -> None:
         """In a forked child: make every inherited writer fail, and send its rows to `heir` instead."""
         self.heir = heir
         for page in self._pages():

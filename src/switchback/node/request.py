@@ -15,7 +15,7 @@ from switchback.clock import MONOTONIC_CLOCK_ID, Clock, SystemClock
 from switchback.errors import FormatError
 from switchback.node._request import GateBase, PinBase, Request
 from switchback.node.page import Shape
-from switchback.node.recorder import Recorder
+from switchback.node.recorder import RowSink
 from switchback.node.stamper import Decision, Settings
 from switchback.wire.frames import decode
 from switchback.wire.stamp import Stamp, Status, mixed_unless, stamp_for
@@ -36,7 +36,7 @@ class Pin(PinBase):
         self,
         stamps: tuple[Stamp, ...],
         settings: dict[str, Settings],
-        recorder: Recorder,
+        recorder: RowSink,
         clock: int | Callable[[], int],
         gate: GateBase | None = None,
     ) -> None:

@@ -1,15 +1,12 @@
-"""`connect` and the `Node` that it returns: a stream, given this process's thread, sockets and disk."""
+"""`connect` and the `Node` that it returns, which follows its process through forks."""
 
 import asyncio
 import inspect
 import logging
 import os
-import socket
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
-from pathlib import Path
-from random import Random
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal
 
 import msgspec
 
@@ -17,36 +14,22 @@ from switchback.clock import SECOND_US, Clock, Interval, SystemClock
 from switchback.config import ClientConfig, load_config
 from switchback.errors import InputError
 from switchback.node._request import PinBase
-from switchback.node.cutlog import Origin
-from switchback.node.dialer import Connection
-from switchback.node.folder import DiskFolder
-from switchback.node.halt_file import HaltFile
-from switchback.node.nursery import boot_id, new_folder, nursery_path
-from switchback.node.process import EXIT_TIMEOUT_S, process
+from switchback.node.child import Child
+from switchback.node.nursery import nursery_path
+from switchback.node.process import EXIT_TIMEOUT_S, is_forked_worker, process
+from switchback.node.recorder import RowSink
 from switchback.node.request import Gate
-from switchback.node.restores import RestoreNotices
-from switchback.node.runtime import CallbackThread, OnFlip, Runtime
-from switchback.node.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES, Spool
-from switchback.node.stream import Stats, Stream
-from switchback.node.surroundings import Surroundings
+from switchback.node.running import NodeOptions, RunningStream
+from switchback.node.runtime import OnFlip
+from switchback.node.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES
+from switchback.node.stream import Stats
 from switchback.wire.limits import check_cluster_name, check_label
 
 STUCK_LOOP_S = 2.0
 RETRY_START_US = SECOND_US
+FIRST_GRANT_WAIT_S = 1.0
 
 _log = logging.getLogger("switchback")
-
-
-class _Options(NamedTuple):
-    cluster: str
-    config: ClientConfig
-    name: str | None
-    role: Literal["app", "cache"]
-    nursery: Path
-    spool_bytes: int
-    float32: tuple[str, ...]
-    on_flip: OnFlip | None
-    clock: Clock
 
 
 def connect(
@@ -61,7 +44,7 @@ def connect(
     on_flip: OnFlip | None = None,
     clock: Clock | None = None,
 ) -> "Node":
-    """Start a node of `cluster`. Returns at once, whether or not a server is up. See docs/sdk.md."""
+    """Start a node of `cluster`. It needs no server to be up. See docs/sdk.md."""
     check_cluster_name(cluster)
     if name is not None:
         check_label("A node's name", name)
@@ -82,108 +65,72 @@ def connect(
     float32 = tuple(metric for metric, kind in metric_types.items() if kind == "float32")
     nursery = nursery_path(spool_dir, config.authority, cluster)
     clock = clock or SystemClock()
-    return Node(_Options(cluster, config, name, role, nursery, spool_bytes, float32, on_flip, clock))
-
-
-class _Running:
-    """A node's stream in one process. It takes measurements at once, and sends them once it has a thread."""
-
-    def __init__(self, options: _Options, gate: Gate) -> None:
-        cluster, config, name, role, self._nursery, spool_bytes, float32, on_flip, clock = options
-        self.runtime: Runtime | None = None
-        self.problem = ""
-        """Why it has no thread."""
-        self.open = True
-        stream, now_us = os.urandom(16).hex(), clock.monotonic_us()
-        name = name or f"{socket.gethostname()[:100]}:{os.getpid()}"
-        origin = Origin(stream, name, role, boot_id(), now_us, clock.wall_us() - now_us, float32)
-        opener = partial(self._open_connection, config)
-        self._surroundings = Surroundings(cluster, config.node_token, config.ingest, opener, clock, Random())
-        spool = Spool(new_folder(self._nursery, stream), origin, spool_bytes)
-        self._callbacks = CallbackThread(on_flip) if on_flip else None
-        apply = self._callbacks.apply if self._callbacks else None
-        notices = RestoreNotices(self._nursery) if on_flip and isinstance(spool.folder, DiskFolder) else None
-        self.stream = Stream(self._surroundings, spool, gate, self._call_soon, apply, notices)
-
-    def start(self) -> None:
-        try:
-            runtime = process.runtime()
-            if self._callbacks:
-                self._callbacks.start()
-        except (OSError, RuntimeError) as error:
-            if not self.problem:
-                _log.warning(
-                    "The node cannot start its thread, so it runs control and keeps trying: %s", error
-                )
-            self.problem = f"cannot start a thread: {error}"
-        else:
-            runtime.loop.call_soon_threadsafe(self._start_on_loop, runtime)
-            self.runtime = runtime
-
-    def _start_on_loop(self, runtime: Runtime) -> None:
-        self.runtime = runtime
-        halt_file = HaltFile(self._nursery.parent.parent)
-        self._watching = asyncio.create_task(halt_file.watch(self.stream.on_halt_file))
-        self.stream.start(runtime.next_phase())
-        runtime.join_search(self._nursery, self._surroundings)
-
-    def _call_soon(self, callback: Callable[[], None]) -> None:
-        if self.runtime:
-            self.runtime.loop.call_soon_threadsafe(callback)
-
-    def _open_connection(self, config: ClientConfig, address: str) -> Coroutine[Any, Any, Connection]:
-        assert self.runtime
-        return self.runtime.open_connection(config, address)
-
-    async def close(self, timeout_s: float | None) -> bool:
-        self._leave()
-        finished = await self.stream.close(timeout_s)
-        if self._callbacks:
-            self._callbacks.stop()
-        return finished
-
-    async def vanish(self) -> bool:
-        self._leave()
-        await self.stream.vanish()
-        if self._callbacks:
-            self._callbacks.stop()
-        return True
-
-    def _leave(self) -> None:
-        if self.open and self.runtime:
-            self.open = False
-            self._watching.cancel()
-            self.runtime.leave_search(self._nursery)
+    first = not process.has_runtime
+    node = Node(NodeOptions(cluster, config, name, role, nursery, spool_bytes, float32, on_flip, clock))
+    if first and is_forked_worker():  # It may serve only a few requests, and has no parent's node to ask.
+        node._run(lambda running: running.stream.wait_first_answer(FIRST_GRANT_WAIT_S), FIRST_GRANT_WAIT_S)
+    return node
 
 
 class Node(Gate):
     """Safe to share between threads, tasks and forked children. Timeouts are in seconds."""
 
-    def __init__(self, options: _Options) -> None:
+    def __init__(self, options: NodeOptions) -> None:
         super().__init__(options.clock)
         self._options = options
-        self._running: _Running | None = None
+        self._running: RunningStream | None = None
+        self._child: Child | None = None
+        """In a forked child, its way to the stream of its parent."""
         self._here()
 
-    def _here(self) -> _Running:
-        """This process's stream. A forked child starts its own on first use."""
+    def _here(self) -> RunningStream:
+        """This process's stream. A forked child starts its own only when it needs one."""
         process.notice_fork()
         if not (self._running and self._running.runtime):
             with process.lock:
                 if not self._running:
-                    self._running = _Running(self._options, self)
+                    self._running = RunningStream(self._options, self)
                     self._follow(self._first_pin)
                     process.nodes.add(self)
                 if not self._running.runtime:
                     self._running.start()
         return self._running
 
+    def _expect_children(self) -> None:
+        if self._running and self._running.runtime:
+            self._running.stream.expect_children()
+
     def _disown(self) -> None:
-        if self._running:
-            self._running.stream.recorder.disown(lambda: self._here().stream.recorder)
-            process.inherited.append(self._running)
-        self._running = None
+        running, child = self._running, self._child
+        process.inherited += running, child
+        shared = (running and running.stream.children) or child
+        if running:
+            running.stream.recorder.disown(self._row_sink)
+        if child:
+            child.disown(self._row_sink)
+        self._running = self._child = None
+        if shared:
+            self._child = Child(shared.slots, shared.board, self, self._options.clock, self._own_recorder)
+            process.nodes.add(self)
         self._follow(self._first_pin)
+
+    def _own_recorder(self) -> RowSink:
+        return self._here().stream.recorder
+
+    def _row_sink(self) -> RowSink:
+        return self._child or self._own_recorder()
+
+    def _follow(self, repin: Callable[[], tuple[int, PinBase]], /) -> None:
+        child = self._child
+        super()._follow(partial(self._child_pin, child) if child and not child.left else repin)
+
+    def _child_pin(self, child: Child) -> tuple[int, PinBase]:
+        if self._running and self._running.stream.informed:
+            child.left = True
+        if answer := child.repin():
+            return answer
+        self._follow(self._first_pin)
+        return self._first_pin()
 
     def _first_pin(self) -> tuple[int, PinBase]:
         """For requests that begin before the stream has learned anything."""
@@ -208,7 +155,14 @@ class Node(Gate):
     def stats(self) -> Stats:
         running = self._here()
         stats = running.stream.stats()
-        return stats if running.runtime else msgspec.structs.replace(stats, problem=running.problem)
+        recorded, acknowledged, in_doubt = self._child.counts() if self._child else (0, 0, 0)
+        return msgspec.structs.replace(
+            stats,
+            recorded=stats.recorded + recorded,
+            acknowledged=stats.acknowledged + acknowledged,
+            dropped=stats.dropped + in_doubt,
+            problem=stats.problem if running.runtime else running.problem,
+        )
 
     def wait_ready(self, timeout: float | None = 10) -> bool:
         """True once the node has fleet time and a grant, and has applied its arms."""
@@ -219,7 +173,7 @@ class Node(Gate):
 
         False on timeout, and for good once any measurement has been late or dropped: see `stats`.
         """
-        return self._run(lambda running: running.stream.flush(timeout), timeout)
+        return self._run(partial(self._flush, timeout), timeout)
 
     def close(self, timeout: float | None = 10) -> bool:
         """Go back to control, send the rest and leave the roster. False if some of it stays in the spool."""
@@ -231,7 +185,7 @@ class Node(Gate):
         return await self._run_async(lambda running: running.stream.wait_ready(timeout))
 
     async def flush_async(self, timeout: float | None = 30) -> bool:
-        return await self._run_async(lambda running: running.stream.flush(timeout))
+        return await self._run_async(partial(self._flush, timeout))
 
     async def close_async(self, timeout: float | None = 10) -> bool:
         if not self._is_open():
@@ -240,14 +194,24 @@ class Node(Gate):
 
     async def close_as_at_exit_async(self) -> bool:
         """What the end of the process does to each node, for a program that stands in for many processes."""
-        return await self.close_async(EXIT_TIMEOUT_S)
+        return await asyncio.shield(
+            self._run_async(lambda _: self._close_stream(EXIT_TIMEOUT_S, at_exit=True))
+        )
 
     async def vanish_async(self) -> None:
         """Stop as a power cut would, with no last batch and no goodbye. For rehearsing failures."""
-        await self._run_async(_Running.vanish)
+        await self._run_async(RunningStream.vanish)
         process.nodes.discard(self)
 
-    def _run(self, work: Callable[[_Running], Coroutine[Any, Any, bool]], timeout_s: float | None) -> bool:
+    async def _flush(self, timeout_s: float | None, running: RunningStream) -> bool:
+        if not (child := self._child):
+            return await running.stream.flush(timeout_s)
+        flushed = await asyncio.gather(running.stream.flush(timeout_s), child.flush(timeout_s))
+        return all(flushed) and not child.counts()[2]
+
+    def _run(
+        self, work: Callable[[RunningStream], Coroutine[Any, Any, bool]], timeout_s: float | None
+    ) -> bool:
         """The loop keeps the time, unless it is stuck on a disk, or behind a thread in a signal handler."""
         running = self._here()
         limit_s = None if timeout_s is None else timeout_s + STUCK_LOOP_S
@@ -256,27 +220,33 @@ class Node(Gate):
         except TimeoutError:
             return False
 
-    async def _run_async(self, work: Callable[[_Running], Coroutine[Any, Any, bool]]) -> bool:
+    async def _run_async(self, work: Callable[[RunningStream], Coroutine[Any, Any, bool]]) -> bool:
         running = self._here()
         return running.runtime is not None and await running.runtime.run_async(work(running))
 
     def _is_open(self) -> bool:
         process.notice_fork()
-        return self in process.nodes
+        return self in process.nodes and bool(self._running or (self._child and self._child.recorded))
 
     def _sent_all(self) -> bool:
         return not (self._running and self._running.stream.spool.backlog.entries)
 
     def _start_for_exit(self) -> None:
-        running = self._here()
-        if not running.runtime:
+        running = self._running and self._here()
+        if running and not running.runtime:
             process.nodes.discard(self)
             unsent = running.stream.stats().recorded
             _log.warning("The process ends with %d measurements unsent (%s).", unsent, running.problem)
 
-    async def _close_stream(self, timeout_s: float | None) -> bool:
-        running = self._running
-        finished = bool(running and running.runtime and await running.close(timeout_s))
+    async def _close_stream(self, timeout_s: float | None, *, at_exit: bool = False) -> bool:
+        running, child = self._running, self._child
+        if not (running and running.runtime):
+            return False
+        closing = [running.close(timeout_s, at_exit=at_exit)]
+        if child:
+            child.left = True
+            closing += [] if at_exit else [child.flush(timeout_s)]
+        finished = all(await asyncio.gather(*closing))
         process.nodes.discard(self)
         return finished
 

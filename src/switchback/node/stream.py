@@ -14,9 +14,11 @@ import msgspec
 
 from switchback.clock import SECOND_US, Fix, Interval
 from switchback.node.advice import Adviser
+from switchback.node.dialer import FIRST_BACKOFF_S
 from switchback.node.flipper import Apply, Flipper, without_treatments
 from switchback.node.halt_file import halted
 from switchback.node.page import Table
+from switchback.node.parent import Children
 from switchback.node.recorder import Recorder
 from switchback.node.request import Gate, Pin
 from switchback.node.restores import NOTICE_US, RestoreNotices
@@ -65,6 +67,7 @@ class Stream:
         clock = surroundings.clock
         self.spool = spool
         self.recorder = Recorder(spool.new_page(0), lambda: call_soon(self.cut))
+        self.children: Children | None = None
         self._gate = gate
         self._call_soon = call_soon
         self._notices = notices
@@ -94,8 +97,20 @@ class Stream:
             self._tasks.append(asyncio.create_task(self._flipper.run()))
         self._schedule_cut()
 
+    def expect_children(self) -> None:
+        """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
+        if self.children or self._flipper or self._closing:
+            return
+        with contextlib.suppress(OSError):  # Then each child starts a stream of its own.
+            children = Children(self.spool, self._clock, self.cut)
+            children.board.post(self._knowledge)
+            self.children = children
+            self._call_soon(children.beat)
+
     def stop(self) -> None:
         """Stop at once, as a crash would."""
+        if self.children:
+            self.children.stop()
         if self._timer:
             self._timer.cancel()
         for task in self._tasks:
@@ -136,6 +151,8 @@ class Stream:
         self._learn(self._knowledge._replace(experiments=experiments, granted_us=granted_us))
 
     def on_ack(self, next_seq: int) -> None:
+        if self.children:
+            self.children.post_answers()
         self._changed.set()
 
     def _on_applied(self, applied: Mapping[str, Choice | Status]) -> None:
@@ -145,6 +162,8 @@ class Stream:
         self._knowledge = knowledge
         self.repin = partial(self._repin, knowledge, self._flipper.mark if self._flipper else b"")
         self._gate._follow(self.repin)
+        if self.children:
+            self.children.board.post(knowledge)
         self._changed.set()
         if self._flipper:
             self._flipper.poke()
@@ -190,12 +209,16 @@ class Stream:
             next_page = spool.new_page(old_number + 1, max(self._bytes_per(PAGE_LASTS_US), NEXT_PAGE_BYTES))
             progress.page += 1
         table, dropped = recorder.take(next_page, last=last)
+        if self.children:
+            self.children.take(table, last=last)
         if dropped:
             spool.declare(Dropped(self._cut_us, self._clock.monotonic_us() + 1, dropped))
         self._cut_us = now_us
         progress.read_bytes, progress.ended = recorder.page.read_bytes, last
         if table or dropped or next_page or heartbeat or last:
             spool.cut(table, fix.at(now_us).low_us if fix else None, even_if_empty=heartbeat)
+        if self.children:
+            self.children.logged()
         if next_page or last:
             old_page.memory.close()
             spool.remove_page(old_number)
@@ -210,7 +233,11 @@ class Stream:
 
     def stats(self) -> Stats:
         spool, link = self.spool, self._link
-        acknowledged, late, dropped = spool.acknowledged, spool.late, spool.dropped
+        counts = [spool.acknowledged, spool.late, spool.dropped]
+        of_children = self.children.answered_rows if self.children else 0
+        for index, count in enumerate(counts):  # A loss that could be either's counts as this process's.
+            counts[index], of_children = max(0, count - of_children), max(0, of_children - count)
+        acknowledged, late, dropped = counts
         recorded, unstored = self.recorder.counts()
         problem = "" if link.connected else link.dialer.problem
         return Stats(
@@ -227,6 +254,19 @@ class Stream:
 
     async def wait_ready(self, timeout_s: float | None) -> bool:
         return await self._until(self._ready, timeout_s)
+
+    async def wait_first_answer(self, timeout_s: float) -> bool:
+        """Until there is a grant, or a call to a server has failed."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not (self.informed or self._link.dialer.problem):
+                    await self._until(lambda: self.informed, FIRST_BACKOFF_S)
+        return self.informed
+
+    @property
+    def informed(self) -> bool:
+        """Whether it knows what to give a request. For any thread."""
+        return bool(self._closing or (self._knowledge.granted_us and self._knowledge.fix))
 
     def _ready(self) -> bool:
         if self._closing or not (self._link.grant and self._knowledge.fix):

@@ -1,0 +1,140 @@
+"""A node in a forked child, for as long as it runs under its parent's stream. parent.py has the other side.
+
+It needs no thread, file or connection, and has nothing to do at exit. A child that turns out to be busy or
+long-lived starts a stream of its own, and stays here until that has a grant.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+
+from switchback.clock import SECOND_US, Clock
+from switchback.node import unpatched
+from switchback.node.page import Shape, Writer, definition
+from switchback.node.parent import Board
+from switchback.node.recorder import RowSink
+from switchback.node.request import Gate, Pin
+from switchback.node.slots import ROOM_BYTES, Slots, new_owner
+from switchback.node.stamper import Knowledge, decide
+
+REREAD_US = 100_000
+LONG_LIFE_US = 10 * SECOND_US
+MANY_ROWS = 1000
+MAX_ROWS_A_CUT = 4 * MANY_ROWS
+"""One child must not take all the slots."""
+ANSWER_POLL_S = 0.01
+
+
+class Child:
+    def __init__(
+        self, slots: Slots, board: Board, gate: Gate, clock: Clock, own_recorder: Callable[[], RowSink]
+    ) -> None:
+        """`own_recorder` starts the child's own stream if it has none."""
+        self.slots, self.board = slots, board
+        self.non_numbers: set[str] = set()
+        self.recorded = 0
+        self.left = False
+        """Once true, requests and rows go to the child's own stream."""
+        self._clock = clock
+        self._own_recorder = own_recorder
+        self._pin = Pin((), {}, self, gate._clock, gate)
+        self._first_use_us: int | None = None
+        self._lock = unpatched.RLock()
+        self._writing = False
+        self._owner = new_owner()
+        self._start: int | None = None
+        self._length_bytes = 0
+        self._tags: dict[Shape, bytes] = {}
+        self._acknowledged = self._in_doubt = 0
+        self._unanswered: deque[list[int]] = deque()
+        """The earliest and the latest cut that can hold some rows, and how many they are."""
+
+    def disown(self, heir: Callable[[], RowSink]) -> None:
+        """In this child's own child: send the rows of inherited requests to `heir`."""
+        self._lock, self.left, self._own_recorder = unpatched.RLock(), True, heir
+
+    def repin(self) -> tuple[int, Pin] | None:
+        """None once the parent has closed, died or stalled."""
+        now_us = self._clock.monotonic_us()
+        self._first_use_us = self._first_use_us or now_us
+        trusted_until_us = self.board.trusted_until_us
+        self.left |= now_us >= trusted_until_us
+        if self.left:
+            return None
+        if now_us - self._first_use_us > LONG_LIFE_US:
+            self._own_recorder()
+        knowledge = self.board.read() or self.board.read()
+        decisions, until_us = decide(knowledge or Knowledge(), now_us)
+        pin = self._pin = self._pin.under(decisions)
+        return min(until_us, trusted_until_us, now_us + REREAD_US if knowledge else now_us) * 1000, pin
+
+    def append(self, shape: Shape, row: bytes) -> Writer | None:
+        with self._lock:
+            stored = False
+            if not (self.left or self._writing):  # A signal's handler may record in the middle of a write.
+                try:
+                    self._writing = True
+                    stored = self._store(shape, row)
+                finally:
+                    self._writing = False
+            self.left |= not stored
+        if not stored:
+            return self._own_recorder().append(shape, row)
+        if self.recorded == MANY_ROWS:
+            self._own_recorder()
+        return None
+
+    def _store(self, shape: Shape, row: bytes) -> bool:
+        board, unanswered = self.board, self._unanswered
+        earliest = board.next_cut - 1
+        greedy = unanswered and unanswered[-1][0] == earliest and unanswered[-1][2] >= MAX_ROWS_A_CUT
+        if greedy or self._clock.monotonic_us() >= board.trusted_until_us:
+            return False
+        if not any(self._write(shape, row, fresh=attempt > 0) for attempt in range(3)):
+            return False
+        self.recorded += 1
+        if not unanswered or unanswered[-1][0] != earliest:
+            self.counts()
+            unanswered.append([earliest, 0, 0])
+        unanswered[-1][1:] = board.next_cut, unanswered[-1][2] + 1
+        return True
+
+    def _write(self, shape: Shape, row: bytes, fresh: bool) -> bool:
+        if fresh:
+            self._start, self._length_bytes, self._tags = self.slots.claim(self._owner), 0, {}
+        if self._start is None:
+            return False
+        entry, tag = (
+            (b"", self._tags[shape]) if shape in self._tags else definition(len(self._tags) + 1, shape)
+        )
+        data = entry + tag + row
+        fits = self._length_bytes + len(data) <= ROOM_BYTES
+        if not (fits and self.slots.write(self._start, self._owner, self._length_bytes, data)):
+            return False
+        self._length_bytes += len(data)
+        self._tags[shape] = tag
+        return True
+
+    def counts(self) -> tuple[int, int, int]:
+        """Its rows in the parent's stream: all, the acknowledged, and those that may have been lost."""
+        with self._lock:
+            while self._unanswered and self._unanswered[0][1] <= self.board.answered_cut:
+                earliest, _, rows = self._unanswered.popleft()
+                if earliest <= self.board.lossy_cut:
+                    self._in_doubt += rows
+                else:
+                    self._acknowledged += rows
+            return self.recorded, self._acknowledged, self._in_doubt
+
+    async def flush(self, timeout_s: float | None) -> bool:
+        """True once the parent has had an answer to the rows so far."""
+        with self._lock:
+            cut = self._unanswered[-1][1] if self._unanswered else 0
+        try:
+            async with asyncio.timeout(timeout_s):
+                while self.board.answered_cut < cut:
+                    self.board.awaited_cut = max(self.board.awaited_cut, cut)
+                    await asyncio.sleep(ANSWER_POLL_S)
+        except TimeoutError:
+            return False
+        return True

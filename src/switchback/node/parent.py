@@ -1,0 +1,149 @@
+"""A stream's service to its process's forked children, which run under its grant and write to its slots.
+
+A child that lives for one job would be gone before a stream of its own had a grant. So the parent posts what
+it knows in shared memory, and cuts the children's rows with its own. Its watermark then covers them: a row
+that was committed before a cut began is in that cut.
+"""
+
+import asyncio
+import mmap
+import struct
+from collections import deque
+from collections.abc import Callable
+from zlib import crc32
+
+import msgspec
+
+from switchback.clock import SECOND_US, Clock, Fix
+from switchback.node.backlog import Entry
+from switchback.node.folder import DiskFolder
+from switchback.node.page import Table
+from switchback.node.slots import MAX_SLOTS, SLOT_BYTES, SLOTS_NAME, Slots
+from switchback.node.spool import Spool
+from switchback.node.stamper import FOREVER_US, Knowledge
+from switchback.wire.messages import ExperimentGrant
+
+BEAT_US = 200_000
+TRUSTED_US = 750_000
+"""After the parent's last beat. So within a second a child has heard of a halt, or stopped confirming."""
+BOARD_BYTES = 4 << 20
+"""Address space only, until it is written."""
+
+_HEAD = struct.Struct("II")
+_HEAD_AT = 64
+_decoder = msgspec.msgpack.Decoder(tuple[tuple[ExperimentGrant, ...], int, Fix | None])
+
+
+class _Word:
+    """One aligned word of a board, which is read and written whole."""
+
+    def __init__(self, index: int) -> None:
+        self._index = index
+
+    def __get__(self, board: "Board", _: object) -> int:
+        return board.words[self._index]
+
+    def __set__(self, board: "Board", value: int) -> None:
+        board.words[self._index] = value
+
+
+class Board:
+    """Memory that a parent shares with its children. It is in no file, so no disk confirms an arm."""
+
+    trusted_until_us = _Word(0)
+    next_cut = _Word(1)
+    """A row that is committed when this is read is in that cut or an earlier one."""
+    answered_cut = _Word(2)
+    lossy_cut = _Word(3)
+    """Rows of this cut or earlier ones may have been late or dropped."""
+    awaited_cut = _Word(4)
+    """Set by a child that is flushing."""
+
+    def __init__(self) -> None:
+        self._memory = mmap.mmap(-1, BOARD_BYTES)
+        self.words = memoryview(self._memory)[:_HEAD_AT].cast("q")
+        self.next_cut, self.lossy_cut = 1, -1
+
+    def post(self, knowledge: Knowledge) -> None:
+        body = msgspec.msgpack.encode((knowledge.experiments, knowledge.granted_us, knowledge.fix))
+        data = _HEAD.pack(len(body), crc32(body, 1)) + body
+        if _HEAD_AT + len(data) > BOARD_BYTES:
+            data = bytes(_HEAD.size)
+        self._memory[_HEAD_AT : _HEAD_AT + len(data)] = data
+
+    def read(self) -> Knowledge | None:
+        """None while the parent is in the middle of posting."""
+        size_bytes, checksum = _HEAD.unpack_from(self._memory, _HEAD_AT)
+        body = self._memory[_HEAD_AT + _HEAD.size : _HEAD_AT + _HEAD.size + size_bytes]
+        return Knowledge(*_decoder.decode(body)) if crc32(body, 1) == checksum else None
+
+
+class Children:
+    def __init__(self, spool: Spool, clock: Clock, cut: Callable[[], None]) -> None:
+        """Raises OSError if an adopter could not even be told that children had rows."""
+        self.slots = Slots(_map_slots(spool))
+        self.board = Board()
+        self.board.trusted_until_us = clock.monotonic_us() + TRUSTED_US
+        self.answered_rows = 0
+        """The spool's counts include these."""
+        self._spool = spool
+        self._clock = clock
+        self._cut = cut
+        self._timer: asyncio.TimerHandle | None = None
+        self._stopped = False
+        self._losses = spool.late + spool.dropped
+        self._taken_rows = 0
+        self._unanswered: deque[tuple[int, int, Entry | None]] = deque()
+        """For each cut that had children's rows: its number, how many, and its last batch."""
+
+    def beat(self) -> None:
+        if self._stopped:
+            return
+        self._timer = asyncio.get_running_loop().call_later(BEAT_US / SECOND_US, self.beat)
+        self.board.trusted_until_us = self._clock.monotonic_us() + TRUSTED_US
+        if self.slots.crowded or self.board.awaited_cut >= self.board.next_cut:
+            self._cut()
+
+    def stop(self) -> None:
+        self._stopped, self.board.trusted_until_us = True, 0
+        if self._timer:
+            self._timer.cancel()
+
+    def take(self, table: Table, *, last: bool) -> None:
+        """Add the children's rows. Call `logged` once the cut is in the spool."""
+        progress = self._spool.progress
+        self.board.next_cut += 1
+        self._taken_rows, whole = self.slots.take(table, progress.child_cuts, last=last)
+        progress.child_cuts += bool(self._taken_rows)
+        progress.lost |= not whole
+        if last:
+            self.stop()
+
+    def logged(self) -> None:
+        self.slots.free()
+        if self._taken_rows:
+            last = next(reversed(self._spool.backlog.entries.values()), None)
+            self._unanswered.append((self.board.next_cut - 1, self._taken_rows, last))
+        self.post_answers()
+
+    def post_answers(self) -> None:
+        """A batch is answered as a whole, so after any loss every unanswered row of a child is in doubt."""
+        spool, board, unanswered = self._spool, self.board, self._unanswered
+        if self._losses != (losses := spool.late + spool.dropped):
+            self._losses, board.lossy_cut = losses, board.next_cut - 1
+        while unanswered and not ((last := unanswered[0][2]) and spool.backlog.entries.get(last.seq) is last):
+            self.answered_rows += unanswered.popleft()[1]
+        if unanswered:
+            board.answered_cut = unanswered[0][0] - 1
+        else:
+            board.answered_cut = FOREVER_US if spool.progress.ended else board.next_cut - 1
+
+
+def _map_slots(spool: Spool) -> mmap.mmap:
+    size_bytes = min(MAX_SLOTS, spool.folder.limit_bytes // 16 // SLOT_BYTES) * SLOT_BYTES
+    if isinstance(spool.folder, DiskFolder):
+        try:
+            return spool.folder.map(SLOTS_NAME, size_bytes)
+        except OSError:
+            spool.folder.append(SLOTS_NAME, b"")  # An adopter will find it empty, and declare the loss.
+    return mmap.mmap(-1, size_bytes)

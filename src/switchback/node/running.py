@@ -1,0 +1,117 @@
+"""A node's stream, given this process's thread, sockets and disk."""
+
+import asyncio
+import logging
+import os
+import socket
+from collections.abc import Callable, Coroutine
+from functools import partial
+from pathlib import Path
+from random import Random
+from typing import Any, Literal, NamedTuple
+
+from switchback.clock import Clock
+from switchback.config import ClientConfig
+from switchback.node.cutlog import Origin
+from switchback.node.dialer import Connection
+from switchback.node.folder import DiskFolder
+from switchback.node.halt_file import HaltFile
+from switchback.node.nursery import boot_id, finish_orphans, new_folder
+from switchback.node.process import process
+from switchback.node.request import Gate
+from switchback.node.restores import RestoreNotices
+from switchback.node.runtime import CallbackThread, OnFlip, Runtime
+from switchback.node.spool import Spool
+from switchback.node.stream import Stream
+from switchback.node.surroundings import Surroundings
+
+_log = logging.getLogger("switchback")
+
+
+class NodeOptions(NamedTuple):
+    cluster: str
+    config: ClientConfig
+    name: str | None
+    role: Literal["app", "cache"]
+    nursery: Path
+    spool_bytes: int
+    float32: tuple[str, ...]
+    on_flip: OnFlip | None
+    clock: Clock
+
+
+class RunningStream:
+    """A node's stream in one process. It takes measurements at once, and sends them once it has a thread."""
+
+    def __init__(self, options: NodeOptions, gate: Gate) -> None:
+        cluster, config, name, role, self._nursery, spool_bytes, float32, on_flip, clock = options
+        self.runtime: Runtime | None = None
+        self.problem = ""
+        """Why it has no thread."""
+        self.open = True
+        stream, now_us = os.urandom(16).hex(), clock.monotonic_us()
+        name = name or f"{socket.gethostname()[:100]}:{os.getpid()}"
+        origin = Origin(stream, name, role, boot_id(), now_us, clock.wall_us() - now_us, float32)
+        opener = partial(self._open_connection, config)
+        self._surroundings = Surroundings(cluster, config.node_token, config.ingest, opener, clock, Random())
+        spool = Spool(new_folder(self._nursery, stream), origin, spool_bytes)
+        self._callbacks = CallbackThread(on_flip) if on_flip else None
+        apply = self._callbacks.apply if self._callbacks else None
+        notices = RestoreNotices(self._nursery) if on_flip and isinstance(spool.folder, DiskFolder) else None
+        self.stream = Stream(self._surroundings, spool, gate, self._call_soon, apply, notices)
+
+    def start(self) -> None:
+        try:
+            runtime = process.runtime()
+            if self._callbacks:
+                self._callbacks.start()
+        except (OSError, RuntimeError) as error:
+            if not self.problem:
+                _log.warning(
+                    "The node cannot start its thread, so it runs control and keeps trying: %s", error
+                )
+            self.problem = f"cannot start a thread: {error}"
+        else:
+            runtime.loop.call_soon_threadsafe(self._start_on_loop, runtime)
+            self.runtime = runtime
+
+    def _start_on_loop(self, runtime: Runtime) -> None:
+        self.runtime = runtime
+        halt_file = HaltFile(self._nursery.parent.parent)
+        self._watching = asyncio.create_task(halt_file.watch(self.stream.on_halt_file))
+        self.stream.start(runtime.next_phase())
+        runtime.join_search(self._nursery, self._surroundings)
+
+    def _call_soon(self, callback: Callable[[], None]) -> None:
+        if self.runtime:
+            self.runtime.loop.call_soon_threadsafe(callback)
+
+    def _open_connection(self, config: ClientConfig, address: str) -> Coroutine[Any, Any, Connection]:
+        assert self.runtime
+        return self.runtime.open_connection(config, address)
+
+    async def close(self, timeout_s: float | None, *, at_exit: bool) -> bool:
+        """At exit it also delivers what killed processes have left, as the disk may be about to go."""
+        closing = asyncio.create_task(self.stream.close(timeout_s))
+        if at_exit:
+            adopting = asyncio.create_task(finish_orphans(self._nursery, self._surroundings))
+            await asyncio.wait([adopting], timeout=timeout_s)
+            adopting.cancel()
+        self._leave()
+        finished = await closing
+        if self._callbacks:
+            self._callbacks.stop()
+        return finished
+
+    async def vanish(self) -> bool:
+        self._leave()
+        await self.stream.vanish()
+        if self._callbacks:
+            self._callbacks.stop()
+        return True
+
+    def _leave(self) -> None:
+        if self.open and self.runtime:
+            self.open = False
+            self._watching.cancel()
+            self.runtime.leave_search(self._nursery)
