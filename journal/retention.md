@@ -18,8 +18,8 @@ Only the last was built, so the reasons are arguments, not measurements.
 | Mark every pack that a young segment is in | It reads every chapter in the period: 60,000 a shard for 30 days. |
 | An era's number in the name, and commits that compare the era | Chosen. One small value, and a clock decides only when, never what. |
 
-The price is one more compare in each commit, and that data from before the first `retention` is all of one era, so it expires at once,
-a whole period later. Eras could run while retention is off, but then off would not mean that nothing changes.
+The price is one more compare in each commit. At first eras did not run while retention was off, so that off would mean that nothing changes.
+[A full disk](full-disk.md) showed that to be a mistake.
 
 A committer does not poll for the era. Its compare fails, and it stores the same bytes again in the new one. Giving up the shard
 would have been simpler, and would have disconnected every node once an era.

@@ -17,5 +17,9 @@ class UnavailableError(SwitchbackError):
     """A part of the platform did not answer. A write may or may not have happened."""
 
 
+class DiskFullError(UnavailableError):
+    """Nothing but a lack of room stands in the way."""
+
+
 class FormatError(SwitchbackError):
     """Bytes from a peer or a disk break their format or one of its limits."""

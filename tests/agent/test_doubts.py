@@ -19,7 +19,9 @@ from switchback.server.refolder import Refolder
 from switchback.server.scans.audit import audit
 from switchback.server.scans.events import Chunk
 from switchback.server.scans.export import export
+from switchback.storage.expiry import Expiry
 from switchback.storage.log import LogWriter
+from switchback.storage.retention import RETENTION, Era, Policy
 from switchback.storage.sqlite import SqliteMeta
 from switchback.wire.batch import decode_batch
 from switchback.wire.stamp import Arm
@@ -36,12 +38,12 @@ class RefoldingOwner(Owner):
 
     async def begin(self):
         await self.step(0)
-        self.refolder = Refolder(self.cluster, self.store)
+        self.refolder = Refolder(self.cluster, self.meta, self.store)
         return self
 
     async def take_over(self):
         self.refolder.stop()
-        self.refolder = Refolder(self.cluster, self.store)
+        self.refolder = Refolder(self.cluster, self.meta, self.store)
         self.log = await LogWriter.claim(self.meta, self.cluster, "heir")
         before, self.ledger = self.ledger, await self.log.load(self.store)
         assert self.ledger.state.caches == before.state.caches
@@ -121,6 +123,21 @@ async def test_a_silent_agent_leaves_the_rest_of_the_block_in_doubt(new_owner):
     (seal,) = owner.seals
     assert seal.doubts == (Doubt("valkey", at(12), at(20)),) and withdrawn(seal) == 16
     assert [gap.stream for gap in seal.missing] == ["g"]
+
+
+async def test_a_block_in_doubt_whose_raw_data_has_expired_is_excluded_whole(new_owner, monkeypatch):
+    monkeypatch.setattr("switchback.server.refolder._RETRY_S", 0)
+    owner = await new_owner()
+    await owner.tick(12, agent("g"), owner.report("g", 12, (0, 12)))
+    await owner.tick(20, *owner.apps(0))
+    owner.store.hidden = set(owner.store.segments)
+    await owner.settle(20, checkpoint=True)
+    assert not owner.seals, "data that is only out of reach is waited for"
+    monkeypatch.setattr(Expiry, "covers_any", lambda _, refs: not owner.store.hidden.isdisjoint(refs))
+    policy = Policy(keep_us=S, eras=(Era(1, 1, 1),))
+    await owner.meta.transact(put={RETENTION: msgspec.msgpack.encode(policy)})
+    await owner.settle(21)
+    assert withdrawn(owner.seals[0]) == 40
 
 
 async def test_a_cache_outlives_its_agent_until_it_is_retired(new_owner):

@@ -7,6 +7,7 @@ import pytest
 
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
+from switchback.deploy.launcher import MAX_LOG_BYTES, trim_log
 from switchback.errors import UnavailableError
 from switchback.storage.folder import FolderDisk
 from tests.deploy.etcd_tools import waiting
@@ -72,3 +73,16 @@ def test_an_install_whose_data_is_gone_does_not_start_empty(install, cli, server
     shutil.rmtree(install.folder / "data")
     (install.folder / "away").rename(install.folder / "data")
     install.up()
+
+
+def test_a_log_is_cut_even_if_its_end_cannot_be_saved(tmp_path):
+    log, old = tmp_path / "log", tmp_path / "log.old"
+    log.write_bytes(bytes(2 * MAX_LOG_BYTES) + b"end")
+    trim_log(log)
+    assert (log.stat().st_size, old.stat().st_size, old.read_bytes()[-3:]) == (0, MAX_LOG_BYTES, b"end")
+    old.unlink()
+    old.symlink_to("/dev/full")
+    log.write_bytes(bytes(MAX_LOG_BYTES + 1))
+    with pytest.raises(OSError, match="No space"):
+        trim_log(log)
+    assert log.stat().st_size == 0

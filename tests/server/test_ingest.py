@@ -292,7 +292,7 @@ async def test_a_halt_reaches_connected_nodes_within_a_second():
 async def test_a_new_owner_counts_no_silence_from_before_it_held_the_shard():
     world = await started()
     server = world.install.machines["s1"].server
-    shard = Shard(CLUSTER, server.core.catalog, server.core.placement._segments)
+    shard = Shard(CLUSTER, server.core.catalog, server.meta, server.core.placement._segments)
     writer = await LogWriter.claim(server.meta, CLUSTER, "s1")
     shard.held = _, ledger = writer, await writer.load(server.store)
     for worked_us in (0, SECOND_US):

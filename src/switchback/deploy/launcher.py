@@ -7,7 +7,6 @@ import asyncio
 import logging
 import os
 import resource
-import shutil
 import signal
 import ssl
 import time
@@ -184,8 +183,16 @@ class Launcher:
         while True:
             await asyncio.sleep(60)
             try:
-                if file.exists() and file.stat().st_size > MAX_LOG_BYTES:
-                    shutil.copy(file, file.with_suffix(".old"))
-                    os.truncate(file, 0)
+                trim_log(file)
             except OSError as error:
                 log.warning("cannot trim %s: %s", file, error)
+
+
+def trim_log(file: Path) -> None:
+    """It is cut before its end is saved, since a full disk has no room for a copy."""
+    if file.exists() and file.stat().st_size > MAX_LOG_BYTES:
+        with file.open("r+b") as stream:
+            stream.seek(-MAX_LOG_BYTES, os.SEEK_END)
+            end = stream.read(MAX_LOG_BYTES)
+            stream.truncate(0)
+        file.with_suffix(".old").write_bytes(end)

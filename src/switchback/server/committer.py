@@ -4,18 +4,22 @@ All of a server's shards share one write to the disks and one transaction, so th
 grow with the number of clusters. The transaction also checks that the catalog is the one that the steps
 were made from: an experiment created meanwhile must have its first block opened before any measurement
 that falls in it. And it checks that the segments are of the present era, which lets older packs expire.
+
+A cycle that finds the disks full is dropped, and its shards are replayed. Until there is room again they take
+only frozen steps, which hold no measurements and so go to the kept shelf, where room is left for them.
 """
 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from switchback.clock import SECOND_US, Clock
-from switchback.errors import UnavailableError
+from switchback.errors import DiskFullError, UnavailableError
 from switchback.server import limits
 from switchback.server.catalog import Catalog
 from switchback.server.credit import Credit
@@ -78,6 +82,9 @@ class Committer:
         self._stored_us: int | None = None
         self._fitting_bytes = limits.BUDGET_BYTES
         self._era = _Era(0, 0)
+        self._full = False
+        self._may_seal = False
+        """While they are full, the disks still have room on the kept shelf."""
         self._senders = 0
         """In the last cycle."""
 
@@ -91,6 +98,9 @@ class Committer:
     async def run(self) -> None:
         last_us = self._clock.monotonic_us()
         while True:
+            if self._full:
+                self._full = not await self._has_room("raw")
+                self._may_seal = await self._has_room("kept")
             began_us = self._clock.monotonic_us()
             backlog, began = False, self._time.now()
             if self._membership.fresh and self._placement.serving:
@@ -125,7 +135,10 @@ class Committer:
             began_us = self._clock.monotonic_us()
             proposal = None
             with self._placement.containing_faults(shard):
-                proposal = shard.propose(now.high_us, worked_us, share_bytes)
+                if self._full:
+                    proposal = shard.propose_frozen(self._may_seal)
+                else:
+                    proposal = shard.propose(now.high_us, worked_us, share_bytes)
             if proposal:
                 spent_us += self._clock.monotonic_us() - began_us
                 proposals.append(proposal)
@@ -152,24 +165,42 @@ class Committer:
                     shard.accept(proposal, self._credit, self._placement.welcome(shard.cluster))
         return backlog or unfinished
 
+    async def _has_room(self, shelf: Shelf) -> bool:
+        with suppress(UnavailableError):
+            await self._segments.put(shelf, [])
+            return True
+        return False
+
     async def _store(self, writes: list[tuple[Proposal, Draft]], era: _Era) -> list[tuple[Proposal, Head]]:
         self._storing_since_us = self._clock.monotonic_us()
+        shelf = writes[0][0].shelf if writes else "raw"
         raw, kept = await asyncio.gather(
-            self._put("raw", [draft.raw for _, draft in writes], era.number),
+            self._put(shelf, [draft.raw for _, draft in writes], era.number if shelf == "raw" else 0),
             self._put("kept", [draft.kept for _, draft in writes]),
         )
         self._storing_since_us = None
+        if raw is None or kept is None:
+            self._full = True
+            for proposal, _ in writes:
+                if proposal.intake.records:
+                    self._placement.release(proposal.shard)
+            return []
         if writes:
             self._stored_us = self._clock.monotonic_us()
         return [
             (p, p.log.next_head(draft, *refs)) for (p, draft), *refs in zip(writes, raw, kept, strict=True)
         ]
 
-    async def _put(self, shelf: Shelf, groups: list[list[bytes]], era: int = 0) -> list[list[Ref]]:
+    async def _put(self, shelf: Shelf, groups: list[list[bytes]], era: int = 0) -> list[list[Ref]] | None:
+        """None if there is no room."""
+
         async def put(segments: Sequence[bytes]) -> list[Ref]:
             return await self._insist(lambda: self._segments.put(shelf, segments, era))
 
-        refs = iter(await put_whole(put, [whole for group in groups for whole in group]))
+        try:
+            refs = iter(await put_whole(put, [whole for group in groups for whole in group]))
+        except DiskFullError:
+            return None
         return [list(islice(refs, len(group))) for group in groups]
 
     async def _move_heads(self, heads: dict[Proposal, Head], guard: dict[str, int], era: _Era) -> None:
@@ -207,7 +238,8 @@ class Committer:
                         self._placement.release(proposal.shard)
                 stored_in = era.number
                 era = self._era = _Era(policy_in(outcome).era, outcome.revision_of(RETENTION))
-                if era.number != stored_in:  # No earlier attempt can commit any more.
+                if era.number != stored_in and any(proposal.shelf == "raw" for proposal in heads):
+                    # No earlier attempt can commit any more.
                     heads = dict(await self._store([(p, p.draft) for p in heads if p.draft], era))
                 await self._catalog.refresh()
             except UnavailableError as error:
@@ -222,4 +254,6 @@ class Committer:
             except UnavailableError as error:
                 log.warning("cannot store segments: %s", error)
                 self._meters.segment_failures.inc()
+                if isinstance(error, DiskFullError):
+                    raise
                 await asyncio.sleep(_RETRY_US / SECOND_US)

@@ -36,6 +36,7 @@ class _Owed(msgspec.Struct, gc=False):
     old: OldAnswers = NO_ANSWERS
     mark: DedupeMark = msgspec.field(default_factory=DedupeMark)
     answered_bytes: int = 0
+    late_bytes: int = 0
     welcome: bool = False
     last: Closed | Refuse | None = None
 
@@ -67,10 +68,12 @@ class Intake:
     def take(self, connection: Connection) -> int | None:
         """Apply the connection's next message, and return the work that it was, in bytes.
 
-        None if the message stays where it is, since it needs something from the archive.
+        None if the message stays where it is, since it needs something from the archive, or its Ack is full.
         """
         owed = self._owed.get(connection) or self._owed.setdefault(connection, _Owed())
         message, work_bytes = connection.inbox[0], 0
+        if owed.late_bytes >= limits.TURN_ANSWERS_BYTES:
+            return None
         if owed.last is None:
             if (mark := self._archiver.recall_mark(self._ledger, connection.hello.stream)) is None:
                 return None
@@ -85,6 +88,15 @@ class Intake:
                 return None
         connection.take()
         return _MESSAGE_COST_BYTES + work_bytes
+
+    def greet_again(self, connection: Connection) -> None:
+        """Take the next message only if it is a Hello that needs no record: its stream is on the roster."""
+        hello, state = connection.inbox[0], self._ledger.state
+        if isinstance(hello, Hello) and not hello.courier and state.roster.active(hello.stream):
+            owed = _Owed(mark=state.progress[hello.stream], welcome=True)
+            if self._owe_answers(connection, owed, hello.unanswered_seq):
+                self._owed[connection] = owed
+                connection.take()
 
     def merged_reports(self) -> list[Report]:
         """With one late note for each block and stream, however many batches were late."""
@@ -200,7 +212,9 @@ class Intake:
             self.delivered += batch.count
             if notes := self._ledger.deliver(record, batch, planes):
                 self.reports += notes
-                self.late += self._ledger.state.late[hello.stream][-1].count
+                answer = self._ledger.state.late[hello.stream][-1]
+                self.late += answer.count
+                owed.late_bytes += answer_bytes(answer)
                 cost_bytes += len(notes) * _NOTE_COST_BYTES
         if len(batch.groups) > _FREE_GROUPS:
             cost_bytes += sum(1 + len(g.metrics) for g in batch.groups[_FREE_GROUPS:]) * _COLUMN_COST_BYTES

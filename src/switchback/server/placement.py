@@ -212,7 +212,7 @@ class Placement:
         return Redirect(self._membership.members[name].beat.ingest_address)
 
     def _want(self, cluster: str) -> None:
-        shard = self.shards[cluster] = Shard(cluster, self._catalog, self._segments)
+        shard = self.shards[cluster] = Shard(cluster, self._catalog, self._meta, self._segments)
         self._wanted_us[cluster] = self._clock.monotonic_us()
         for member in self._membership.members.values():
             if holding := member.beat.shards.get(cluster):

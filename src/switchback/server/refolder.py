@@ -3,11 +3,14 @@
 The ledger may move on meanwhile, so an answer is used only if the block's doubts, and its count in the slices
 that they reach, are still those that it was made for. It then goes into the log with the seal, so a new
 owner's replay needs no raw data from before its checkpoint.
+
+If a block's raw data has expired, what was in doubt cannot be told from the rest, and all of it is excluded.
 """
 
 import asyncio
 import logging
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 from switchback.errors import FormatError, UnavailableError
@@ -16,7 +19,10 @@ from switchback.ledger.records import Deliver, Open, Withdraw
 from switchback.ledger.refold import Refold, doubt_edges_us, everything, slices_reached
 from switchback.ledger.seal import Doubt
 from switchback.schedule.plan import BlockPlan
+from switchback.storage.expiry import whole_since_us
 from switchback.storage.log import Head, read_since
+from switchback.storage.meta import MetaStore
+from switchback.storage.retention import RETENTION, policy_in
 from switchback.storage.segments import SegmentStore
 
 _BLOCKS_AT_ONCE = 64
@@ -32,8 +38,11 @@ class _Question(NamedTuple):
 
 
 class Refolder:
-    def __init__(self, cluster: str, segments: SegmentStore) -> None:
+    def __init__(self, cluster: str, meta: MetaStore, segments: SegmentStore) -> None:
         self._cluster = cluster
+        self._meta = meta
+        self._whole_since_us = 0
+        """A block that began before this has lost raw data."""
         self._segments = segments
         self._answers: dict[_Question, Withdraw] = {}
         self._task: asyncio.Task[None] | None = None
@@ -52,7 +61,11 @@ class Refolder:
             if doubts := ledger.state.caches.doubts(plan):
                 tally = ledger.tally(plan.experiment, plan.block)
                 question = _Question(plan, doubts, sum(tally.confirmed[: slices_reached(plan, doubts)]))
-                if doubt_edges_us(doubts) == [plan.start_us, plan.end_us]:
+                if doubt_edges_us(doubts) == [plan.start_us, plan.end_us] or (
+                    question.confirmed
+                    and plan.start_us < self._whole_since_us
+                    and question not in self._answers
+                ):
                     taken = everything(tally)
                 elif question.confirmed and (taken := self._answers.get(question)) is None:
                     stuck.add(plan.experiment)
@@ -81,6 +94,11 @@ class Refolder:
                 error,
                 extra={"cluster": self._cluster},
             )
+            with suppress(UnavailableError, FormatError):
+                expiry = policy_in(await self._meta.transact(read=[RETENTION])).expiry
+                since_us = min(question.plan.start_us for question in questions)
+                if (whole_us := await whole_since_us(self._segments, head, since_us, expiry)) > since_us:
+                    self._whole_since_us = whole_us
             await asyncio.sleep(_RETRY_S)
 
     async def _read(self, head: Head, questions: list[_Question]) -> None:

@@ -26,7 +26,8 @@ from switchback.server.intake import Intake
 from switchback.server.refolder import Refolder
 from switchback.storage.acts import Act, marking
 from switchback.storage.log import Draft, LogWriter
-from switchback.storage.segments import SegmentStore
+from switchback.storage.meta import MetaStore
+from switchback.storage.segments import SegmentStore, Shelf
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Grant, Redirect, Refuse, Send, Welcome
 
@@ -89,10 +90,12 @@ class Proposal:
     """Who made its marks. They are recorded in the transaction that moves the head."""
     unfinished: bool
     """More blocks wait to be opened or sealed."""
+    shelf: Shelf = "raw"
+    """For the step and its checkpoint."""
 
 
 class Shard:
-    def __init__(self, cluster: str, catalog: Catalog, segments: SegmentStore) -> None:
+    def __init__(self, cluster: str, catalog: Catalog, meta: MetaStore, segments: SegmentStore) -> None:
         self.cluster = cluster
         self.held: tuple[LogWriter, Ledger] | None = None
         """None while the shard is being claimed and replayed, and once it is given up."""
@@ -104,7 +107,7 @@ class Shard:
         self.load_bytes_per_s = 0.0
         self.demand = Demand()
         self._catalog = catalog
-        self._refolder = Refolder(cluster, segments)
+        self._refolder = Refolder(cluster, meta, segments)
         self._archiver = Archiver(cluster, segments)
         self._connections: dict[str, Connection] = {}
         self._couriers: dict[Connection, None] = {}
@@ -271,6 +274,36 @@ class Shard:
             if draft or cost_bytes or marks
             else None
         )
+
+    def propose_frozen(self, may_log: bool) -> Proposal | None:
+        """A step for full disks, in which the ledger's time stands still and no batch is taken.
+
+        So nobody falls silent, and a block seals only if it was due already, or is marked. The first such
+        step has a checkpoint, after which no raw pack is needed. Nodes on the roster still get their grants.
+        """
+        if self.held is None:
+            return None
+        log, ledger = self.held
+        state, self._resumed = ledger.state, True
+        needs_raw = log.head.tail is not None and not log.head.frozen
+        state_before = ledger.checkpoint() if may_log and (needs_raw or log.wants_checkpoint) else None
+        intake = Intake(ledger, self._archiver)
+        self._mail, self._parked = {}, self._parked | self._mail
+        for connection in list(self._parked):
+            intake.greet_again(connection)
+            if not connection.inbox:
+                del self._parked[connection]
+        marks, acts, unfinished = 0, list[Act](), False
+        if may_log and log.head.tail and self.plans_due(state.at_us) == []:
+            if state.format == 1:
+                intake.apply(Upgrade())
+            marks, acts = len(self._marks), self._take_marks(intake, ledger)
+            unfinished = self._seal(intake, ledger, log)
+        draft = None
+        if intake.records or state_before:
+            step = Step(state.at_us, state.worked_us, intake.records)
+            draft = log.draft(step, intake.merged_reports(), state_before)
+        return Proposal(self, log, state.at_us, draft, intake, marks, 0, acts, unfinished, "kept")
 
     def accept(self, proposal: Proposal, credit: Credit, welcome: Welcome) -> None:
         proposal.intake.answer(credit, welcome, self.send_grant)

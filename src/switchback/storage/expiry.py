@@ -4,11 +4,13 @@ A pack's name carries its era, so one small value says what has expired, however
 A server that was away or rolled back needs only the latest value.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 
 from switchback.storage import pack as packs
-from switchback.storage.log import Head, read_chapter
-from switchback.storage.segments import SegmentStore
+from switchback.storage.log import Checkpoint, Head, read_chapter, state_refs
+from switchback.storage.segments import Ref, SegmentStore
 
 
 class Expiry(msgspec.Struct, frozen=True):
@@ -19,13 +21,23 @@ class Expiry(msgspec.Struct, frozen=True):
     def covers(self, pack: str) -> bool:
         return pack.startswith("raw-") and packs.era_of(pack) < self.before_era and pack not in self.spared
 
+    def covers_any(self, refs: Iterable[Ref]) -> bool:
+        return any(map(self.covers, {ref.pack for ref in refs}))
+
 
 async def whole_since_us(store: SegmentStore, head: Head, since_us: int, expiry: Expiry) -> int:
     """The earliest time, from `since_us` on, from which a replay needs nothing that has expired."""
     checkpoint = head.checkpoint if expiry.before_era else None
     while checkpoint is not None and (chapter := await read_chapter(store, checkpoint)).at_us >= since_us:
         checkpoint = chapter.previous
-        refs = [*chapter.segments, *((checkpoint.state, checkpoint.chapter) if checkpoint else ())]
-        if any(map(expiry.covers, {ref.pack for ref in refs})):
+        if expiry.covers_any(chapter.segments) or (
+            checkpoint and await is_expired(store, checkpoint, expiry)
+        ):
             return chapter.at_us + 1
     return since_us
+
+
+async def is_expired(store: SegmentStore, checkpoint: Checkpoint, expiry: Expiry) -> bool:
+    return expiry.covers_any((checkpoint.state, checkpoint.chapter)) or expiry.covers_any(
+        await state_refs(store, checkpoint)
+    )

@@ -3,18 +3,19 @@
 import asyncio
 import functools
 import ssl
-from collections import defaultdict
+from http import HTTPStatus
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 import aiohttp
 import msgspec
 from aiohttp.abc import AbstractStreamWriter
 
 from switchback.config import TLS_NAME
-from switchback.errors import UnavailableError
+from switchback.errors import DiskFullError, UnavailableError
 from switchback.storage.channel import UPGRADE, Channel, Place
 from switchback.storage.errands import Errands
-from switchback.storage.segments import Peer
+from switchback.storage.segments import Peer, Shelf
 from switchback.storage.transport import Inventory, Replica
 
 ROOT = "/peer/v1"
@@ -46,7 +47,8 @@ class HttpsTransport:
         self._token = server_token
         self._session: aiohttp.ClientSession | None = None
         self._idle: dict[tuple[str, str], list[_Opened]] = {}
-        self._errands: dict[tuple[str, str], Errands] = defaultdict(lambda: Errands(GETS_AT_ONCE))
+        self._errands: WeakValueDictionary[tuple[str, str], Errands] = WeakValueDictionary()
+        """Only those in use, since each start of a worker brings a new address."""
 
     def to(self, peer: Peer) -> Replica:
         return _Remote(self, peer)
@@ -61,7 +63,8 @@ class HttpsTransport:
         call = functools.partial(self._call, peer, method, path, body, query)
         if method != "GET":
             return await call()
-        return await self._errands[peer.url, path.partition("/")[0]].run(call)
+        errands = self._errands.setdefault((peer.url, path.partition("/")[0]), Errands(GETS_AT_ONCE))
+        return await errands.run(call)
 
     async def write(self, peer: Peer, pack: str, offset: int, frames: bytes) -> None:
         idle = self._idle.setdefault((peer.name, peer.url), [])
@@ -103,7 +106,8 @@ class HttpsTransport:
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"cannot reach {peer.name}: {error}") from error
         if response.status != 200:
-            raise UnavailableError(f"{peer.name} refused: {answer[:300].decode(errors='replace')}")
+            kind = DiskFullError if response.status == HTTPStatus.INSUFFICIENT_STORAGE else UnavailableError
+            raise kind(f"{peer.name} refused: {answer[:300].decode(errors='replace')}")
         return answer
 
     async def _channel(self, peer: Peer, idle: list[_Opened]) -> _Opened | None:
@@ -178,8 +182,8 @@ class _Remote:
     async def write(self, pack: str, offset: int, frames: bytes) -> None:
         await self._write(pack, offset, frames)
 
-    async def probe(self) -> None:
-        await self._call("POST", "probe")
+    async def probe(self, shelf: Shelf) -> None:
+        await self._call("POST", "probe", shelf=shelf)
 
     async def read(self, pack: str, offset: int, size: int) -> bytes:
         return await self._call("GET", f"packs/{pack}", offset=offset, size=size)

@@ -16,16 +16,19 @@ import math
 from collections.abc import AsyncIterator, Iterator
 
 from switchback import spans
-from switchback.errors import UnavailableError
+from switchback.errors import DiskFullError, UnavailableError
 from switchback.spans import Spans
 from switchback.storage import index
 from switchback.storage import pack as packs
 from switchback.storage.expiry import Expiry
 from switchback.storage.folder import Disk
+from switchback.storage.segments import Shelf
 from switchback.storage.transport import NO_COPY, Copy, Inventory
 
 MAX_RESERVE_BYTES = 1 << 30
-"""Left free for etcd or SQLite on the same disk: this, or a tenth of a small disk."""
+"""Raw packs leave this free, or a tenth of a small disk."""
+METADATA_SHARE = 4
+"""Kept packs leave a quarter of it, for etcd or SQLite on the same disk. The rest is the room for sealing."""
 SPACE_AGE_S = 1.0
 INVENTORY_PAGE = 5000
 PACKS_PER_TURN = 500
@@ -60,7 +63,7 @@ class LocalPacks:
         self._saved = (0, "")
         self._sequence = 0
         self._reserve_bytes = 0
-        self._claimed_bytes = 0
+        self._claimed_bytes: dict[Shelf, int] = {"raw": 0, "kept": 0}
         """The size of the last write, granted or not."""
         self._measured_s = -math.inf
         self._opening = asyncio.Lock()
@@ -103,18 +106,18 @@ class LocalPacks:
         packs.check_headers(pack, offset, frames)
         await self.open()
         with self._watching():
-            await self._claim(len(frames))
+            await self._claim(packs.shelf_of(pack), len(frames))
             await self._store(pack, offset, frames)
 
-    async def probe(self) -> None:
+    async def probe(self, shelf: Shelf) -> None:
         """Only this makes the disk writable again: a write may succeed because it began earlier."""
         await self.open()
         with self._watching():
             await self.measure()
             # The margin keeps a disk that is at its limit from taking and refusing writes by turns.
-            self._require_room(self._claimed_bytes + self._reserve_bytes // 16)
+            self._require_room(shelf, self._claimed_bytes[shelf] + self._reserve_bytes // 16)
             await self._disk.write(PROBE_FILE, 0, bytes(PROBE_BYTES))
-        self.full, self.failure = False, ""
+        self.full, self.failure = self.full and shelf == "kept", ""
 
     async def read(self, pack: str, offset: int, size: int) -> bytes:
         packs.check_place(pack, offset, size)
@@ -202,16 +205,17 @@ class LocalPacks:
                 await index.save(self._disk, saved)
             self._sequence, self._saved = saved.sequence, state
 
-    async def _claim(self, size: int) -> None:
+    async def _claim(self, shelf: Shelf, size: int) -> None:
         if asyncio.get_running_loop().time() - self._measured_s > SPACE_AGE_S:
             await self.measure()
-        self._claimed_bytes = size
-        self._require_room(size)
+        self._claimed_bytes[shelf] = size
+        self._require_room(shelf, size)
         self.free_bytes -= size
 
-    def _require_room(self, size: int) -> None:
-        if self.free_bytes - size < self._reserve_bytes:
-            raise OSError(errno.ENOSPC, f"the disk is full ({self._reserve_bytes >> 20} MiB are kept free)")
+    def _require_room(self, shelf: Shelf, size: int) -> None:
+        left_bytes = self._reserve_bytes // (METADATA_SHARE if shelf == "kept" else 1)
+        if self.free_bytes - size < left_bytes:
+            raise OSError(errno.ENOSPC, f"the disk is full ({left_bytes >> 20} MiB are kept free)")
 
     async def _store(self, pack: str, offset: int, frames: bytes) -> None:
         before = self.copy(pack)
@@ -258,6 +262,6 @@ class LocalPacks:
                 log.warning("%s cannot store segments: %s", self.name, reason)
             if error.errno in (errno.ENOSPC, errno.EDQUOT):
                 self.full = True
-            else:
-                self.failure = reason
+                raise DiskFullError(f"{self.name} cannot store segments: {reason}") from error
+            self.failure = reason
             raise UnavailableError(f"{self.name} cannot store segments: {reason}") from error

@@ -25,10 +25,11 @@ import msgspec
 from switchback.errors import FormatError
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Open, Sealed, Step
+from switchback.ledger.records import Join, Open, Sealed, Step
 from switchback.ledger.seal import Report
 from switchback.schedule.plan import BlockPlan
 from switchback.storage.meta import MetaStore
+from switchback.storage.pack import shelf_of
 from switchback.storage.parts import get_whole, needs_parts, parts_in
 from switchback.storage.segments import Ref, SegmentStore
 from switchback.wire.frames import decode
@@ -60,6 +61,11 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     tail: Ref | None = None
     checkpoint: Checkpoint | None = None
     reports: Ref | None = None
+
+    @property
+    def frozen(self) -> bool:
+        """Its last step was taken on full disks. All that a new owner reads is then on the kept shelf."""
+        return self.tail is not None and shelf_of(self.tail.pack) == "kept"
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -170,19 +176,29 @@ async def _read_back(store: SegmentStore, ref: Ref | None, stop: Ref | None) -> 
     return steps
 
 
+class OpenPlans(NamedTuple):
+    plans: list[BlockPlan]
+    """The blocks that have begun and are not sealed."""
+    has_caches: bool
+    """Only then can they come to be in doubt, and be folded again."""
+
+
 async def open_plans(
     store: SegmentStore, cluster: str, head: Head, tail: list[tuple[Ref, Step]]
-) -> list[BlockPlan]:
-    """The blocks that have begun and are not sealed, at a head whose tail is given."""
-    tallies = (await read_ledger(store, cluster, head.checkpoint)).state.tallies
-    plans = {(tally.plan.experiment, tally.plan.block): tally.plan for tally in tallies}
+) -> OpenPlans:
+    """At a head whose tail is given."""
+    state = (await read_ledger(store, cluster, head.checkpoint)).state
+    plans = {(tally.plan.experiment, tally.plan.block): tally.plan for tally in state.tallies}
+    has_caches = bool(state.caches.known)
     for _, step in tail:
         for record in step.records:
             if isinstance(record, Open):
                 plans[record.plan.experiment, record.plan.block] = record.plan
             elif isinstance(record, Sealed):
                 plans.pop((record.experiment, record.block), None)
-    return list(plans.values())
+            elif isinstance(record, Join):
+                has_caches |= record.role == "agent"
+    return OpenPlans(list(plans.values()), has_caches)
 
 
 async def read_since(

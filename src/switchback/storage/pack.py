@@ -42,6 +42,10 @@ def era_of(pack: str) -> int:
     return int(era[0]) if era else 0
 
 
+def shelf_of(pack: str) -> Shelf:
+    return "kept" if pack.startswith("kept") else "raw"
+
+
 def is_name(name: str) -> bool:
     return _NAME.match(name) is not None
 

@@ -152,7 +152,7 @@ class Repair:
         if _now_s() >= self._save_due_s:
             self._save_due_s = _now_s() + max(MIN_SAVE_S, len(local.copies) * SAVE_S_PER_PACK)
             await local.save()
-        await (local.measure() if local.writable else local.probe())
+        await (local.measure() if local.writable else local.probe("raw"))
 
 
 async def _read(source: Replica, pack: str, offset: int, size: int) -> bytes:

@@ -30,6 +30,8 @@ class SegmentStore(Protocol):
         """Return once all are synced on two servers, or on the only one. Else raise UnavailableError.
 
         Only raw segments have an era, and those of different eras never share a pack.
+        The kept shelf has room for longer than the raw one. To put nothing asks whether the shelf has room,
+        and the answer "no" is DiskFullError.
         """
         ...
 

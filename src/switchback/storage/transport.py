@@ -6,7 +6,7 @@ import msgspec
 
 from switchback.spans import Spans
 from switchback.storage.pack import NAME_PATTERN
-from switchback.storage.segments import Peer
+from switchback.storage.segments import Peer, Shelf
 
 PackName = Annotated[str, msgspec.Meta(pattern=NAME_PATTERN)]
 
@@ -41,8 +41,8 @@ class Replica(Protocol):
         """Return once the frames are synced."""
         ...
 
-    async def probe(self) -> None:
-        """Return if the disk has room and can sync."""
+    async def probe(self, shelf: Shelf) -> None:
+        """Return if the disk can sync, and has room for that shelf. If not the latter, DiskFullError."""
         ...
 
     async def read(self, pack: str, offset: int, size: int) -> bytes:

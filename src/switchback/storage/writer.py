@@ -3,17 +3,17 @@
 Writes to a pack need no order, since every frame has its own place. A server that fails a write, or falls
 too far behind, is left with a hole that repair fills. It is then sent no data until it answers a probe. So
 a dead server costs a put nothing, and when too few servers work, the rest do not fill up with segments that
-nobody will acknowledge.
+nobody will acknowledge. That is judged for each shelf, since a disk may have room for only one.
 """
 
 import asyncio
 import random
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from blake3 import blake3
 
-from switchback.errors import UnavailableError
+from switchback.errors import DiskFullError, UnavailableError
 from switchback.storage import pack as packs
 from switchback.storage.segments import Ref, Shelf
 from switchback.storage.transport import Replica
@@ -40,8 +40,10 @@ def affinity(pack: str, server: str) -> bytes:
 class _Link:
     backlog_bytes: int = 0
     backlog_writes: int = 0
-    failure: str = ""
-    probing: bool = False
+    failures: dict[Shelf, str] = field(default_factory=dict)
+    full: set[Shelf] = field(default_factory=set)
+    """Those whose last probe found no room."""
+    probing: set[Shelf] = field(default_factory=set)
 
     @property
     def behind(self) -> bool:
@@ -63,6 +65,8 @@ class Writer:
 
     async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
         packs.check_sizes(segments)
+        if not segments:
+            await self._ready(shelf)
         refs: list[Ref] = []
         for part in _split(segments):
             refs += await self._put(shelf, part, era)
@@ -77,7 +81,7 @@ class Writer:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     async def _put(self, shelf: Shelf, segments: Sequence[bytes], era: int) -> list[Ref]:
-        ready = await self._ready()
+        ready = await self._ready(shelf)
         pack, offset = self._ends.get(shelf, ("", PACK_BYTES))
         if offset >= PACK_BYTES or packs.era_of(pack) != era:
             pack, offset = packs.new_name(shelf, self._rng, era), 0
@@ -101,24 +105,24 @@ class Writer:
                 synced += 1
         return refs
 
-    async def _ready(self) -> dict[str, Replica]:
+    async def _ready(self, shelf: Shelf) -> dict[str, Replica]:
         """The servers that can take a write. With too few, wait for probes and backlogs to end."""
         live = self._live()
         links = {name: self._links.setdefault(name, _Link()) for name in live}
         for name, link in links.items():
-            if link.failure and not link.probing:
-                link.probing = True
-                self._start(self._probe(link, live[name]))
+            if shelf in link.failures and shelf not in link.probing:
+                link.probing.add(shelf)
+                self._start(self._probe(link, live[name], shelf))
         deadline = asyncio.get_running_loop().time() + WRITE_TIMEOUT_S
         while True:
-            ready = {name: live[name] for name, link in links.items() if not (link.failure or link.behind)}
-            if len(ready) >= self._needed:
-                return ready
-            others = {name: link for name, link in links.items() if name not in ready}
-            hopeful = sum(link.probing or not link.failure for link in others.values())
-            if len(ready) + hopeful < self._needed or asyncio.get_running_loop().time() > deadline:
-                reasons = [link.failure or f"{name} is too far behind" for name, link in others.items()]
-                raise self._too_few(reasons or [f"only {', '.join(live)} is live"])
+            others = {name: link for name, link in links.items() if shelf in link.failures or link.behind}
+            if len(links) - len(others) >= self._needed:
+                return {name: live[name] for name in links if name not in others}
+            hopeless = sum(shelf in link.failures and shelf not in link.probing for link in others.values())
+            if len(links) - hopeless < self._needed or asyncio.get_running_loop().time() > deadline:
+                reasons = [link.failures.get(shelf, f"{n} is too far behind") for n, link in others.items()]
+                full = len(links) >= self._needed and all(shelf in link.full for link in others.values())
+                raise self._too_few(reasons or [f"only {', '.join(live)} is live"], full)
             await self._progress.wait()
 
     async def _write(
@@ -137,21 +141,25 @@ class Writer:
         finally:
             link.backlog_bytes -= len(frames)
             link.backlog_writes -= 1
-            link.failure = failure or link.failure
+            if failure:
+                link.failures[packs.shelf_of(pack)] = failure
             results.put_nowait(failure)
             self._wake()
 
-    async def _probe(self, link: _Link, replica: Replica) -> None:
+    async def _probe(self, link: _Link, replica: Replica, shelf: Shelf) -> None:
+        full = False
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
-                await replica.probe()
-            link.failure = ""
+                await replica.probe(shelf)
+            del link.failures[shelf]
         except TimeoutError:
             pass
         except UnavailableError as error:
-            link.failure = str(error) or link.failure
+            link.failures[shelf] = str(error) or link.failures[shelf]
+            full = isinstance(error, DiskFullError)
         finally:
-            link.probing = False
+            link.full = link.full | {shelf} if full else link.full - {shelf}
+            link.probing.remove(shelf)
             self._wake()
 
     def _wake(self) -> None:
@@ -163,8 +171,9 @@ class Writer:
         self._tasks[task] = None
         task.add_done_callback(self._tasks.pop)
 
-    def _too_few(self, reasons: Sequence[str]) -> UnavailableError:
-        return UnavailableError(f"cannot sync segments on {self._needed} server(s): {'; '.join(reasons)}")
+    def _too_few(self, reasons: Sequence[str], full: bool = False) -> UnavailableError:
+        kind = DiskFullError if full else UnavailableError
+        return kind(f"cannot sync segments on {self._needed} server(s): {'; '.join(reasons)}")
 
 
 def _split(segments: Sequence[bytes]) -> Iterator[Sequence[bytes]]:

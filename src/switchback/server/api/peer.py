@@ -9,7 +9,7 @@ from typing import cast
 import msgspec
 from aiohttp import web
 
-from switchback.errors import FormatError, UnavailableError
+from switchback.errors import DiskFullError, FormatError, UnavailableError
 from switchback.storage.channel import UPGRADE, Channel, Place
 from switchback.storage.https import ROOT
 from switchback.storage.local import LocalPacks
@@ -36,7 +36,7 @@ def routes(local: LocalPacks) -> list[web.RouteDef]:
             except FormatError as error:
                 return web.Response(status=400, text=str(error))
             except UnavailableError as error:
-                return web.Response(status=503, text=str(error))
+                return web.Response(status=507 if isinstance(error, DiskFullError) else 503, text=str(error))
 
         return handle
 
@@ -59,6 +59,9 @@ def routes(local: LocalPacks) -> list[web.RouteDef]:
         task.add_done_callback(serving.discard)
         return web.Response(status=101, headers=UPGRADE)
 
+    async def probe(request: web.Request) -> None:
+        await local.probe("kept" if request.query.get("shelf") == "kept" else "raw")
+
     async def inventory(request: web.Request) -> bytes:
         changes = await local.inventory(request.query.get("run", ""), _number(request, "cursor"))
         return msgspec.msgpack.encode(changes)
@@ -68,7 +71,7 @@ def routes(local: LocalPacks) -> list[web.RouteDef]:
         web.get(ROOT + "/packs/{pack}", guarded(lambda request: local.read(*_place(request)))),
         web.post(ROOT + "/packs/{pack}/doubt", guarded(lambda request: local.doubt(*_place(request)))),
         web.get(ROOT + "/channel", guarded(channel)),
-        web.post(ROOT + "/probe", guarded(lambda request: local.probe())),
+        web.post(ROOT + "/probe", guarded(probe)),
         web.get(ROOT + "/inventory", guarded(inventory)),
     ]
 

@@ -67,7 +67,8 @@ def problems_of(catalog: Catalog, reports: list[SelfReport]) -> list[str]:
     if unserved := sorted(catalog.clusters() - served):
         problems.append(f"No working owner answered for {', '.join(unserved)}.")
     problems += [
-        f"The disk of {server.name} is full, so it stores nothing new. Free some space in {server.dir}."
+        f"The disk of {server.name} is full, so it stores nothing new. Free some space in {server.dir}, "
+        "or let old raw measurements go with `switchback retention DURATION`."
         for server in (report.server for report in reports)
         if server.storage and server.storage.full
     ]

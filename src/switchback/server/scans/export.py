@@ -100,7 +100,7 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
 
 async def _others_open_us(store: SegmentStore, scan: Scan) -> int:
     """The start of the cluster's first unsealed block in any other experiment."""
-    plans = await open_plans(store, scan.cluster, scan.head, await read_tail(store, scan.head))
+    plans, _ = await open_plans(store, scan.cluster, scan.head, await read_tail(store, scan.head))
     return min((p.start_us for p in plans if p.experiment != scan.history.name), default=sys.maxsize)
 
 
