@@ -36,3 +36,21 @@ a second face of it (seed 6713): a `create` that was refused for starting in the
 Never going back would leave an install stuck in 2035 after one bad NTP answer. So time goes back only when no block has run in the span that it
 would repeat and the catalog has been still for a minute, and steers at 250 ppm until then. A restart was another way to go back, so each
 heartbeat also stores the time, and a restart begins no earlier.
+
+## Going forward
+
+I had thought a jump forward harmless. On one server, five seconds of a clock 30 days ahead sealed all 1,008 blocks of an experiment empty,
+and the rule above then kept time ahead for good.
+
+Waiting for the clock to hold only moves the limit: a clock can be wrong for an hour. But a running server never needs to jump, since fleet time
+that lags UTC by a constant harms nobody. So it does not jump across an experiment at all, unless an operator says so. Between experiments it
+waits for the clock to hold, because a jump also ages data towards its retention.
+
+A restart has to cross the outage, or the nodes that ran through it would be ahead of the servers. In the same boot the monotonic clock says
+how long that was, and each heartbeat stores a reading of it. After a reboot only the wall clock can. I weighed three rules:
+
+| Rule | Its cost |
+|---|---|
+| Resume where time left off | After every honest outage the nodes' backlogs are in the future, and are excluded. |
+| Wait for an operator | An unattended server stays down, and the command needs a server that is up. |
+| Believe a clock that holds, up to a day; past that, resume where time left off | Chosen. A clock that stays some hours ahead across a reboot costs those hours' blocks. |

@@ -1,0 +1,41 @@
+# Checking a node's clock after the fact
+
+## Problem
+
+A node's interval assumes that its monotonic clock is within 500 ppm. A paused virtual machine's stands still, and chrony slews it by up
+to 83,333 ppm. After a freeze, 270 requests were included in the block before the one in which they ran. The node cannot know until its next
+round trip, and by then the batch is cut, and perhaps counted.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| `CLOCK_MONOTONIC_RAW` | It ignores slews, but not freezes, and does not count suspension. |
+| Always allow 10% | A ten-minute cut would give a minute of error each way. It does nothing for a freeze. |
+| Change the stamps once the node knows | That is relabeling, and a spooled batch keeps its bytes. |
+| A round trip after each cut, and a flag on Send | Right, but see the table. |
+| That, and a deadline in place of the round trip for batches well inside a block | Chosen. |
+
+Pings for 2,400 batches, from one node on virtual time. The second row is the same code with every deadline set to 0.
+
+| | Pings |
+|---|---|
+| No check | 481 |
+| A round trip for each batch | 2,404 |
+| Deadlines, 20-minute blocks | 488 |
+| Deadlines, 1-minute blocks | 628 |
+| Deadlines, 10-second blocks | 1,371 |
+
+## Details that mattered
+
+- I began with a list of suspect spans in the link. An adopter would not have had it. Each batch now carries the fix that it rested on,
+  so whoever sends it in that boot can check it, with no other state.
+- Treating every contradiction as a fault would let a change of timekeeper exclude a second of the whole fleet. Small ones count only near an edge.
+- A slew does not show between two quick pings, so the node also compares with a fix that is at least four seconds old.
+- A clock that ran ahead left a watermark in the future, and later rows were raised to it. It is now lowered once a round trip disproves it.
+
+## What it costs, and what it misses
+
+A backlog that is delivered after a reboot, or from a copy on another machine, cannot be checked. It is stored and counted, but excluded.
+A batch that meets its deadline is in the right block, but a freeze of under ten seconds can leave its times early by that much.
+In the first seconds of a slew, rows can be dated half a second wrong, which may carry them over the end of the washout.
