@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 import pyarrow.parquet as pq
+import pytest
 
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
@@ -26,11 +27,12 @@ def within(old, new):
     return old == new
 
 
-def test_a_data_folder_of_0_1_0_opens_whole(install, cli, tmp_path):
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_a_data_folder_opens_whole(release, install, cli, tmp_path):
     install.folder.mkdir()
     servers = [Server(name="s1", host="127.0.0.1", port=free_ports([]))]
     Manifest.new(local=True).with_servers(servers).save(install.folder)
-    with tarfile.open(Path(__file__).with_name("stored-0.1.0.tar.gz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"stored-{release}.tar.gz")) as archive:
         archive.extractall(install.folder / "data", filter="data")
     expected = json.loads((install.data("s1") / "expected.json").read_text())
     config = msgspec.structs.replace(install.config, admin_token=TOKEN)
