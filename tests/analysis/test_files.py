@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Callable
+from datetime import UTC, datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
 
@@ -85,6 +86,19 @@ def test_blocks_that_treatment_lost_have_no_rows(answer: Callable[..., Any], coi
     assert found["verdict"] == "withheld" and "Loss differs by arm" in found["reasons"][0]
 
 
+def noted(notes: dict[int, str], rows: list[str] = ROWS) -> str:
+    lines = (f"{row.strip()},{notes.get(at, '')}\n" for at, row in enumerate(rows))
+    return HEADER.replace("\n", ",notes\n") + "".join(lines)
+
+
+def renumbered(text: str, block: Callable[[int], object]) -> str:
+    return re.sub(r"(?m)^([^,]+),(\d+),", lambda found: f"{found[1]},{block(int(found[2]))},", text)
+
+
+def timed(text: str, spell: Callable[[datetime], str]) -> str:
+    return renumbered(text, lambda block: spell(datetime(2027, 2, 1, tzinfo=UTC) + timedelta(hours=block)))
+
+
 VARIANTS = {
     "excel": "\ufeff" + CLEAN.replace("\n", "\r\n"),
     "old mac": CLEAN.replace("\n", "\r"),
@@ -100,6 +114,15 @@ VARIANTS = {
     "backwards": HEADER + "".join(reversed(ROWS)),
     "from one": as_csv(TABLE, first=1),
     "floats for integers": HEADER + "".join(re.sub(r",(\d+)(?=,)", r",\1.0", row) for row in ROWS),
+    "arms as letters": CLEAN.replace("control", "C").replace("treatment", "T"),
+    "notes over two lines": noted({5: '"a, b\n1, 2 ""c"""', 9: '5" disk'}),
+    "iso times": timed(CLEAN, lambda time: time.isoformat()),
+    "local times": timed(CLEAN, lambda time: f"{time:%Y-%m-%d %H:%M}").replace("block", "Timestamp"),
+    "changing offsets": timed(
+        CLEAN, lambda t: t.astimezone(timezone(timedelta(hours=t.hour % 2))).isoformat()
+    ),
+    "epoch seconds": timed(CLEAN, lambda time: f"{time.timestamp():.0f}"),
+    "epoch nanoseconds": timed(CLEAN, lambda time: f"{time.timestamp():.0f}000000000"),
     "arms as numbers": CLEAN.replace("control", "0").replace("treatment", "1"),
 }
 
@@ -107,6 +130,18 @@ VARIANTS = {
 @pytest.mark.parametrize("name", VARIANTS)
 def test_spreadsheet_exports_give_the_clean_files_answer(answer: Callable[..., Any], name: str) -> None:
     assert answer(VARIANTS[name]) == answer(CLEAN)
+
+
+def test_counts_may_be_fractions_and_a_block_needs_no_slices(answer: Callable[..., Any]) -> None:
+    def row(line: str) -> str:
+        *labels, count, total = line.split(",")
+        return ",".join([*labels, repr(int(count) / 7), repr(float(total) / 7)]) + "\n"
+
+    assert answer(HEADER + "".join(map(row, ROWS)))["effect"] == pytest.approx(answer(CLEAN)["effect"])
+    one_slice = "".join(row for row in (HEADER, *ROWS) if row.split(",")[2] in ("slice", "0"))
+    whole = "analyze", "--washout-slices", "0", "--better", "lower"
+    found = answer(re.sub(r"(?m)^([^,]+,[^,]+),[^,]+", r"\1", one_slice), *whole)
+    assert found == answer(one_slice, *whole) and found["effect"] is not None
 
 
 def test_parquet(answer: Callable[..., Any]) -> None:
@@ -133,7 +168,20 @@ BAD = {
     "`block` '0.5'": CLEAN + "x,0.5,0,control,1,1\n",
     "differs from another slice": CLEAN + "x,0,0,control,1,1\nx,0,1,treatment,1,1\n",
     "has 7 fields": CLEAN + "x,0,0,control,1,1,5\n",
-    "not by their times": CLEAN + "x,1800000000,0,control,1,1\n",
+    "not by their times": CLEAN + "x,0,1800000000,control,1,1\n",
+    "line 578: `block` '1800000000' lies beyond a gap": CLEAN + "x,1800000000,0,control,1,1\n",
+    "`block` '49999990' lies beyond a gap": HEADER
+    + "".join(f"x,{b},0,C,1,1\n" for b in (0, 1, 2, 49_999_990)),
+    "has only 4,000 rows": HEADER + "".join(f"c{b // 4},{b},0,C,1,1\n" for b in range(4000)),
+    "all blocks go in steps of 5": renumbered(CLEAN, lambda block: 5 * block),
+    "line 202: a quotation mark opens 'slow'": noted({200: '"slow'}),
+    "line 202: a quotation mark opens 'a'": noted({200: '"a', 300: '"b'}),
+    "line 202: a quotation mark opens 'b'": noted({200: '"b', 300: 'a 5"'}),
+    "line 576: a quotation mark opens 'c'": noted({574: '"c'}).strip(),
+    "line 3: a quotation mark opens 'large'": noted({1: '"large'}, ROWS * 200),
+    "`block` '01/02/2027 00:00' is not a block's number": timed(CLEAN, lambda time: f"{time:%d/%m/%Y %H:%M}"),
+    "which are 1h apart": timed(CLEAN, datetime.isoformat).replace("T03:00:00", "T03:00:07"),
+    "has no offset": timed(CLEAN, datetime.isoformat).replace("T03:00:00+00:00", "T03:00:00"),
     "decimal or thousands": "cluster;block;slice;arm;count;sum\nx;0;0;control;5;1,234\n",
     "leaves nothing to measure": HEADER + "x,0,0,control,1,1\n",
     "ever changes arm": CLEAN.replace("treatment", "control"),
@@ -159,6 +207,11 @@ def test_the_words_keep_users_text_as_text(run: Callable[..., Result]) -> None:
 
 HISTORY = re.sub(",(arm|control|treatment)", "", as_csv(World(effect=0).table(experiment(4, 100))))
 PLAN = ("plan", "--history-block", "1h")
+
+
+@pytest.mark.parametrize("spell", [datetime.isoformat, lambda time: f"{time.timestamp() * 1000:.0f}"])
+def test_a_history_may_give_times(answer: Callable[..., Any], spell: Callable[[datetime], str]) -> None:
+    assert answer(timed(HISTORY, spell), *PLAN) == answer(HISTORY, *PLAN)
 
 
 def test_a_plan_covers_whole_days_and_makes_room_for_holds(answer: Callable[..., Any]) -> None:

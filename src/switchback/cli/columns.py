@@ -38,6 +38,9 @@ class Columns:
     def __contains__(self, name: str) -> bool:
         return name in self._columns
 
+    def first(self, name: str) -> str:
+        return str(self._columns[name][0].as_py())
+
     def refuse(self, rows: Flags, problem: str, name: str | None = None) -> None:
         """Raise for the first of these rows, if there is one."""
         if rows.any():
@@ -67,7 +70,7 @@ class Columns:
         return values.astype(np.int64)
 
     def numbers(self, whole: str, *others: str) -> list[Floats]:
-        """Columns that are written in one style, of which the first holds whole numbers. Blanks are NaN."""
+        """Columns that are written in one style, of which the first is likely whole. Blanks are NaN."""
         names = whole, *others
         if self._delimiter == ",":
             try:
