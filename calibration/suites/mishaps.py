@@ -11,7 +11,7 @@ import numpy as np
 
 from calibration import estimator, layout
 from calibration.harness import Case, Figure, new_seed, share
-from calibration.layout import Floats
+from calibration.layout import Arms, Floats
 from calibration.world import World, mean
 from switchback.schedule.experiment import Metric
 
@@ -24,8 +24,8 @@ GUARDRAILS = {"hit": ("hit", "higher"), "error": ("error", "lower"), "cpu_ms": (
 
 class Outages(NamedTuple):
     name: str
-    where: Literal["fleet", "any", "by-traffic"]
-    """The whole fleet, a cluster at random, or the cluster of a request at random."""
+    where: Literal["fleet", "arm", "any", "by-traffic"]
+    """The whole fleet, all of it that is on one arm, a cluster at random, or that of a request at random."""
     longest_blocks: int
     when: Literal["any", "incident", "peak"] = "any"
     """In an `incident`, the metric is bad on either side of the outage."""
@@ -51,6 +51,9 @@ KINDS = (
     Outages("fleet", "fleet", 1),
     Outages("fleet-in-incidents", "fleet", 1, "incident"),
     Outages("fleet-for-hours", "fleet", 9),
+    Outages("one-arm", "arm", 1),
+    Outages("one-arm-at-peak", "arm", 1, "peak"),
+    Outages("one-arm-in-incidents", "arm", 1, "incident"),
 )
 
 
@@ -65,7 +68,7 @@ def _trial(clusters: int, mishaps: Mishaps, random: np.random.Generator) -> tupl
     metrics = {name: Metric(better) for name, (_, better) in guardrails.items()}  # type: ignore[arg-type]
     experiment = msgspec.structs.replace(experiment, metrics=experiment.metrics | metrics)
     arms, world = layout.scheduled_arms(experiment), World.draw(experiment, random)
-    lost, trouble = _outages(world, mishaps.outages)
+    lost, trouble = _outages(world, arms, mishaps.outages)
     if mishaps.deploys:
         trouble[:, random.integers(DEPLOY_EVERY_BLOCKS) :: DEPLOY_EVERY_BLOCKS] += DEPLOY_STRAIN
     treated, trouble = arms[..., None].astype(np.float64), trouble[..., None]
@@ -89,7 +92,7 @@ def _trial(clusters: int, mishaps: Mishaps, random: np.random.Generator) -> tupl
     return found.verdict, doubts
 
 
-def _outages(world: World, kinds: tuple[Outages, ...]) -> tuple[Floats, Floats]:
+def _outages(world: World, arms: Arms, kinds: tuple[Outages, ...]) -> tuple[Floats, Floats]:
     """By cluster and block: the share that is lost, and the strain that came with it."""
     random, load = world.random, world.requests.sum(axis=2)
     lost, strain = np.zeros_like(load), np.zeros_like(load)
@@ -97,10 +100,11 @@ def _outages(world: World, kinds: tuple[Outages, ...]) -> tuple[Floats, Floats]:
     for _ in range(OUTAGES if kinds else 0):
         kind = kinds[random.integers(len(kinds))]
         row = random.choice(clusters, p=load.sum(axis=1) / load.sum() if kind.where == "by-traffic" else None)
-        rows = slice(None) if kind.where == "fleet" else slice(row, row + 1)
         busiest = np.argsort(load[row])[-blocks // 20 :]
         first = random.choice(busiest) if kind.when == "peak" else random.integers(blocks)
         end = first + random.integers(1, kind.longest_blocks + 1)
+        others = arms[:, first] == arms[row, first] if kind.where == "arm" else kind.where == "fleet"
+        rows = (np.arange(clusters) == row) | others
         lost[rows, first:end] = 1
         strain[rows, max(first - 1, 0) : end + 1] += 8 * (kind.when == "incident")
     return lost, strain

@@ -47,7 +47,7 @@ def test_nodes_that_died_before_the_experiment_count_for_nothing():
 @pytest.mark.parametrize("when", ["at the flip", "at the block's edge", "midway", "at the end"])
 def test_a_death_counts_against_the_arm_under_which_it_happened(block_us, when):
     plan = experiment(block_us=block_us, washout_us=block_us // 4, hold_us=0)
-    after_us = {"at the flip": -400_000, "at the block's edge": 0, "midway": block_us // 3}
+    after_us = {"at the flip": -1_060_000, "at the block's edge": 0, "midway": block_us // 3}
     fleet = Fleet(plan)
     for seal in [each for each in fleet.sound if each.plan.arm and each.plan.block][::7]:
         fleet.kill(seal.cluster, seal.plan.start_us + after_us.get(when, block_us - 400_000))

@@ -162,7 +162,7 @@ async def test_the_format_is_raised_when_a_panel_comes_to_hold_something_else(a)
     for seal in seals:
         ADD(panel, seal, "00" * 32)
     dump = msgspec.json.encode([panel.layout(), [array.round(9).tolist() for array in floats(panel)]])
-    assert (panel_module.FORMAT, blake3(dump).hexdigest(8)) == (2, "6573e168de419669")
+    assert (panel_module.FORMAT, blake3(dump).hexdigest(8)) == (3, "e84d3b132b7e62fe")
 
 
 def floats(panel):

@@ -15,6 +15,8 @@ from switchback.ledger.seal import Missing, Seal
 from switchback.schedule.plan import KEPT
 from switchback.wire.limits import BATCH_INTERVAL_US
 
+OUTLIVES_REPORT_US = BATCH_INTERVAL_US * 3 // 2
+"""A node can live this long after the last instant that it reported: a batch takes time to cut and send."""
 CLEAR_DIP = 6
 """In median deviations of a block from its neighbours: four standard deviations of normal noise."""
 
@@ -31,19 +33,22 @@ class Absences(NamedTuple):
     silent_at_end: Floats
     fell_silent: Floats
     """Their last report was inside the block."""
+    fell_silent_near_end: Floats
+    """Of those, the ones that may have lived into the next block."""
     fell_silent_at_end: Floats
-    """Of those, the ones whose next report was due in the next block."""
+    """Of those, the ones that probably did."""
 
     def lost_share(self, requests: Floats, late_share: Floats) -> Floats:
         """Of each block's kept window, in which `requests` were reported."""
         dips = _dips(requests) * (self.silent_in_kept > 0)
         return np.asarray(np.maximum.reduce([self.certain, dips, late_share, self.switched_off() * 1.0]))
 
-    def deaths(self) -> tuple[Floats, Floats]:
-        """A node dies between its last report and the next one, so it is dated by each in turn."""
+    def deaths(self) -> tuple[Floats, ...]:
+        """A node dies between its last report and the next, so it is dated at each of them, and halfway."""
         at_edge = (self.silent_at_start - _before(self.silent_at_end, np.inf)).clip(min=0)
-        by_last_report = self.fell_silent + at_edge
-        return by_last_report, by_last_report - self.fell_silent_at_end + _before(self.fell_silent_at_end, 0)
+        earliest = self.fell_silent + at_edge
+        moved = (self.fell_silent_at_end, self.fell_silent_near_end)
+        return earliest, *(earliest - each + _before(each, 0) for each in moved)
 
     def switched_off(self) -> Flags:
         """An empty roster is idle, unless its last streams went without closing."""
@@ -58,7 +63,7 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
     silences = [span for span in seal.missing if span.stream and span.reason != "dropped"]
     at_start = sum(span.from_us <= plan.start_us for span in silences)
     fell_silent = [span for span in silences if span.from_us > plan.start_us]
-    due_us = plan.end_us - min(BATCH_INTERVAL_US, (plan.end_us - plan.start_us) // 2)
+    outlived_us = min(OUTLIVES_REPORT_US, plan.end_us - plan.start_us)
     serving = {each.stream for each in seal.roster if each.role == "app"}
     serving = serving or {each.stream for each in seal.roster}
     nodes = max(len(serving - {span.stream for span in silences if span.from_us <= plan.start_us}), 1)
@@ -91,7 +96,7 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
         at_start,
         len(to_the_end),
         len(fell_silent),
-        sum(span.from_us >= due_us for span in fell_silent),
+        *(sum(span.from_us >= plan.end_us - outlived_us // part for span in fell_silent) for part in (1, 2)),
     )
 
 

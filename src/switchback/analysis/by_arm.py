@@ -43,7 +43,10 @@ def gap_by_arm(schedule: Schedule, shares: Floats, weights: Floats) -> Estimate 
     if not (shares.any() and weights.any()):
         return None
     signed = 2 * weights * (2.0 * schedule.arms - 1) * (shares - (shares * weights).sum() / weights.sum())
-    gap = from_totals(_by_toss(schedule, signed), _by_toss(schedule, weights))
+    # Tosses that begin together are one unit, so an accident that takes many clusters at once is one event.
+    starts = np.full(schedule.tosses.max() + 1, schedule.arms.shape[1])
+    np.minimum.at(starts, schedule.tosses.ravel(), np.indices(schedule.arms.shape)[1].ravel())
+    gap = from_totals(*(np.bincount(starts, _by_toss(schedule, each)) * 1.0 for each in (signed, weights)))
     return gap and gap.at_least(1e-12)
 
 

@@ -20,7 +20,7 @@ from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import KEPT
 from switchback.wire.stamp import Arm, Status
 
-FORMAT = 2
+FORMAT = 3
 """Of `Panel.dump`. Raise it with any change to what `add` derives from a seal, as servers keep dumps."""
 
 _SLICES = KEPT.stop

@@ -12,6 +12,7 @@ from functools import cached_property
 
 import numpy as np
 
+from switchback.analysis.by_arm import Lean
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import Check
 from switchback.analysis.table import Flags, Floats, Schedule, ratio
@@ -21,7 +22,10 @@ SILENCED = 0.25
 """A block counts here once this share of it is unseen."""
 STRAINED = 0.1
 """The share of a cluster's blocks that count as under strain. It also bounds the chance of a false alarm."""
-STRAINED_RATIO = 2
+LIKE_STRAIN = 2
+"""A block is under like strain if up to this many times as many blocks were worse."""
+LEAST_SHARE = 0.0025
+"""Of an arm's requests. Accidents on a large fleet often take less, and no disaster is supposed in them."""
 LOAD_DISCOUNT = 3
 """The metric shows strain better than the load does, so a block must rank this much higher by load."""
 DISASTER = 10
@@ -76,7 +80,7 @@ class Silenced:
             shares = self._shares[suspects]
             # The tosses may have spared this arm more such moments than they showed: two standard errors.
             share = float(shares.sum()) + 2 * math.sqrt(shares @ shares)
-            if (hidden := share * harm) > edge:
+            if (hidden := share * harm) > edge and shares.sum() >= LEAST_SHARE:
                 return Check(
                     "silenced",
                     measure.table.doubt,
@@ -112,13 +116,22 @@ class Silenced:
             return own
         strained = self._strain_ranks <= STRAINED
         own &= strained
-        one_sided = traffic @ own.sum(axis=1) >= STRAINED_RATIO * (traffic @ (other & strained).sum(axis=1))
+        if not own.any() or self._both_arms_suffer(own, other):
+            return np.zeros_like(own)
         # Clusters share the false alarms by their traffic. The other arm shows how common accidents are, and
         # the more there are, the more a block must stand out.
         rare = STRAINED * traffic / (1 + other.sum(axis=1))
         # Simes's rule: the second worst may stand out half as much, and so on.
         worst = np.sort(self._strain_ranks[own] / rare[own.nonzero()[0]])
-        return own if one_sided and (worst <= np.arange(1, len(worst) + 1)).any() else np.zeros_like(own)
+        return own if (worst <= np.arange(1, len(worst) + 1)).any() else np.zeros_like(own)
+
+    def _both_arms_suffer(self, own: Flags, other: Flags) -> bool:
+        """Whether the other arm had outages of a like size under like strain, and not far fewer."""
+        traffic, ranks = self._measure.contrast.shares, self._strain_ranks
+        alike = other & (ranks <= min(LIKE_STRAIN * ranks[own].mean(), STRAINED))
+        moments = int(own.any(axis=0).sum())
+        others = round(moments * float(traffic @ alike.sum(axis=1) / (traffic @ own.sum(axis=1))))
+        return bool(others) and not Lean(moments, others).one_sided
 
     @cached_property
     def _strain_ranks(self) -> Floats:

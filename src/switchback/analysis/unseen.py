@@ -148,7 +148,7 @@ class Unseen:
         worse = 1 if measure.series.metric.better == "lower" else -1
         loses = measure.enough and worse * measure.effect.value > measure.effect.half_width(BLOCKS_ERROR)
         for arm in (Arm.CONTROL, Arm.TREATMENT) if loses else (Arm.TREATMENT,):
-            for deaths in datings:
+            for deaths in datings[::-1]:
                 if Lean.of(self._schedule, deaths, arm).one_sided:
                     finding = f"Nodes die mostly under {arm.label}. {self._death_counts(deaths)}"
                     step = (
@@ -158,8 +158,8 @@ class Unseen:
                     if loses and arm == Arm.TREATMENT:
                         return Check("deaths", "passed", finding, bears=True)
                     return Check("deaths", measure.table.doubt, finding, step)
-        counts = self._by_arm(datings[-1])
-        return Check("deaths", "passed", self._death_counts(datings[-1]), bears=counts[0] > 0 == counts[1])
+        counts = self._by_arm(datings[1])
+        return Check("deaths", "passed", self._death_counts(datings[1]), bears=counts[0] > 0 == counts[1])
 
     def _death_counts(self, deaths: Floats) -> str:
         treatment, control = self._by_arm(deaths)
