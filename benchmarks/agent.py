@@ -140,7 +140,7 @@ def in_python(folder, cluster):
         costs_us = {
             "ASGI middleware": asyncio.run(ask(AsgiMiddleware(asgi, node))),
             "WSGI middleware": cpu_us(lambda: app({}, lambda *_: None), 20_000),
-            "the same, with 8 KB of baggage and a mix": cpu_us(lambda: app(full, lambda *_: None), 5000),
+            "the same, with 8 KB of baggage": cpu_us(lambda: app(full, lambda *_: None), 5000),
             "a flag through OpenFeature": cpu_us(lambda: client.get_string_value(f"{cluster}-0", ""), 5000),
         }
     for label, cost_us in costs_us.items():

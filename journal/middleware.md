@@ -2,7 +2,7 @@
 
 ## The problems
 
-Each was reproduced on a real server before it was fixed.
+Each can be reproduced on a real server with the last release.
 
 - The request lived in a context variable, and a context outlives its request. A task that a handler started still answered
   treatment 6 s after a halt, and so did a skipped path on a connection to which asyncio had leaked the context.
@@ -56,3 +56,6 @@ Servers recognise bodies by type, so one wrapper for all of them changes behavio
 
 Once the client has left, no exception counts as an error. A real crash in that time is missed. Telling it from a framework's own
 reaction would take a list of each framework's exception classes.
+
+Under WSGI, a hang-up during an upload shows only as an exception from `wsgi.input`. Seeing it would mean giving the app a proxy in
+place of the server's stream, so we do not, and a framework that answers 500 to it is believed.

@@ -46,7 +46,8 @@ class StampCarrier:
 
     def token_in(self, header: str, now_us: int) -> bytes | None:
         """OpenTelemetry escapes the `;` and `=` of a member that it passes on."""
-        value = members_in([header]).get(self.key, "").partition("=")[2]
+        members = (member.partition("=") for member in header.split(",", MAX_MEMBERS))
+        value = next((value for key, _, value in members if key.strip() == self.key), "")
         if not (signed := _SIGNED.fullmatch(unquote(value.strip()))):
             return None
         stamps, time_us, tag = signed.groups()
