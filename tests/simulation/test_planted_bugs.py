@@ -57,11 +57,12 @@ def a_duplicate_is_taken(patch):
     deliver = intake.Intake._deliver
 
     def forgetful(self, connection, send, owed):
-        progress = self._ledger.state.progress[connection.hello.stream]
-        next_seq = progress.next_seq
+        progress = owed.mark
+        next_seq, checksum = progress.next_seq, progress.checksum
         progress.next_seq = min(next_seq, intake.decode_batch(send.batch).seq)
-        cost_bytes = deliver(self, connection, send, owed)
-        progress.next_seq = max(next_seq, progress.next_seq)
+        cost_bytes = deliver(self, connection, replace(send, follows=None), owed)
+        if progress.next_seq <= next_seq:
+            progress.next_seq, progress.checksum = next_seq, checksum
         return cost_bytes
 
     patch(intake.Intake, "_deliver", forgetful)

@@ -187,8 +187,10 @@ class Ledger:
                 watermark_us = state.at_us
             if watermark_us > stream.watermark_us:
                 stream.watermark_us = watermark_us
-        if batch.cache is not None:
-            state.caches.take(stream.node, batch.cache, (t.plan for t in state.tallies), state.at_us)
+        if (cache := batch.cache) is not None:
+            if record.clock_in_doubt:
+                cache = msgspec.structs.replace(cache, vouches=(), idle=())
+            state.caches.take(stream.node, cache, (t.plan for t in state.tallies), state.at_us)
         if (folding := self._folding) is None:
             folding = self._folding = Fold.for_tallies(state.tallies)
         late = state.restored_us is not None
