@@ -24,7 +24,22 @@ One run each, with 75 streams a cluster replaced every 20 minutes, on a loaded m
 Takeover was expected to show the growth and did not: the noise is larger than the load of a checkpoint.
 With a volume made for every stream that leaves, 60 simulator seeds made 51 volumes and broke no promise.
 
-## What still grows
+## The second design: an archive
 
-The volumes, by 25 bytes a stream, and they are never merged: a new stream costs one binary search in each. Late answers stay in the
-checkpoint, one for each late batch.
+The volumes were all held in memory, at 25 bytes a stream. Farepath's 24,000 workers, deployed three times a day, would add 650 MB a year, and
+fifty forks a second 108 MB a day. We had also noted that late answers stayed in the checkpoint, and had not seen that this would
+[crash every server](bounded-shard.md). So we built the option that we had turned down.
+
+| Option | Outcome |
+|---|---|
+| Skip the lookup for a stream that was born after the newest archived one | Not built. Its age comes from its own clock, and a paused machine's is wrong. |
+| Sorted runs, merged by size, with a Bloom filter in memory | Not built. The filters still grow, and a merge has no bound. |
+| A tree by the digits of the stream's id, whose pages hand their marks down when full | Chosen. It is 25 lines, has no merge, and nothing of it stays in memory. |
+| Late answers in the same tree | Not built. Each level rewrites an entry about eight times, and a day has 65 million. They get a chain, and are written once. |
+
+Both old objections had answers. The lookup starts when the Hello arrives, so it usually ends before the commit that the Hello waits for anyway,
+and one search serves all the streams that wait. The ledger still does no I/O: a mark that comes back is in the Join record. While a Hello waits,
+no block that its stream may have lived in can seal.
+
+A retry that reaches far back is the slow case. When 750 streams at once asked again for their last 1,000 late answers, all had them after 46 s,
+since each stream decodes the same pages for itself. A real sender lacks only what it had in flight.
