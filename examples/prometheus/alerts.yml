@@ -99,6 +99,51 @@ groups:
 
   - name: switchback-experiments
     rules:
+      - alert: SwitchbackExperimentHarmful
+        expr: max by (job, experiment) (switchback_experiment_verdict{verdict="harmful"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The verdict on {{ $labels.experiment }} is harmful."
+      - alert: SwitchbackVerdictReady
+        expr: >
+          max by (job, experiment, verdict)
+            (switchback_experiment_verdict{verdict=~"better|worse|no_difference"}) == 1
+        for: 1m
+        labels: {severity: info}
+        annotations:
+          summary: "The verdict on {{ $labels.experiment }} is {{ $labels.verdict }}."
+      - alert: SwitchbackVerdictWithheld
+        expr: max by (job, experiment) (switchback_experiment_verdict{verdict="withheld"}) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The verdict on {{ $labels.experiment }} is withheld."
+      - alert: SwitchbackHaltPartial
+        expr: max by (job) (switchback_uncommitted_halts) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A halt waits for a quorum, so some nodes may still run treatment."
+      - alert: SwitchbackWebhookFailing
+        expr: max by (job, experiment) (switchback_webhook_undelivered_events) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The webhook of {{ $labels.experiment }} has not taken {{ $value }} events."
+      - alert: SwitchbackCacheLeftOnTreatment
+        expr: max by (job, cluster, cache) (switchback_cluster_cache_trouble{trouble="left_on_treatment"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cache }} of {{ $labels.cluster }} was left on treatment."
+      - alert: SwitchbackCacheExcludesCluster
+        expr: >
+          max by (job, cluster, cache)
+            (switchback_cluster_cache_trouble{trouble=~"differs_from_control|unconfirmed"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cluster }} is excluded because of {{ $labels.cache }}."
       - alert: SwitchbackSealLate
         expr: max by (job, cluster) (switchback_cluster_seal_lag_seconds) > 300
         for: 1m

@@ -67,6 +67,22 @@ tests:
         values: 1x29 0 1x29 0x59
       - series: switchback_agent_cache_confirmed{job="switchback-agent", instance="c1", experiment="e"}
         values: 1x29 0 1x29 0x59
+      - series: switchback_experiment_verdict{job="switchback", instance="s1", experiment="a", verdict="harmful"}
+        values: 0x60 1x59
+      - series: switchback_experiment_verdict{job="switchback", instance="s1", experiment="a", verdict="undecided"}
+        values: 1x60 0x59
+      - series: switchback_experiment_verdict{job="switchback", instance="s1", experiment="b", verdict="better"}
+        values: 0x60 1x59
+      - series: switchback_experiment_verdict{job="switchback", instance="s1", experiment="c", verdict="withheld"}
+        values: 0x29 1 0x29 1x59
+      - series: switchback_uncommitted_halts{job="switchback", instance="s1"}
+        values: 0x29 1 0x29 1x59
+      - series: switchback_webhook_undelivered_events{job="switchback", instance="s1", experiment="a"}
+        values: 0x29 1 0x29 1x59
+      - series: switchback_cluster_cache_trouble{job="switchback", instance="s1", cluster="a", cache="v", trouble="left_on_treatment"}
+        values: 0x29 1 0x29 1x59
+      - series: switchback_cluster_cache_trouble{job="switchback", instance="s1", cluster="a", cache="w", trouble="unconfirmed"}
+        values: 0x29 1 0x29 1x59
     promql_expr_test:
       - expr: count_over_time(ALERTS{alertstate="firing"}[1h])
         eval_time: 60m
@@ -89,6 +105,13 @@ tests:
           - {labels: '{alertname="SwitchbackDiskFillingUp"}', value: 1}
           - {labels: '{alertname="SwitchbackCopiesShort"}', value: 1}
           - {labels: '{alertname="SwitchbackDataUnreadable"}', value: 1}
+          - {labels: '{alertname="SwitchbackExperimentHarmful"}', value: 1}
+          - {labels: '{alertname="SwitchbackVerdictReady"}', value: 1}
+          - {labels: '{alertname="SwitchbackVerdictWithheld"}', value: 1}
+          - {labels: '{alertname="SwitchbackHaltPartial"}', value: 1}
+          - {labels: '{alertname="SwitchbackWebhookFailing"}', value: 1}
+          - {labels: '{alertname="SwitchbackCacheLeftOnTreatment"}', value: 1}
+          - {labels: '{alertname="SwitchbackCacheExcludesCluster"}', value: 1}
           - {labels: '{alertname="SwitchbackSealLate"}', value: 1}
           - {labels: '{alertname="SwitchbackBacklog"}', value: 1}
           - {labels: '{alertname="SwitchbackNodesUnconfirmed"}', value: 1}

@@ -98,5 +98,6 @@ def check_names(text, *, agent):
         return {name for name in names if name.startswith("switchback_agent_") == agent}
 
     served = ours("\n".join(re.findall(r"^# TYPE (\w+)", text, re.MULTILINE)))
+    served |= ours("switchback_cluster_cache_trouble")  # It has a series only while a cache is in trouble.
     assert ours((EXAMPLES / "alerts.yml").read_text()) <= served
     assert ours(DOCS.read_text()) == served

@@ -6,6 +6,7 @@ import functools
 import logging
 from typing import TYPE_CHECKING
 
+from switchback.server.announcer import Announcer
 from switchback.server.api import (
     about,
     backup,
@@ -22,6 +23,7 @@ from switchback.server.api import (
 )
 from switchback.server.crew import Crew
 from switchback.server.halt_disk import HaltDisk
+from switchback.server.harm_watch import HarmWatch, OpenBlocks
 from switchback.server.history import keep_trimmed
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.reports.model import ReadModel
@@ -67,6 +69,8 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         crew = Crew(membership, meta, len(settings.worker_ports), command)
         reports = ReadModel(meta, segments, settings.data / "reports.sqlite")
         panels = Panels(reports, settings.data / "panels")
+        open_blocks = OpenBlocks(core, process.transport)
+        announcer = Announcer(core, meta, reports, panels)
         here = Here(core, identity(settings), segments.health)
         owners = Owners(core, here, settings.calling_tls(), settings.server_token)
         keeper = Retention(meta, segments, core.time.now)
@@ -75,7 +79,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
 
         routes = [
             *about.routes(core),
-            *metrics.routes(core, meta, process.transport, segments.health),
+            *metrics.routes(core, meta, process.transport, segments.health, announcer.add_gauges),
             *time.routes(core),
             *pack_routes,
             *experiments.routes(core.catalog, core.halts, halt_disk),
@@ -87,6 +91,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *pages.routes(core.catalog, meta, reports, panels, owners),
             *status.routes(core, owners),
             *status.peer_routes(owners),
+            *open_blocks.routes(),
         ]
         await process.serve_api(core, about.with_description(routes), bind(settings.bind, settings.api_port))
         process.serve_nodes(core)
@@ -99,5 +104,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             tasks.create_task(keeper.run(segments.expire))
             tasks.create_task(reports.run())
             tasks.create_task(panels.run(core.catalog))
+            tasks.create_task(HarmWatch(core, open_blocks, reports).run())
+            tasks.create_task(announcer.run())
             tasks.create_task(crew.run())
             tasks.create_task(keep_trimmed(meta))

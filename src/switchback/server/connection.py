@@ -7,6 +7,8 @@ import asyncio
 from collections import deque
 from typing import Literal, Protocol, cast
 
+from msgspec.structs import replace
+
 from switchback.clock import SECOND_US, Clock, Interval
 from switchback.errors import FormatError
 from switchback.server.credit import BASE_BYTES
@@ -31,6 +33,8 @@ class Door(Protocol):
     def opened(self, connection: "Connection") -> None: ...
 
     def greet(self, connection: "Connection", hello: Hello) -> None: ...
+
+    def halted(self, hello: Hello) -> tuple[str, ...]: ...
 
     def closed(self, connection: "Connection") -> None: ...
 
@@ -116,6 +120,8 @@ class Connection(asyncio.Protocol):
 
     def finish(self, last: ServerMessage) -> None:
         if isinstance(last, Refuse):
+            if last.code == "unavailable":  # It will get no grant to tell it of a halt.
+                last = replace(last, halted=self._door.halted(self.hello))
             self.refusal = last
         self.send(last)
         self.hang_up()

@@ -11,7 +11,7 @@ from switchback.server.halts import Halts
 from switchback.server.meters import Meters
 from switchback.server.placement import Placement
 from switchback.server.relay import Opener, Relay
-from switchback.wire.messages import PROTOCOL, Hello, Refuse
+from switchback.wire.messages import PROTOCOL, Hello
 
 MAX_STRANGERS = 10_000
 """Connections that have not shown a credential yet. Past this, the oldest is closed."""
@@ -50,6 +50,9 @@ class FrontDoor:
     def now(self) -> Interval | None:
         return self._time.now()
 
+    def halted(self, hello: Hello) -> tuple[str, ...]:
+        return self._halts.news_for(hello.token, hello.cluster)
+
     def opened(self, connection: Connection) -> None:
         self._strangers[connection] = None
         if len(self._strangers) > MAX_STRANGERS:
@@ -73,10 +76,7 @@ class FrontDoor:
         if hello.protocol != PROTOCOL:
             connection.refuse("protocol", f"this server speaks protocol {PROTOCOL}, not {hello.protocol}")
         elif not (self._placement.serving and self._catalog.revision):
-            why = "this server is starting, or is cut off from the others"
-            connection.finish(
-                Refuse("unavailable", why, halted=self._halts.news_for(hello.token, hello.cluster))
-            )
+            connection.refuse("unavailable", "this server is starting, or is cut off from the others")
         elif not self._catalog.restoration.done:
             connection.refuse("denied", "this install is waiting for `switchback restore` to finish")
         elif self._admit(connection):

@@ -22,7 +22,7 @@ from switchback.server.fleet_time import FleetTime
 from switchback.server.membership import Beat, Holding, Member, Membership
 from switchback.server.move_timing import MoveTiming
 from switchback.server.shard import Shard
-from switchback.storage.log import LogWriter
+from switchback.storage.log import FORMAT, LogWriter
 from switchback.storage.meta import MetaStore
 from switchback.storage.segments import SegmentStore
 from switchback.wire.messages import Redirect, Refuse, Welcome
@@ -247,7 +247,7 @@ class Placement:
             self._offers, self._balance_at_us = {}, now_us + _SETTLE_US
         self._down_us |= {other: now_us for other, m in self._membership.servers.items() if not m.live}
         pinned = self._timing.pinned(self.shards, now_us)
-        able = [beat for beat in live if beat.able]
+        able = [beat for beat in live if beat.able and beat.log_format >= FORMAT]
         if not self._able():
             others = [beat for beat in able if beat.name != name]
             settled = [cluster for cluster, us in self._wanted_us.items() if now_us - us >= _SETTLE_US]

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from switchback.server.api import metrics, status
 from switchback.server.crew import worker_name
 from switchback.server.halt_disk import HaltDisk
+from switchback.server.harm_watch import OpenBlocks
 from switchback.server.placement import Placement
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.reports.owners import Here, Owners
@@ -47,7 +48,8 @@ async def work(settings: ServerSettings, slot: int) -> None:
         core = process.core(segments)
         halt_disk = HaltDisk(core.halts, settings.data)
         owners = Owners(core, Here(core, me), settings.calling_tls(), settings.server_token)
-        await process.serve_api(core, [*status.peer_routes(owners), *metrics.worker_routes(core)], private)
+        routes = [*status.peer_routes(owners), *metrics.worker_routes(core)]
+        await process.serve_api(core, [*routes, *OpenBlocks(core, process.transport).routes()], private)
         process.serve_nodes(core)
         async with asyncio.TaskGroup() as tasks:
             running = tasks.create_task(core.run())

@@ -31,6 +31,7 @@ def routes(
     meta: MetaStore,
     transport: HttpsTransport,
     storage: Callable[[], DiskHealth],
+    add_verdicts: Callable[[Scrape], None],
 ) -> list[web.RouteDef]:
     async def add_worker(scrape: Scrape, worker: Beat) -> None:
         slot, answer = worker.name.rpartition("/")[2], None
@@ -47,6 +48,7 @@ def routes(
         found.merge(await gauges.of_process(core), worker="0")
         found.gauge("worker_up", _WORKER_UP, True, worker="0")
         gauges.add_install(found, core)
+        add_verdicts(found)
         gauges.add_storage(found, storage())
         for code, count in request.app[RESPONSES].items():
             found.counter("api_responses", "Answers to users' requests, by status.", count, code=str(code))
