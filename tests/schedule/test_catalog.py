@@ -10,6 +10,7 @@ import pytest
 from switchback.errors import FormatError, InputError, NotFoundError, UnavailableError
 from switchback.schedule.assignment import arms
 from switchback.schedule.changes import MAX_VERSIONS
+from switchback.schedule.experiment import Metric
 from switchback.schedule.grants import MAX_GRANT_BLOCKS
 from switchback.schedule.versions import History, decode_history
 from switchback.server.catalog import Catalog
@@ -451,3 +452,20 @@ async def test_stored_arms_that_would_now_be_refused_still_open_and_can_be_edite
     catalog = world.server()
     assert not (await catalog.create(experiment(control={}))).changed
     assert (await catalog.edit(experiment(control={}, blocks=200))).changed
+
+
+async def test_an_experiment_that_would_seal_too_much_each_second_is_refused(world):
+    def wide(metrics, **changes):
+        names = dict.fromkeys(["ms", *(f"m{i}" for i in range(metrics - 1))], Metric("lower"))
+        weights = {f"c{i}": 1.0 for i in range(100)}
+        return experiment(weights=weights, metrics=names, block_us=S, washout_us=0, **changes)
+
+    catalog = world.server()
+    with pytest.raises(InputError, match="Use blocks of at least 10s"):
+        await catalog.create(wide(200))
+    await catalog.create(wide(20))
+    with pytest.raises(InputError, match="slow every other experiment"):
+        await catalog.edit(wide(21))
+    stored = wide(200, name="old", control={}, treatment={})
+    world.store.apply({}, {"experiments/old": History.begin(stored).encode()})
+    assert (await world.server().edit(wide(200, name="old", control={}, treatment={}, seed=2))).changed

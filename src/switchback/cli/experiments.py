@@ -38,6 +38,7 @@ def create(file: BinaryIO, check: bool, as_json: bool) -> None:
     experiment = read.experiment
     if check:
         try:
+            rules.check_sealing_rate(experiment)
             experiment = rules.with_like_arms(experiment)
         except InputError as error:
             raise InputError(f"{file.name}: {error}") from error

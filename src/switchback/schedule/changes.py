@@ -15,7 +15,7 @@ from switchback.errors import InputError
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.experiment import MINUTE_US, Experiment
 from switchback.schedule.grants import frozen, lease_us
-from switchback.schedule.rules import refuse, with_like_arms
+from switchback.schedule.rules import check_sealing_rate, refuse, with_like_arms
 from switchback.schedule.versions import History, Loss, Trip, Version
 from switchback.wire.limits import MAX_EXPERIMENTS
 
@@ -68,6 +68,7 @@ def create(
         raise refuse(
             "name", f"{history.name} already exists ({state}), and names are never reused. {fix} a new name."
         )
+    check_sealing_rate(experiment)
     _check_start(experiment, now_us)
     return _admitted(histories, History.begin(experiment, now_us, author, request), now_us)
 
@@ -83,6 +84,7 @@ def edit(
         raise InputError(f"{stored.name} was halted, which is final. Create an experiment with a new name.")
     if stored.experiment.canonical() == experiment.canonical():
         return stored, Change.of(stored.versions[-1], changed=False)
+    check_sealing_rate(experiment, stored.experiment)
     # After an outage the horizon may lie in the past. It catches up first, in the same write.
     history = frozen(stored, now_us)
     if history.horizon == 0:

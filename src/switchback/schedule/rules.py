@@ -17,6 +17,8 @@ from switchback.wire.limits import MAX_LABEL_CHARACTERS, MAX_METRICS, NAME_PATTE
 
 MAX_CLUSTERS = 2000
 MAX_BLOCKS = 1_000_000
+MAX_SEALED_METRICS_PER_S = 2000
+"""Clusters times metrics, for each second of a block. Every server reads every seal, so more do not help."""
 MAX_QUANTILES = 16
 MAX_SETTINGS_BYTES = 4096
 """Of one arm, as JSON."""
@@ -112,6 +114,23 @@ def with_like_arms(experiment: Experiment) -> Experiment:
                 "Use one type in both arms, such as text in quotes.",
             )
     return msgspec.structs.replace(experiment, control=control, treatment=treatment)
+
+
+def check_sealing_rate(experiment: Experiment, stored: Experiment | None = None) -> None:
+    """Apart from `check`, because a stored experiment may keep the rate that it has."""
+
+    def least_block_us(of: Experiment) -> int:
+        return len(of.weights) * len(of.recorded_metrics) * UNITS_US["s"] // MAX_SEALED_METRICS_PER_S
+
+    needed_us = least_block_us(experiment)
+    kept = stored and needed_us * stored.block_us <= least_block_us(stored) * experiment.block_us
+    if experiment.block_us < needed_us and not kept:
+        raise refuse(
+            "block",
+            f"{len(experiment.weights):,} clusters would each seal {len(experiment.recorded_metrics)} "
+            f"metrics every {format_duration(experiment.block_us)}, and slow every other experiment. "
+            f"Use blocks of at least {format_duration(needed_us)}, or fewer clusters or metrics.",
+        )
 
 
 def check_webhook(url: str) -> None:
