@@ -250,7 +250,11 @@ class Placement:
         able = [beat for beat in live if beat.able and beat.log_format >= FORMAT]
         if not self._able():
             others = [beat for beat in able if beat.name != name]
-            settled = [cluster for cluster, us in self._wanted_us.items() if now_us - us >= _SETTLE_US]
+            settled = [
+                cluster
+                for cluster, us in self._wanted_us.items()
+                if self.retiring or now_us - us >= _SETTLE_US
+            ]
             self._offers = {cluster: to for cluster in settled if (to := heir(cluster, others))}
             self._balance_at_us = 0
         elif now_us >= self._balance_at_us:
