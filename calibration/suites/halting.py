@@ -6,7 +6,6 @@ They last 15 minutes at the median and two hours or more in one case of 24, and 
 """
 
 import math
-import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -14,11 +13,9 @@ from typing import Literal
 
 import numpy as np
 from scipy.signal import lfilter
-from scipy.special import stdtrit
 
 from calibration import layout
 from calibration.harness import Case, Figure, new_seed, share
-from switchback.analysis import harm
 from switchback.analysis.harm import RECENT_BLOCKS, Floats, KeptWindows, twice_as_bad
 from switchback.analysis.limits import RECENT_READINGS, broken_limit
 from switchback.schedule.assignment import arms
@@ -51,21 +48,6 @@ class Fleet:
     harmed_clusters: int | None = None
     """The busiest come first. None for all."""
     harm_from_day: float = 0
-
-
-def t_test(windows: KeptWindows, better: Literal["lower", "higher"]) -> bool:
-    """The rival: a t interval on the logarithms of the latest comparisons lies beyond a factor of two."""
-    way = harm._comparisons(windows, windows.arms == (better == "lower")).reshape(3, -1)
-    large, small = way[1:, way[0] > 0]
-    logs = np.log((large + 0.5) / (small + 0.5))[::-1] - math.log(2)
-    return bool((logs[:2] > 0).any()) and any(
-        logs[:k].mean() * math.sqrt(k) > stdtrit(k - 1, 1 - 1e-3) * logs[:k].std(ddof=1)
-        for k in (3, 4, 5, 6, 8, 12, 16, 24)
-        if k <= len(logs)
-    )
-
-
-RULE: Callable[..., bool] = t_test if os.environ.get("RIVAL") else twice_as_bad
 
 
 def _severity(fleet: Fleet, minutes: Floats, random: np.random.Generator) -> Floats:
@@ -120,7 +102,7 @@ def _minutes_to_halt(fleet: Fleet, random: np.random.Generator) -> float:
         for name, totals in so_far.items():
             windows = KeptWindows(first, arm[recent], totals[*recent, -1].copy(), counted[*recent, -1].copy())
             windows.sums[:, -1], windows.counts[:, -1] = totals[:, block, look], counted[:, block, look]
-            if RULE(windows, BETTER[name]):
+            if twice_as_bad(windows, BETTER[name]):
                 return float(minutes[block, look] + SLICE_MINUTES - fleet.harm_from_day * DAY_MINUTES)
     return math.inf
 
