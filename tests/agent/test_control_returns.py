@@ -169,6 +169,17 @@ def test_a_container_stops_in_order(rig, cache, container):
     assert (agent.process.wait(60), cache.policy()) == (0, LRU)
 
 
+def test_a_halt_file_needs_no_server(rig, cache, one_server):
+    treating(rig, cache)
+    one_server.kill("s1")
+    (halt_file := rig.folder / "state/switchback-halt").touch()
+    until(lambda: cache.policy() == LRU)
+    one_server.up(1)
+    until(lambda: "A halt file" in rig.cli("status").stdout)
+    halt_file.unlink()
+    until(lambda: cache.policy() == LFU and not rig.troubles())
+
+
 def test_the_watchdog_needs_no_folder(rig, cache):
     agent = treating(rig, cache)
     agent.process.send_signal(signal.SIGSTOP)

@@ -106,6 +106,8 @@ class Keeper:
         knowledge = self._stream.knowledge
         decisions, until_us = due(knowledge, ended_us)
         self._note_unaffected()
+        if self._stream.halted_here:
+            self._troubles["A halt file on its agent's machine keeps the cache on control."] = "unconfirmed"
         fix, wanted = knowledge.fix, {} if self._stopping else decisions
         bounds_us = fix and (fix.at(began_us).low_us, fix.at(ended_us).high_us)
         if isinstance(reading, ActuatorError):

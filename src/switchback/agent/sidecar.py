@@ -32,6 +32,7 @@ from switchback.clock import SECOND_US
 from switchback.config import ClientConfig
 from switchback.errors import InputError, UnavailableError
 from switchback.node.folder import DiskFolder
+from switchback.node.halt_file import HaltFile
 from switchback.node.nursery import adopt_orphans, boot_id, new_folder, nursery_path
 from switchback.service.listener import MAX_CONNECTIONS, bind, serving
 from switchback.wire.addresses import address_of
@@ -146,6 +147,7 @@ async def _serve(options: Options, home: Home, watchdog: Watchdog | None) -> boo
             chores = (
                 tasks.create_task(adopt_orphans(nursery, surroundings)),
                 tasks.create_task(_watch(stream)),
+                tasks.create_task(HaltFile(options.state_dir).watch(stream.on_halt_file)),
             )
             fault = await _until_stopped(stopped, home)
             if keeper and keeping and watchdog:

@@ -17,12 +17,13 @@ from switchback.node import tls
 from switchback.node.cutlog import Origin, SpooledBatch
 from switchback.node.cutter import split
 from switchback.node.folder import Folder
+from switchback.node.halt_file import halted
 from switchback.node.nursery import boot_id
 from switchback.node.spool import BATCH_BYTES, Spool
 from switchback.node.stamper import Knowledge
 from switchback.node.surroundings import Surroundings
 from switchback.wire.batch import Rows, decode_batch, encode_batch
-from switchback.wire.messages import Grant
+from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.vouch import CacheState
 
 ROOM_NEEDED_BYTES = 128 << 20
@@ -68,7 +69,8 @@ class AgentStream:
         self.cut_wanted = asyncio.Event()
         self.first_state: CacheState | None = None
         """What the ledger held on the cache when the first grant was sent."""
-        self._granted = False
+        self.halted_here = False
+        self._granted: tuple[ExperimentGrant, ...] | None = None
         self._committed_seq = 0
         self.link = surroundings.link(spool, self, spool.origin.born_us)
 
@@ -90,10 +92,15 @@ class AgentStream:
         self.knowledge = self.knowledge._replace(fix=fix)
 
     def on_grant(self, grant: Grant) -> None:
-        if not self._granted:
-            self._granted, self.first_state = True, grant.cache
-        granted_us = self._clock.monotonic_us()
-        self.knowledge = self.knowledge._replace(experiments=grant.experiments, granted_us=granted_us)
+        if self._granted is None:
+            self.first_state = grant.cache
+        self._granted = grant.experiments
+        self.knowledge = self.knowledge._replace(granted_us=self._clock.monotonic_us())
+        self.on_halt_file(self.halted_here)
+
+    def on_halt_file(self, present: bool) -> None:
+        self.halted_here, granted = present, self._granted or ()
+        self.knowledge = self.knowledge._replace(experiments=halted(granted) if present else granted)
         self.news.set()
 
     def on_ack(self, next_seq: int) -> None:
