@@ -119,7 +119,7 @@ def test_a_treatment_that_cannot_be_applied_is_explained(rig, cache, arms, words
 def test_no_measurement_counts_while_the_cache_was_on_the_other_arm(rig, cache, tmp_path):
     """The app stores the policy that it finds, so the seals can be checked against what really happened."""
     agent = Agent(rig, "--cluster", "a", "--name", "v", "--valkey", cache.url, "--hits", "hit")
-    rig.create(block="2s", metrics=("lfu", "hit", "began"), clusters=("a",))
+    rig.create(block="2s", metrics=("lfu", "hit", "began"), clusters=("a",), more="auto_halt = false")
     done = threading.Event()
 
     def serve():
