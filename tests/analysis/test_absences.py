@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from switchback.analysis.by_arm import Lean
 from switchback.analysis.results import read_run, results
 from switchback.ledger.seal import Gone, Missing
 from switchback.schedule.versions import History
@@ -120,3 +121,10 @@ def test_late_data_in_one_arm_feeds_the_checks_for_loss():
     for seal in SEALS:
         late[seal.cluster][seal.plan.block] = 100 * seal.plan.arm
     assert {"missing", "contamination"} <= failed(with_late(late))
+
+
+@pytest.mark.parametrize(
+    ("one_sided", "not_quite"), [((4, 0), (3, 0)), ((7, 1), (6, 1)), ((13, 3), (11, 3)), ((95, 60), (85, 60))]
+)
+def test_how_many_events_are_one_sided(one_sided, not_quite):
+    assert Lean(*one_sided).one_sided and not Lean(*not_quite).one_sided

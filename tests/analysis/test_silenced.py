@@ -85,3 +85,17 @@ def test_a_verdict_says_how_bad_its_lost_blocks_would_have_to_be() -> None:
     tipping = re.search(r"worse than usual by ([\d.]+) \(", found.reasons[-1])
     assert tipping and found.high
     assert float(tipping[1]) * 2 / 100 == pytest.approx(-found.high, rel=0.03)
+
+
+def test_outages_under_like_strain_in_both_arms_are_accidents():
+    treatment = block(42, 1) + block(46, 1) + block(54, 1)
+    assert "silenced" in withheld_for(keeping(world(), 1 - treatment))
+    assert analyze(keeping(world(), 1 - treatment - block(PEAK, 0))).verdict == "better"
+
+
+def test_long_outages_count_against_the_arm_under_which_they_began():
+    lost = np.zeros(ARMS.shape)
+    for first in [each for each in range(100, 190, 6) if ARMS[0, each]][:5]:
+        lost[0, first : first + 4] = 1
+    found = analyze(keeping(world(), 1 - lost))
+    assert found.verdict == "withheld" and "Outages begin mostly under treatment: 5 times" in found.reasons[0]

@@ -1,6 +1,5 @@
 """Comparing mishaps between the arms. The unit is the toss, so it does not matter how they cluster."""
 
-import math
 from typing import NamedTuple
 
 import numpy as np
@@ -11,10 +10,10 @@ from switchback.analysis.table import NO_ARM, Flags, Floats, Schedule
 from switchback.wire.stamp import Arm
 
 ONE_SIDED_RATIO = 3
-ONE_SIDED_Z = 1.75
-"""A few events are one-sided from 4 against none, 6 against 1, or 8 against 2."""
+ONE_SIDED_LEAD = 4
+"""A few events are one-sided from 4 against none, 7 against 1, or 10 against 2."""
 ONE_SIDED_ERROR = 0.01
-"""For many events, of which neither arm has three times the other's."""
+"""For more of them, by the sign test."""
 
 
 class Lean(NamedTuple):
@@ -32,7 +31,7 @@ class Lean(NamedTuple):
     @property
     def one_sided(self) -> bool:
         own, other = self
-        if own >= ONE_SIDED_RATIO * other and own - other > ONE_SIDED_Z * math.sqrt(own + other):
+        if own >= ONE_SIDED_RATIO * other + ONE_SIDED_LEAD:
             return True
         return own > other and bool(bdtrc(own - 1, own + other, 0.5) <= ONE_SIDED_ERROR)
 
