@@ -6,8 +6,11 @@ from msgspec.structs import replace
 
 from switchback.analysis.harm import KeptWindows, twice_as_bad
 from switchback.analysis.recent import BlockTotals, RecentBlocks
+from switchback.ledger.tally import Tally
+from switchback.ledger.values import Summary
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Metric
+from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History, Trip
 from switchback.wire.stamp import Arm
 from tests.schedule.world import T0, S, experiment
@@ -129,3 +132,13 @@ def test_a_metric_that_often_differs_by_chance_needs_a_longer_run():
         )
 
     assert after([1.5, 1.5] * 40) and not after([1.5, 9.5, 9.5, 1.5] * 20)
+
+
+def test_excluded_requests_count_under_the_scheduled_arm_sealed_or_not():
+    plan = BlockPlan("eviction", 0, 1, Arm.TREATMENT, T0, T0 + 10 * S, 2 * S, S // 2, S, ("x",))
+    tally = Tally(plan, 0, format=2)
+    tally.metric("x").add(7, Summary(10, 0, [1.0], {}))
+    tally.excluded_metric("x").add(7, Summary(30, 0, [29.0], {}))
+    totals = BlockTotals.of_tally("a", tally)
+    assert (totals.arm, [by_slice[7] for by_slice in totals.metrics["x"]]) == (Arm.TREATMENT, [40, 30])
+    assert BlockTotals.of_seal(tally.finish("a", T0, [], [], [])) == totals

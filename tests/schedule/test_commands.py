@@ -171,4 +171,6 @@ def test_a_webhook_changes_at_once_and_is_never_shown(world, run, file):
     assert "secret" not in run("schedule", "eviction", "--json").stdout
     assert "secret" not in str(Client().get("/v1/histories", type=list))
     file.write_text(TEXT)
+    assert "exists with another" in run("create", file, fails=True).stderr
+    run("halt", "eviction")
     assert "is removed" in run("edit", file).stdout and not stored()

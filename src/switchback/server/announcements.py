@@ -53,7 +53,8 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
         after = msgspec.structs.replace(
             self, halted=True, verdict="harmful" if history.trip else self.verdict
         )
-        how = f"halted itself, because {history.trip}" if history.trip else "was halted"
+        how = "was ended by a restore" if history.loss else "was halted"
+        how = f"halted itself, because {history.trip}" if history.trip else how
         return after._owing("halted", history, now_us, f"{history.name} {how}. Its nodes run control.")
 
     def after_results(

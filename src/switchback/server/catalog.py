@@ -172,6 +172,8 @@ class Catalog:
             history, change = changes.create(self.histories, experiment, now_us, author, request)
             if experiment.name not in self.histories:
                 history = msgspec.structs.replace(history, webhook=webhook)
+            elif webhook != history.webhook and not change.changed:
+                raise rules.refuse("webhook", f"{history.name} exists with another. Use `switchback edit`.")
             return self._history_put(history), change
 
         return await self._write(decide)
@@ -183,9 +185,13 @@ class Catalog:
         rules.check(experiment)
 
         def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
-            self.history(experiment.name)
-            history, change = changes.edit(self.histories, experiment, now_us, author, request)
-            if webhook is not None and webhook != history.webhook:
+            history = self.history(experiment.name)
+            moves_webhook = webhook is not None and webhook != history.webhook
+            if moves_webhook and history.experiment.canonical() == experiment.canonical():
+                change = Change.of(history.versions[-1], changed=False)  # Even after a halt.
+            else:
+                history, change = changes.edit(self.histories, experiment, now_us, author, request)
+            if moves_webhook:
                 history = msgspec.structs.replace(history, webhook=webhook)
                 change = msgspec.structs.replace(change, webhook_changed=True)
             return self._history_put(history), change
