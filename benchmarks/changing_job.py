@@ -74,6 +74,7 @@ def run(options: argparse.Namespace, client: Client, sample: Callable[[], None])
         rate=options.rate,
         duration_s=options.seconds + 2,
         seed=options.seed,
+        processes=options.processes,
         day_s=options.day or options.seconds,
         cache_keys=options.cache_keys,
         deploys=options.deploys,

@@ -241,6 +241,7 @@ def main() -> None:
     changing = parser.add_argument_group("on a fleet that changes")
     changing.add_argument("--changing", action="store_true")
     changing.add_argument("--day", type=int, help="seconds in the daily cycle; by default, those of the run")
+    changing.add_argument("--processes", type=int, help="of the fleet; by default it chooses")
     changing.add_argument("--deploys", type=int, default=3)
     changing.add_argument("--vanish", type=float, default=0.05, help="the share of the machines")
     changing.add_argument("--coin", choices=get_args(Coin), default=DEFAULT_COIN)
