@@ -226,10 +226,16 @@ class Ledger:
                 yield plan
 
     def open_until_us(self, summaries: int) -> int | None:
-        """The end of the block at which the open blocks come to that many metrics. None if they do not."""
-        for plan in sorted((tally.plan for tally in self.state.tallies), key=lambda plan: plan.end_us):
-            if (summaries := summaries - len(plan.metrics)) < 0:
-                return plan.end_us
+        """The end of the block at which the open blocks come to that many metrics. None if they do not.
+
+        None also while the oldest waits for nodes to register. A stream that was held back for that long
+        would seem to return from an outage, and so renew the wait.
+        """
+        tallies = sorted(self.state.tallies, key=lambda tally: tally.plan.end_us)
+        if tallies and tallies[0].held_until_worked_us <= self.state.worked_us:
+            for tally in tallies:
+                if (summaries := summaries - len(tally.plan.metrics)) < 0:
+                    return tally.plan.end_us
         return None
 
     def next_settled_us(self) -> int | None:
