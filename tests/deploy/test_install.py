@@ -172,3 +172,21 @@ def test_up_and_down_refuse_a_folder_that_is_not_theirs(install: Install) -> Non
     (install.folder / "data").mkdir(parents=True)
     with pytest.raises(InputError, match=r"has data but no install\.toml"):
         install.up()
+
+
+def test_status_beside_the_bundles_says_whom_etcd_waits_for(install: Install, cli: Cli) -> None:
+    ports: list[int] = []
+    for _ in range(3):
+        ports.append(free_ports(ports))
+    cli(
+        "bundle",
+        install.folder,
+        *(f"{name}=127.0.0.1:{port}" for name, port in zip("abc", ports, strict=True)),
+    )
+    command = [sys.executable, "-m", "switchback", "server", "servers/a", "--data", "disk-a"]
+    with subprocess.Popen(command, cwd=install.folder) as launcher:
+        try:
+            said = "etcd on a does not vote: no etcd quorum is running, and b, c may hold"
+            until(lambda: said in cli("status", check=False).stderr)
+        finally:
+            launcher.terminate()

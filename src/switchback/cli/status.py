@@ -9,7 +9,7 @@ from switchback.cli.blocks import print_waiting
 from switchback.cli.client import Client, own_config
 from switchback.cli.output import json_option, print_json, print_table, say
 from switchback.config import CONFIG_VARIABLE
-from switchback.deploy.install import LocalServer, local_servers
+from switchback.deploy.install import LocalServer, etcd_waits, local_servers
 from switchback.errors import UnavailableError
 from switchback.server.reports.views import ServerStatus, Status
 
@@ -23,20 +23,17 @@ def status(as_json: bool) -> None:
     """Show the servers, the experiments, and the blocks that wait."""
     config = own_config()
     local = local_servers(os.environ[CONFIG_VARIABLE])
+    waits = etcd_waits(os.environ[CONFIG_VARIABLE])
     if local and not any(server.up for server in local):
-        stopped = not any(server.etcd_waiting for server in local)
-        problems = ["No server is running. `switchback up DIR` starts them."] if stopped else []
+        problems = [] if waits else ["No server is running. `switchback up DIR` starts them."]
         report = Status(servers=[], problems=problems)
     else:
         try:
             report = Client(config, ANSWER_TIMEOUT_S, PATIENCE_S).get("/v1/status", type=Status)
         except UnavailableError as error:
             if not local:
-                raise
+                raise UnavailableError("\n".join([*waits, str(error)])) from error
             report = Status(servers=[], problems=[str(error)])
-    waits = [
-        f"etcd on {seen.name} does not vote: {seen.etcd_waiting}." for seen in local if seen.etcd_waiting
-    ]
     report = replace(report, servers=_joined(report.servers, local), problems=[*waits, *report.problems])
     return print_json(report) if as_json else _print(report)
 

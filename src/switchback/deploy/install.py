@@ -46,22 +46,25 @@ class LocalServer(msgspec.Struct, frozen=True):
     dir: str
     pids: list[int]
     """The launcher, etcd, the server and its workers, where they are alive."""
-    etcd_waiting: str = ""
-    """Why its etcd member does not vote, if its launcher says so. Only `local_servers` asks."""
 
 
 def local_servers(config_path: str | os.PathLike[str]) -> list[LocalServer]:
     """The servers that `up` runs beside this `client.toml`, alive or not. Empty if the file is a copy."""
     install = Install(Path(config_path).resolve().parent)
-    if not (os.access(install.manifest_file, os.R_OK) and install.manifest().local):
-        return []
+    return install.servers() if os.access(install.manifest_file, os.R_OK) and install.manifest().local else []
 
-    def with_reason(server: LocalServer) -> LocalServer:
-        state = _state(install.bundle(server.name), _STATUS_TIMEOUT_S) if server.pids else None
-        return msgspec.structs.replace(server, etcd_waiting=(state and state.etcd_waiting) or "")
 
+def etcd_waits(config_path: str | os.PathLike[str]) -> list[str]:
+    """What the launchers say of members that do not vote. To ask takes the bundles beside `client.toml`."""
+    install = Install(Path(config_path).resolve().parent)
+    members = install.manifest().members if os.access(install.manifest_file, os.R_OK) else ()
     with ThreadPoolExecutor() as pool:
-        return list(pool.map(with_reason, install.servers()))
+        states = pool.map(lambda member: _state(install.bundle(member.name), _STATUS_TIMEOUT_S), members)
+    return [
+        f"etcd on {member.name} does not vote: {state.etcd_waiting}."
+        for member, state in zip(members, states, strict=True)
+        if state and state.etcd_waiting
+    ]
 
 
 class Install:
@@ -301,6 +304,6 @@ class Install:
 
 
 def _state(bundle: Bundle, timeout_s: float = 3) -> State | None:
-    with suppress(UnavailableError):
+    with suppress(UnavailableError, InputError):
         return launcher_state(bundle.tls(), bundle.machine().server, timeout_s)
     return None

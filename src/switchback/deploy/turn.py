@@ -72,14 +72,14 @@ def obstacle(
     `voters` and `vacant` come from the freshest running member, if one runs. `excused` is None unless an
     operator has agreed to go on with the disks at hand.
     """
+    if any(report.led for report in reports.values()):
+        return "joining the running etcd quorum"
     absent = sorted({*members, *(voters or ())} - {*reports, *(excused or ())})
     if absent and (doubt := _doubt(me, reports, ", ".join(absent))):
         return (
             f"no etcd quorum is running, and {doubt}. "
             "Start every server, or run `switchback recover` if one is gone for good"
         )
-    if any(report.led for report in reports.values()):
-        return "joining the running etcd quorum"
     if is_new(reports):
         if emptied := sorted(name for name, report in reports.items() if report.had_data):
             return (
