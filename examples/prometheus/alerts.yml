@@ -64,6 +64,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} stored experiments or credentials cannot be used."
+      - alert: SwitchbackShardFault
+        expr: sum by (job, instance) (switchback_shard_faults) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.instance }} have had a fault."
       - alert: SwitchbackApiErrors
         expr: increase(switchback_api_responses_total{code="500"}[15m]) > 0
         labels: {severity: warning}

@@ -29,6 +29,8 @@ tests:
         values: 9000000x29 1900000000 9000000x29 1900000000x59
       - series: switchback_wall_clock_offset_seconds{job="switchback", instance="s1"}
         values: 0.01x29 -2 0.01x29 -2x59
+      - series: switchback_shard_faults{job="switchback", instance="s1", worker="0"}
+        values: 0x60 1x59
       - series: switchback_broken_records{job="switchback", instance="s1"}
         values: 0x29 1 0x29 1x59
       - series: switchback_api_responses_total{job="switchback", instance="s1", code="500"}
@@ -100,6 +102,7 @@ tests:
           - {labels: '{alertname="SwitchbackEtcdNearlyFull"}', value: 1}
           - {labels: '{alertname="SwitchbackClockOff"}', value: 1}
           - {labels: '{alertname="SwitchbackBrokenRecords"}', value: 1}
+          - {labels: '{alertname="SwitchbackShardFault"}', value: 1}
           - {labels: '{alertname="SwitchbackApiErrors"}', value: 1}
           - {labels: '{alertname="SwitchbackStorageFailing"}', value: 1}
           - {labels: '{alertname="SwitchbackDiskFillingUp"}', value: 1}

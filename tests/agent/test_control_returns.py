@@ -12,8 +12,10 @@ import time
 import psutil
 import pytest
 
+from switchback.config import load_config
 from switchback.wire.addresses import host_and_port
 from tests.agent.rig import LFU, LRU, POLICIES, Agent, Cache, free_port, program
+from tests.observe.asking import Api, values
 from tests.waiting import until
 
 SIZED = f'{POLICIES}\ncontrol.maxmemory = "4mb"\ntreatment.maxmemory = "4mb"'
@@ -149,6 +151,9 @@ def test_a_killed_container_is_named_until_a_fresh_one_restores_control(rig, cac
     shutil.rmtree(rig.folder / "state")
     assert cache.policy() == LFU
     assert "The cache v of" in (said := rig.cli("status").stdout) and "MAY BE LEFT ON TREATMENT" in said
+    config = load_config()
+    scrape = Api(config.api[0], config.admin_token, config.tls()).scrape()
+    assert values(scrape, "cluster_cache_trouble", cache="v", trouble="left_on_treatment") == [1]
     agent.start()
     until(lambda: cache.policy() == LRU and not rig.troubles())
 

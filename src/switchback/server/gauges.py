@@ -1,6 +1,7 @@
 """A server's state as Prometheus metrics, read when it is scraped.
 
-Only servers, workers and clusters are labels. Nothing here reads a tally, so nothing can show an open block.
+Only servers, workers, clusters and caches in trouble are labels.
+Nothing here reads a tally, so nothing can show an open block.
 """
 
 import asyncio
@@ -38,6 +39,7 @@ async def of_process(core: Core) -> Scrape:
     for state, held in ("serving", True), ("replaying", False):
         count = sum(bool(shard.held) is held for shard in shards)
         scrape.gauge("shards", "Shards that it owns.", count, state=state)
+    scrape.gauge("shard_faults", "Shards that have had a fault lately.", len(core.placement.faults()))
     if now := core.time.now():
         error_s = (now.high_us - now.low_us) / 2 / SECOND_US
         scrape.gauge("clock_error_seconds", "The most that its fleet time can be off.", error_s)
@@ -58,6 +60,14 @@ def _add_cluster(scrape: Scrape, shard: Shard, ledger: Ledger, now_us: int, halt
     connected = roster.keys() & shard.connections.keys()
     gauge("streams", "Streams on the roster.", len(connected), state="connected")
     gauge("streams", "Streams on the roster.", len(roster) - len(connected), state="away")
+    for each in shard.cache_troubles():
+        gauge(
+            "cache_trouble",
+            "1 for each cache that needs attention.",
+            1,
+            cache=each.cache,
+            trouble=each.trouble,
+        )
     running = [plan for plan in plans if plan.experiment not in halted and plan.end_us > now_us]
     gauge(
         "unconfirmed_streams",
