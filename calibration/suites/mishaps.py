@@ -59,7 +59,11 @@ KINDS = (
 
 def case(mishaps: Mishaps, clusters: int = 40) -> Case:
     name = f"mishaps/{layout.label(clusters, LENGTHS, DAYS)}/{mishaps.name}"
-    return Case(name, partial(_trial, clusters, mishaps), partial(_score, mishaps.least))
+    return Case(
+        name,
+        partial(_trial, clusters, mishaps),
+        partial(_score, mishaps.least) if mishaps.gain else _false_verdicts,
+    )
 
 
 def _trial(clusters: int, mishaps: Mishaps, random: np.random.Generator) -> tuple[str, set[str]]:
@@ -117,7 +121,18 @@ def _score(least: float | None, outcomes: Sequence[tuple[str, set[str]]]) -> lis
     return [Figure("better", right, least=least, detail=detail)]
 
 
+def _false_verdicts(outcomes: Sequence[tuple[str, set[str]]]) -> list[Figure]:
+    verdicts = [verdict for verdict, _ in outcomes]
+    return [
+        Figure(
+            "a false verdict", share(each in ("better", "worse", "harmful") for each in verdicts), most=0.05
+        ),
+        Figure("harmful", share(each == "harmful" for each in verdicts)),
+    ]
+
+
 CASES = [
+    case(Mishaps("0%-everything", 0, KINDS, deploys=True, guardrails=True)),
     case(Mishaps("2%-everything", 0.02, KINDS, 0.002, deploys=True, guardrails=True, least=0.9)),
     case(Mishaps("1%-everything", 0.01, KINDS, 0.002, deploys=True, guardrails=True, least=0.8)),
     case(Mishaps("2%-fewer-retries", 0.02, fewer_retries=0.002, least=0.9)),

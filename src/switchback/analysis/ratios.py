@@ -8,6 +8,7 @@ the delta method. So every estimate and check works unchanged, and a block may h
 import numpy as np
 
 from switchback.analysis.table import Arms, Floats, Series, Totals, over_slices, ratio
+from switchback.ledger.values import MAX_MAGNITUDE
 from switchback.schedule.experiment import Metric
 from switchback.wire.stamp import Arm
 
@@ -21,7 +22,7 @@ def ratio_series(
     for arm in Arm:
         blocks = (arms == arm) & (served > 0)
         above, below = (float(over_slices(part.sums, kept)[blocks].sum()) for part in (top, bottom))
-        if not (below and top.counts.any()):
+        if not top.counts.any() or abs(below) * MAX_MAGNITUDE <= max(abs(above), served.sum()):
             return Series(np.zeros_like(requests), np.zeros_like(requests), metric)
         ratios[blocks], scales[blocks] = above / below, served[blocks].sum() / below
 

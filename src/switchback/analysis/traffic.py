@@ -46,7 +46,7 @@ def check_recorded(measure: Measure) -> Check | None:
     """None if every request records the metric."""
     schedule, requests = measure.table.schedule, measure.confirmed
     shares = ratio(measure.recorded + measure.invalid, requests)
-    if (shares == (requests > 0)).all():
+    if np.allclose(shares, requests > 0, rtol=1e-12):
         return None
     by_arm = [requests * (schedule.arms == arm) for arm in (1, 0)]
     treatment, control = (float((shares * each).sum() / max(each.sum(), 1)) for each in by_arm)
