@@ -114,7 +114,10 @@ def _hidden(keys: Integers, counts: Floats, value: float, step: float) -> tuple[
     low, high = _bounds(near)
     if not (width := float(high[1] - low[1])):
         return 0.0, 0.0
-    return value - low[1], high[1] - value
+    before, own, after = width * ratio((counts * (keys == near[:, None])).sum(axis=1), high - low)
+    bend = max(abs(own - (before + after) / 2) - _COUNTING_NOISE * math.sqrt(own), 0)
+    doubt = width * (2 * bend + abs(after - before) / 16) / own + step
+    return min(doubt, value - low[1]), min(doubt, high[1] - value)
 
 
 def spread(histograms: Histograms) -> float:
