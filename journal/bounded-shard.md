@@ -57,3 +57,11 @@ would have rewritten a head and dropped the fields that it did not know.
 - A shard remembers the sealed span of every experiment that ever covered it, at about 100 bytes each.
 - Empty open blocks are limited only by the experiment's length. A week without servers, with 1 s blocks, is 90 MB for each shard until they seal.
 - A step must fit in one segment. A withdrawal with over a hundred metrics of random bits would not, and would stop its shard.
+
+## A leak that the long run found
+
+In the first run of `benchmarks/late_day.py` the shard's owner stayed at 220 MB, but the process that stored its segments grew by 6 MB a minute:
+232, 258, 282 and 306 MB. We suspected the read model's late notes. It was the channels that carry large writes, which are replaced every 45 s.
+TLS keeps bound methods of its protocol, so each closed channel was a reference cycle that held 3 MB until a full collection, and a process that
+only receives large buffers makes too few objects to cause one. A closed channel now lets go of its transport. The same run showed that the HTTP
+port's new idle timeout closed channels that were in use, every 20 s.

@@ -4,9 +4,8 @@ import asyncio
 import contextlib
 from pathlib import Path
 
-from aiohttp import web
-
 from switchback.server.api import base, peer
+from switchback.service import listener
 from switchback.storage.disks import DiskSegments
 from switchback.storage.folder import FolderDisk
 from switchback.storage.https import HttpsTransport
@@ -34,13 +33,11 @@ class Servers:
         exits.push_async_callback(store.close)
 
         application = base.application(World().server(), TOKEN, peer.routes(store.local))
-        runner = web.AppRunner(application, shutdown_timeout=1)
-        await runner.setup()
-        exits.push_async_callback(runner.cleanup)
-        await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=self.tls.serving()).start()
+        port = listener.bind("127.0.0.1", 0)
+        await exits.enter_async_context(listener.serving(application, port, self.tls.serving()))
 
         exits.push_async_callback(_end, asyncio.create_task(store.run()))
-        self.peers[name] = Peer(name, f"https://127.0.0.1:{runner.addresses[0][1]}", True)
+        self.peers[name] = Peer(name, f"https://127.0.0.1:{port.getsockname()[1]}", True)
         self.stores[name] = store
         return store
 

@@ -14,6 +14,7 @@ import pytest
 from switchback.config import TLS_NAME
 from switchback.errors import UnavailableError
 from switchback.server.api import peer
+from switchback.service import listener
 from switchback.storage import pack, repair
 from switchback.storage.folder import FolderDisk
 from switchback.storage.https import CHANNEL_FROM_BYTES, ROOT, HttpsTransport
@@ -155,6 +156,23 @@ async def test_large_writes_are_stored_or_refused_one_by_one(servers, caller, mo
     await servers.stop("a")
     with pytest.raises(UnavailableError, match="cannot reach a"):
         await caller().write(PACK, 0, frames[0])
+
+
+async def test_a_channel_outlasts_the_ports_limit_on_idle_callers(servers, caller, monkeypatch):
+    monkeypatch.setattr(listener, "IDLE_TIMEOUT_S", 1)
+    local = (await servers.start("a")).local
+    write = local.write
+
+    async def slow(*arguments):
+        await asyncio.sleep(0.4)
+        await write(*arguments)
+
+    monkeypatch.setattr(local, "write", slow)
+    size = len(large_frame(0, b"a"))
+    frames = [large_frame(n * size, bytes([n])) for n in range(6)]
+    for n, frame in enumerate(frames):
+        await caller().write(PACK, n * size, frame)
+    assert servers.files(PACK) == [b"".join(frames)]
 
 
 async def test_the_answer_to_an_abandoned_write_is_not_taken_for_the_next(servers, caller, monkeypatch):

@@ -53,9 +53,10 @@ class Channel(asyncio.BufferedProtocol):
         return self._unread.popleft()
 
     def abort(self) -> None:
-        self.open = False
-        self._news.set()
-        self._transport.abort()
+        if self.open:
+            self.open = False
+            self._news.set()
+            self._transport.abort()
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return self._empty
@@ -80,6 +81,8 @@ class Channel(asyncio.BufferedProtocol):
         self.open = False
         self._news.set()
         self._former.connection_lost(exc)
+        # TLS keeps our methods. The cycle would hold megabytes of its buffers until a full collection.
+        del self._transport, self._former
 
     def _expect(self, message_bytes: int | None) -> None:
         """With None, a length."""

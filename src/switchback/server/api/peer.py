@@ -55,7 +55,7 @@ def routes(local: LocalPacks) -> list[web.RouteDef]:
     async def channel(request: web.Request) -> web.Response:
         if request.transport is None or request.headers.get("Upgrade") != UPGRADE["Upgrade"]:
             raise FormatError("a channel needs an Upgrade header")
-        serving.add(task := asyncio.create_task(_serve(Channel(request.transport), local)))
+        serving.add(task := asyncio.create_task(_serve(Channel(request.transport), request.protocol, local)))
         task.add_done_callback(serving.discard)
         return web.Response(status=101, headers=UPGRADE)
 
@@ -76,18 +76,19 @@ def routes(local: LocalPacks) -> list[web.RouteDef]:
     ]
 
 
-async def _serve(channel: Channel, local: LocalPacks) -> None:
+async def _serve(channel: Channel, former: web.RequestHandler, local: LocalPacks) -> None:
     try:
         with contextlib.suppress(TimeoutError, UnavailableError, FormatError):
             while True:
-                await _take_write(channel, local)
+                await _take_write(channel, former, local)
     finally:
         channel.abort()
 
 
-async def _take_write(channel: Channel, local: LocalPacks) -> None:
+async def _take_write(channel: Channel, former: web.RequestHandler, local: LocalPacks) -> None:
     async with asyncio.timeout(2 * BODY_TIMEOUT_S):
         place = decode(_PLACE, await channel.receive(), "place")
+        former.keep_alive(False)  # Or it would close the connection for bringing no HTTP request.
         frames = await channel.receive()
     try:
         await local.write(place.pack, place.offset, cast(bytes, frames))  # Nothing changes them any more.
