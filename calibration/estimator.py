@@ -13,9 +13,10 @@ from switchback.analysis import planning
 from switchback.analysis.decision import analyze
 from switchback.analysis.panel import Panel
 from switchback.analysis.quantiles import merge_blocks
+from switchback.analysis.recognise import recognise
 from switchback.analysis.report import Results
 from switchback.analysis.results import results
-from switchback.analysis.table import Schedule, Series, Table
+from switchback.analysis.table import NO_ARM, Schedule, Series, Table
 from switchback.ledger.seal import Seal
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
@@ -28,9 +29,18 @@ def at_end(run: Run) -> Results:
     return analyze(_table(run))
 
 
-def after_every_pair(run: Run) -> Iterator[Results]:
+def after_every_pair(run: Run, step: int = 1) -> Iterator[Results]:
     table = _table(run)
-    return (analyze(table.first(pairs)) for pairs in range(1, table.pairs + 1))
+    return (analyze(table.first(pairs)) for pairs in range(step, table.pairs + 1, step))
+
+
+def as_file(run: Run) -> Results:
+    """From what a file holds: no block length, no exclusions, and only the arms to tell the schedule by."""
+    table = _table(run)
+    schedule, _ = recognise(np.where(run.counts.any(axis=2), run.arms, NO_ARM).astype(np.int8))
+    return analyze(
+        replace(table, schedule=schedule, block_us=None, washout_us=None, excluded=None, missing=None)
+    )
 
 
 def panel_of(seals: Iterable[Seal]) -> Panel:
@@ -47,7 +57,11 @@ def from_panel(panel: Panel, experiment: Experiment) -> Results:
 def planned_pairs(counts: Ints, sums: Floats, row_us: int, effect: float, experiment: Experiment) -> int:
     """For 80% power, from untreated history by cluster and row."""
     question = planning.Question(
-        effect=effect, block_us=experiment.block_us, washout_us=experiment.washout_us
+        effect=effect,
+        block_us=experiment.block_us,
+        washout_us=experiment.washout_us,
+        coin=experiment.coin,
+        settles_within_us=experiment.settles_within_us,
     )
     return planning.plan(counts.astype(np.float64), sums, row_us, question).pairs
 
@@ -69,4 +83,6 @@ def _table(run: Run) -> Table:
         excluded=run.excluded[..., KEPT].sum(axis=2, dtype=np.float64),
         missing=run.missing,
         block_us=experiment.block_us,
+        washout_us=experiment.washout_us,
+        settles_within_us=experiment.settles_within_us,
     )

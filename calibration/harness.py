@@ -18,7 +18,7 @@ SEEDS_A_TASK, SEEDS_A_SETTING = 5, 42
 class Figure(msgspec.Struct, frozen=True):
     name: str
     value: float
-    unit: Literal["share", "blocks", "points", "ms", "s"] = "share"
+    unit: Literal["share", "blocks", "days", "points", "ms", "s"] = "share"
     least: float | None = None
     most: float | None = None
     """With neither bound, the figure is only reported."""

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from switchback.schedule.assignment import Coin, arms
-from switchback.schedule.experiment import MINUTE_US, Experiment, Metric
+from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Experiment, Metric
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.stamp import Arm
 
@@ -17,7 +17,12 @@ Lengths = tuple[int, int]
 """A block and its washout, in minutes."""
 
 DAY_MINUTES = 1440
-BETTER: dict[str, Literal["lower", "higher"]] = {"latency_ms": "lower", "hit": "higher", "error": "lower"}
+BETTER: dict[str, Literal["lower", "higher"]] = {
+    "latency_ms": "lower",
+    "hit": "higher",
+    "error": "lower",
+    "timeout": "lower",
+}
 
 
 def traffic_shares(clusters: int, even: bool = False) -> Floats:
@@ -38,8 +43,9 @@ def experiment(
     metrics: tuple[str, ...] = ("hit",),
     *,
     quantiles: tuple[float, ...] = (),
-    coin: Coin = "matched",
+    coin: Coin = DEFAULT_COIN,
     hold_us: int | None = None,
+    settles_within_us: int | None = None,
     even: bool = False,
 ) -> Experiment:
     """Clusters come busiest first. The first metric is the primary, and the only one with `quantiles`."""
@@ -57,6 +63,7 @@ def experiment(
         metrics={name: Metric(BETTER[name], quantiles if name == metrics[0] else ()) for name in metrics},
         coin=coin,
         hold_us=hold_us,
+        settles_within_us=settles_within_us,
     )
 
 

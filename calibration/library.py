@@ -4,7 +4,7 @@ Nothing here knows what a policy does to the hit rate, or how long that takes. C
 when the schedule says so, and count hits. The truth is the same traffic on caches that never switch.
 
 A history belongs to its sequence of arms. So the library is itself one large experiment, and a run gives
-each of its matches one of the library's matches that is held in the same rounds.
+each of its matches one of the library's matches.
 """
 
 import os
@@ -21,7 +21,6 @@ from calibration import layout
 from calibration.layout import DAY_MINUTES, Arms, Floats, Ints, Lengths
 from switchback.fleet.cache import Cache, Policy
 from switchback.fleet.traffic import Traffic
-from switchback.schedule.assignment import held_rounds
 from switchback.schedule.experiment import MINUTE_US, Experiment
 
 FORMAT = 2
@@ -145,14 +144,8 @@ def histories(library: Library, case: str, lengths: Lengths) -> Histories:
 
 def draw_rows(library: Experiment, run: Experiment, random: np.random.Generator) -> list[int]:
     """For each cluster of the run, the cluster of the library whose history it gets. None is used twice."""
-    turns = _turns(library)
-    unused = list(random.permutation(len(turns)))
-    rows: list[int] = []
-    for turn in _turns(run):
-        match = next(match for match in unused if turns[match] == turn)
-        unused.remove(match)
-        rows += list(2 * match + random.permutation(2))
-    return rows
+    matches = random.permutation(len(library.design.matches))[: len(run.design.matches)]
+    return [int(row) for match in matches for row in 2 * match + random.permutation(2)]
 
 
 def traffic(requests_a_minute: int, seed: int) -> Traffic:
@@ -204,11 +197,3 @@ class _Cluster:
 
 def _array_name(case: str, lengths: Lengths) -> str:
     return f"{case}-{lengths[0]}-{lengths[1]}"
-
-
-def _turns(experiment: Experiment) -> list[range]:
-    """For each match, the blocks at which its held rounds begin."""
-    design = experiment.design
-    length = 2 * design.hold_blocks
-    turns = (held_rounds(design, match, 0, design.blocks) for match in range(len(design.matches)))
-    return [range(held.start * length, held.stop * length, held.step * length or 1) for held in turns]

@@ -53,6 +53,15 @@ def strain(cycle: Floats, random: np.random.Generator, correlated: bool = True) 
     return np.asarray(field + FAST * random.standard_normal(shape, np.float32))
 
 
+def rough_strain(cycle: Floats, random: np.random.Generator) -> Floats:
+    """Each cluster is noisier, both within the hour and over days, and the fleet shares less."""
+    clusters, minutes = shape = len(cycle), cycle.shape[1]
+    shared = 0.5 * wander((1, minutes), SHARED_MINUTES, random) + incidents((1, minutes), random)
+    own = 1.25 * wander(shape, random.uniform(45, 90), random) + 0.4 * wander(shape, 2 * DAY_MINUTES, random)
+    field = random.normal(0, LEVELS, (clusters, 1)) + DAILY * cycle + shared + own + incidents(shape, random)
+    return np.asarray(field + 2 * FAST * random.standard_normal(shape, np.float32))
+
+
 def wander(shape: tuple[int, int], memory_minutes: float, random: np.random.Generator) -> Floats:
     """A stationary first-order autoregression with a standard deviation of 1."""
     kept = math.exp(-1 / memory_minutes)

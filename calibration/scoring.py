@@ -21,6 +21,8 @@ class Answer(NamedTuple):
     verdict: str
     basis: str
     failed_checks: tuple[str, ...] = ()
+    short_run_only: bool = False
+    """It says that it knows only the short-run effect."""
 
     @classmethod
     def of(cls, results: Results, run: Run, statistic: str = "mean") -> "Answer":
@@ -30,7 +32,8 @@ class Answer(NamedTuple):
         low = -math.inf if found.low is None else found.low
         high = math.inf if found.high is None else found.high
         failed = tuple(check.name for check in found.checks if check.status == "failed")
-        return cls(run.truths[key], low, high, found.verdict, found.basis, failed)
+        short_run_only = any((check.name, check.status) == ("launch", "suspect") for check in found.checks)
+        return cls(run.truths[key], low, high, found.verdict, found.basis, failed, short_run_only)
 
     @property
     def withheld(self) -> bool:
@@ -59,10 +62,10 @@ def sound(answers: Sequence[Answer], prefix: str = "") -> list[Figure]:
 
 def misleading(answers: Sequence[Answer]) -> list[Figure]:
     """For experiments that would mislead a plain estimate. The other figures show how the target was met."""
-    honest = share(answer.withheld or answer.comes_within(NEAR) for answer in answers)
+    honest = share(one.withheld or one.short_run_only or one.comes_within(NEAR) for one in answers)
     widths = [(one.high - one.low) / 2 / abs(one.truth) for one in answers if not one.withheld]
     return [
-        Figure("withheld or near the truth", honest, least=0.90),
+        Figure("no verdict, or near the truth", honest, least=0.90),
         withheld(answers),
         Figure("undecided", share(answer.verdict == "undecided" for answer in answers)),
         Figure(

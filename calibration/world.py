@@ -9,15 +9,16 @@ import numpy as np
 from scipy.special import expit
 
 from calibration import latency, layout, noise
+from calibration.changes import Change
 from calibration.layout import Arms, Floats, Ints
-from switchback.schedule.experiment import Experiment
+from switchback.schedule.experiment import MINUTE_US, Experiment
 from switchback.schedule.plan import KEPT
 
 REQUESTS_A_MINUTE = {1: 12_000, 4: 500_000}
 """By number of clusters. Any other fleet has Farepath's two million a second."""
 HIT_NOISE, LATENCY_NOISE, ERROR_NOISE = 0.015, 0.04, 0.3
 """One unit of strain: in the hit rate, in the logarithm of latency, and in the log odds of an error."""
-EFFECTS = {"hit": 0.005, "latency_ms": -0.02, "error": -0.1}
+EFFECTS = {"hit": 0.005, "latency_ms": -0.02, "error": -0.1, "timeout": -0.1}
 """The size of a real effect, in the same units."""
 LOST_BLOCKS, PARTIAL_BLOCKS, EXCLUDED_REQUESTS = 0.003, 0.01, 0.0005
 """Mishaps that have nothing to do with the arm. Even a sound experiment has them."""
@@ -101,6 +102,19 @@ class World:
         run = self.observe(arms, served, truths)
         return self._with_quantiles(run, *outcomes["latency_ms"]) if self._quantiles else run
 
+    def changed_by(self, change: Change, strain: Floats) -> Run:
+        """The change acts on latency. `strain` is by cluster and minute. No other metric is touched."""
+        experiment = self.experiment
+        arms = layout.scheduled_arms(experiment)
+        by_minute = arms.repeat(experiment.block_us // MINUTE_US, axis=1).astype(np.float64)
+        shares = self.requests.sum(axis=(1, 2)) / self.requests.sum()
+        served, launched = change(by_minute, shares[None] @ by_minute, self.random)
+        off = mean("latency_ms", strain)
+        means = {name: mean(name, self.strain()) for name in experiment.metrics if name != "latency_ms"}
+        means["latency_ms"] = layout.slice_means(off * (1 + served), experiment)
+        truth = self.average(layout.slice_means(off * launched, experiment))
+        return self.observe(arms, means, {("latency_ms", "mean"): truth})
+
     def observe(self, arms: Arms, means: dict[str, Floats], truths: dict[tuple[str, str], float]) -> Run:
         reported = self.requests * (1 - self.missing[..., None])
         counts = self.random.poisson(reported * (1 - EXCLUDED_REQUESTS))
@@ -133,6 +147,6 @@ class World:
 def mean(metric: str, strain: Floats, effect: Floats | float = 0.0) -> Floats:
     if metric == "hit":
         return np.asarray((0.6 - HIT_NOISE * strain).clip(0.05, 0.95) + effect)
-    if metric == "error":
+    if metric in ("error", "timeout"):
         return expit(-7 + ERROR_NOISE * strain + effect)
     return np.asarray(latency.MEAN_MS * np.exp((LATENCY_NOISE * strain).clip(max=2.3) + effect))

@@ -3,6 +3,8 @@
 from calibration.suites import (
     caches,
     coverage,
+    halting,
+    launch,
     looks,
     loss,
     mishaps,
@@ -14,5 +16,5 @@ from calibration.suites import (
     speed,
 )
 
-SUITES = (coverage, looks, power, peak, caches, loss, rare_loss, mishaps, pool, peer, speed)
+SUITES = (launch, halting, coverage, looks, power, peak, caches, loss, rare_loss, mishaps, pool, peer, speed)
 CASES = [case for suite in SUITES for case in suite.CASES]

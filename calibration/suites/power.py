@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import partial
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -10,19 +11,23 @@ from calibration import estimator, layout
 from calibration.harness import Case, Figure, new_seed, share
 from calibration.layout import Lengths
 from calibration.world import EFFECTS, World
-from switchback.schedule.experiment import MINUTE_US
+from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US
 
 HISTORY_DAYS = 14
 ROW_MINUTES = 5
 
 
-def case(clusters: int, lengths: Lengths, points: float) -> Case:
-    name = f"power/{clusters}c-{lengths[0]}/{lengths[1]}-{points:g}-points"
-    return Case(name, partial(_trial, clusters, lengths, points / 100), _score)
+def case(clusters: int, lengths: Lengths, points: float, **options: Any) -> Case:
+    """`options` are for the experiment."""
+    kind = f"-{options.get('coin', DEFAULT_COIN)}-declared" if options else ""
+    name = f"power/{clusters}c-{lengths[0]}/{lengths[1]}-{points:g}-points{kind}"
+    return Case(name, partial(_trial, clusters, lengths, points / 100, options), _score)
 
 
-def _trial(clusters: int, lengths: Lengths, effect: float, random: np.random.Generator) -> tuple[bool, int]:
-    experiment = layout.experiment(clusters, lengths, HISTORY_DAYS, new_seed(random))
+def _trial(
+    clusters: int, lengths: Lengths, effect: float, options: dict[str, Any], random: np.random.Generator
+) -> tuple[bool, int]:
+    experiment = layout.experiment(clusters, lengths, HISTORY_DAYS, new_seed(random), **options)
     rows = layout.experiment(clusters, (ROW_MINUTES, 1), HISTORY_DAYS, seed=0)
     history = World.draw(rows, random).run(scale=0)
     counts, sums = history.counts.sum(axis=2), history.sums["hit"].sum(axis=2)
@@ -41,6 +46,9 @@ def _score(runs: Sequence[tuple[bool, int]]) -> list[Figure]:
 
 
 CASES = [
-    *(case(clusters, (60, 30), points) for clusters, points in ((1, 0.4), (4, 0.25), (40, 0.15))),
-    *(case(clusters, (20, 5), points) for clusters, points in ((1, 0.3), (4, 0.2), (40, 0.1))),
+    *(case(clusters, (60, 30), points) for clusters, points in ((1, 1.5), (4, 1), (40, 0.6))),
+    *(case(clusters, (20, 5), points) for clusters, points in ((1, 1.5), (4, 0.8), (40, 0.35))),
+    *(case(clusters, (20, 5), 0.2, settles_within_us=0) for clusters in (1, 40)),
+    case(4, (60, 30), 0.25, settles_within_us=0, coin="matched"),
+    case(40, (20, 5), 0.1, settles_within_us=0, coin="matched"),
 ]

@@ -12,7 +12,10 @@ from switchback.errors import InputError
 from switchback.schedule.assignment import Design, arms, default_hold_blocks
 
 MINUTE_US = 60 * 10**6
-FAREPATH = Design("eviction", 8271, {f"cache-{i:02}": 1 / i for i in range(1, 41)}, 20 * MINUTE_US, 1008)
+FAREPATH = Design(
+    "eviction", 8271, {f"cache-{i:02}": 1 / i for i in range(1, 41)}, 20 * MINUTE_US, 1008, "matched"
+)
+DEFAULT = replace(FAREPATH, coin="mixed", washout_us=5 * MINUTE_US)
 
 
 def test_golden_first_blocks() -> None:
@@ -24,6 +27,9 @@ def test_golden_first_blocks() -> None:
     [
         ({}, "b551ca755bbc5793"),
         ({"hold_us": 0}, "1870a247a6a45323"),
+        ({"coin": "mixed"}, "dd5cadc8123b06a7"),
+        ({"coin": "mixed", "settles_within_us": 0}, "78737b8f1e74b6b5"),
+        ({"coin": "mixed", "block_us": 60 * MINUTE_US, "blocks": 120}, "003a1362dbe81cc5"),
         ({"coin": "fleet"}, "ad83931b40df9bb8"),
         ({"coin": "independent"}, "a906369924e6c1ea"),
         (
@@ -51,7 +57,9 @@ def test_golden_default_holds(matches: int, minutes: int, blocks: int, hold: int
     assert default_hold_blocks(matches, minutes * MINUTE_US, blocks) == hold
 
 
-@given(st.integers(0, 1007), st.integers(0, 200), st.sampled_from(["matched", "fleet", "independent"]))
+@given(
+    st.integers(0, 1007), st.integers(0, 200), st.sampled_from(["mixed", "matched", "fleet", "independent"])
+)
 def test_any_range_agrees_with_the_whole(first: int, count: int, coin: str) -> None:
     design, count = replace(FAREPATH, coin=coin), min(count, 1008 - first)
     assert arms(design, "cache-04", first, count) == arms(design, "cache-04", 0, 1008)[first : first + count]
@@ -65,9 +73,36 @@ def test_partners_are_opposite_and_every_cluster_is_balanced() -> None:
 
 
 def test_a_quarter_of_the_fleet_is_held_each_day_and_every_cluster_has_its_turns() -> None:
-    held = Schedule.of(FAREPATH).held != 0
+    held = ~Schedule.of(FAREPATH).short[:, ::36]
     assert held.sum(axis=0).tolist() == [10] * 14
     assert set(held.sum(axis=1)) == {3, 4}
+
+
+def test_the_default_varies_the_treated_share_both_quickly_and_slowly() -> None:
+    schedule = Schedule.of(DEFAULT)
+    short, together = schedule.short.all(axis=0), schedule.together
+    assert (short | ~schedule.short.any(axis=0)).all() and (schedule.arms.sum(axis=1) == 504).all()
+    kinds = [(short & together), (short & ~together), (~short & together), (~short & ~together)]
+    assert [int(kind.sum()) for kind in kinds] == [107, 37, 144, 216]
+    assert (schedule.matches[:, together.repeat(2)] == 0).all()
+
+
+def test_a_treatment_first_meets_only_half_of_the_fleet() -> None:
+    assert Schedule.of(DEFAULT).arms[:, :2].sum(axis=0).tolist() == [20, 20]
+
+
+def test_the_default_compares_every_hour_of_the_day_alike() -> None:
+    hours = np.flatnonzero(Schedule.of(DEFAULT).short[0].repeat(2)) // 3 % 24
+    assert set(np.bincount(hours)) == {12}
+    hourly = Schedule.of(replace(DEFAULT, block_us=60 * MINUTE_US, blocks=336))
+    assert np.bincount(np.flatnonzero(hourly.compared[0]) % 12).min() >= 3
+
+
+def test_a_change_that_settles_in_the_washout_needs_few_holds_or_none() -> None:
+    quick = replace(DEFAULT, settles_within_us=2 * MINUTE_US)
+    assert Schedule.of(quick).short.mean() > 0.75
+    assert replace(quick, coin="matched").hold_blocks == 0
+    assert replace(quick, settles_within_us=120 * MINUTE_US).hold_blocks == 12
 
 
 def test_the_fleet_coin_puts_every_cluster_on_one_arm() -> None:

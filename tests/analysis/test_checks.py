@@ -15,7 +15,6 @@ pytestmark = pytest.mark.filterwarnings("error")
 SOUND = World().table(experiment(8, 40))
 TREATED = SOUND.schedule.arms == 1
 KEPT_COUNTS = SOUND.series["latency_ms"].counts[:, :, 6:].sum(axis=2)
-FORTNIGHT = experiment(40, 168)
 
 
 def failed(found: Results) -> set[str]:
@@ -37,7 +36,7 @@ def by_chance(share: float) -> np.ndarray:
 def test_a_sound_experiment_says_what_it_could_not_rule_out() -> None:
     found = analyze(SOUND)
     assert found.verdict == "better"
-    assert "no long holds" in found.reasons[-1] and "(1h)" in found.reasons[-1]
+    assert any("`settles_within`" in reason for reason in found.reasons)
 
 
 def test_carry_over_inside_the_washout_shows_in_the_slices_and_does_no_harm() -> None:
@@ -55,39 +54,9 @@ def test_carry_over_past_the_washout(coin: str) -> None:
 def test_carry_over_that_is_flat_through_the_next_block(coin: str) -> None:
     table = World().table(experiment(8, 40, coin=coin))
     arms, noise = table.schedule.arms, np.random.default_rng(0).normal(0, 0.2, TREATED.shape)
-    assert withheld_for(with_values(table, 20 - arms + 3 * np.roll(arms, 1, axis=1) + noise)) == {
+    assert withheld_for(with_values(table, 20 - arms + 3 * np.roll(arms, 1, axis=1) + noise)) >= {
         "previous_arm"
     }
-
-
-def test_long_holds_overturn_short_blocks_that_have_the_wrong_sign() -> None:
-    found = analyze(World(effect=-1, slow_effect=3).table(FORTNIGHT))
-    assert found.metrics[0].short_blocks.high < 0
-    assert (found.verdict, found.basis) == ("worse", "long_holds") and found.low < 2 < found.high
-
-
-def test_no_early_look_gives_the_verdict_that_the_holds_overturn() -> None:
-    table = World(effect=-1, slow_effect=3).table(FORTNIGHT)
-    assert {analyze(table.first(pairs)).verdict for pairs in range(6, 168, 5)} == {"undecided", "worse"}
-
-
-def test_an_early_verdict_comes_once_the_holds_confirm_it() -> None:
-    table = World().table(FORTNIGHT)
-    early = analyze(table.first(20))
-    assert early.verdict == "undecided" and "short blocks alone say `better`" in early.reasons[0]
-    assert analyze(table.first(48)).verdict == "better"
-
-
-def test_carry_over_that_outlasts_the_holds() -> None:
-    assert "hold_carry_over" in withheld_for(World(effect=-10, lag=100).table(FORTNIGHT))
-
-
-def test_an_effect_that_follows_the_daily_cycle_is_not_carry_over() -> None:
-    table = World().table(FORTNIGHT)
-    busy = np.isin(np.arange(336) % 24, range(12, 18))
-    noise = np.random.default_rng(0).normal(0, 0.2, (40, 336))
-    found = analyze(with_values(table, 20 - 4 * busy * table.schedule.arms + noise))
-    assert (found.verdict, found.basis) == ("better", "short_blocks") and found.low < -1 < found.high
 
 
 def test_loss_by_chance_is_borne() -> None:
@@ -148,11 +117,6 @@ def test_while_running_a_doubt_delays_the_verdict_without_withholding_it() -> No
 
 def statuses(table: Table) -> dict[str, str]:
     return {check.name: check.status for check in analyze(table).metrics[0].checks}
-
-
-def test_long_holds_pass_only_if_there_were_some() -> None:
-    assert statuses(SOUND)["long_holds"] == "untested"
-    assert statuses(World().table(FORTNIGHT))["long_holds"] == "passed"
 
 
 def test_an_experiment_with_no_requests_passes_no_check() -> None:

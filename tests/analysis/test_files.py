@@ -35,7 +35,7 @@ def as_csv(table: Table, first: int = 0) -> str:
 TABLE = World().table(experiment(3, 8))
 CLEAN = as_csv(TABLE)
 HEADER, *ROWS = CLEAN.splitlines(keepends=True)
-ANALYZE = ("analyze", "--washout-slices", "6", "--better", "lower")
+ANALYZE = ("analyze", "--washout-slices", "6", "--better", "lower", "--settles-within", "0s")
 
 
 @pytest.fixture
@@ -223,10 +223,11 @@ def test_a_plan_covers_whole_days_and_makes_room_for_holds(answer: Callable[...,
 
 def test_the_planned_length_has_the_planned_power() -> None:
     verdicts = []
+    question = planning.Question(HOUR_US, HOUR_US // 2, 0.05, coin="matched", settles_within_us=0)
     for seed in range(0, 400, 20):
         history = World(effect=0).table(experiment(4, 168, seed)).series["latency_ms"]
         columns = (each.reshape(4, -1) for each in (history.counts, history.sums))
-        pairs = planning.plan(*columns, HOUR_US // 12, planning.Question(HOUR_US, HOUR_US // 2, 0.05)).pairs
+        pairs = planning.plan(*columns, HOUR_US // 12, question).pairs
         verdicts += [
             analyze(World(-0.05).table(experiment(4, pairs, seed + i))).verdict for i in range(1, 20)
         ]
@@ -248,9 +249,13 @@ def test_a_stray_row_is_not_taken_for_a_cluster(name: str, run: Callable[..., Re
     assert result.exit_code == 1 and f"`cluster` {name!r} has only this row" in result.stderr
 
 
-def test_the_fleet_coin_is_offered_and_priced(answer: Callable[..., Any], run: Callable[..., Result]) -> None:
-    matched, fleet = answer(HISTORY, *PLAN), answer(HISTORY, *PLAN, "--coin", "fleet")
-    assert "--coin fleet" in matched["notes"][-1] and fleet["detectable"] > matched["detectable"]
+def test_coins_and_memory_are_priced(answer: Callable[..., Any], run: Callable[..., Result]) -> None:
+    quick = (*PLAN, "--settles-within", "1m")
+    default, declared = answer(HISTORY, *PLAN), answer(HISTORY, *quick)
+    matched = answer(HISTORY, *quick, "--coin", "matched")
+    assert default["detectable"] > declared["detectable"] > matched["detectable"]
+    assert "clusters share" in matched["notes"][-1] and not default["short_run_only"]
+    assert "`undecided`" in answer(HISTORY, *PLAN, "--duration", "1d")["notes"][1]
     assert 'coin = "fleet"' in run(HISTORY, *PLAN, "--coin", "fleet", "--effect", "1%").stdout
 
 

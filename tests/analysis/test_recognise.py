@@ -10,7 +10,7 @@ RANDOM = np.random.default_rng(0)
 
 
 def scheduled(clusters: int, pairs: int, seed: int = 1, **changes: object) -> Schedule:
-    return Schedule.of(experiment(clusters, pairs, seed, **changes).design)
+    return Schedule.of(experiment(clusters, pairs, seed, settles_within_us=None, **changes).design)
 
 
 def losing(arms: np.ndarray, share: float) -> np.ndarray:
@@ -18,14 +18,15 @@ def losing(arms: np.ndarray, share: float) -> np.ndarray:
 
 
 @pytest.mark.parametrize("lost", [0, 0.1])
-@pytest.mark.parametrize("coin", ["matched", "fleet", "independent"])
+@pytest.mark.parametrize("coin", ["mixed", "matched", "fleet", "independent"])
 @pytest.mark.parametrize(("clusters", "pairs"), [(1, 20), (3, 16), (4, 168), (1, 300), (40, 168), (9, 77)])
 def test_our_own_schedules_are_recognised(clusters: int, pairs: int, coin: str, lost: float) -> None:
     for seed in range(5):
         ours = scheduled(clusters, pairs, seed, coin=coin)
         found, _ = recognise(losing(ours.arms, lost))
-        assert (found.paired, found.rounds) == (ours.paired, ours.rounds)
-        assert (found.held == ours.held).all()
+        held = tuple(each for each in ours.rounds if not ours.short[:, each.start // 2].all())
+        assert (found.paired, found.rounds) == (ours.paired, held)
+        assert (found.short == ours.short)[found.arms[:, 0::2] != NO_ARM].all() or not ours.paired
 
 
 def test_a_lost_block_gets_the_arm_that_it_must_have_had() -> None:
@@ -40,7 +41,22 @@ def test_a_lost_block_gets_the_arm_that_it_must_have_had() -> None:
 def test_an_export_may_begin_and_end_in_the_middle_of_a_pair_and_a_hold() -> None:
     ours = scheduled(40, 168)
     found, blocks = recognise(ours.arms[:, 7:-5], (0, 1))
-    assert blocks == slice(1, 323) and (found.held == ours.held[:, 1:-1]).all()
+    assert blocks == slice(1, 323) and (found.short == ours.short[:, 4:-3])[:, 8:].all()
+
+
+@pytest.mark.parametrize("clusters", [1, 4, 40])
+def test_a_file_of_the_default_schedule_may_end_at_any_time(clusters: int) -> None:
+    ours = scheduled(clusters, 504, coin="mixed", block_us=20 * 60 * 10**6)
+    for pairs in range(12, 504, 7):
+        found, _ = recognise(ours.arms[:, : 2 * pairs])
+        assert found.paired and (found.arms == ours.arms[:, : 2 * pairs]).all()
+
+
+def test_a_cluster_that_is_lost_for_days_does_not_hide_that_the_fleet_ran_together() -> None:
+    ours = scheduled(40, 168, coin="mixed")
+    arms = ours.arms.copy()
+    arms[3, 20:200] = NO_ARM
+    assert (recognise(arms)[0].compared == ours.compared).all()
 
 
 @pytest.mark.parametrize(

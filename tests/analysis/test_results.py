@@ -170,7 +170,7 @@ def test_a_node_stuck_on_treatment_contaminates_control() -> None:
 
 
 def test_quantiles_follow_the_mean_to_the_long_holds() -> None:
-    plan = experiment(16, 84, metrics=PLAN.metrics)
+    plan = experiment(16, 84, metrics=PLAN.metrics, coin="mixed", settles_within_us=None)
     quick, slow = seals(plan, factor=0.8, requests=10), seals(plan, factor=1.25, requests=10)
     arms = [seal.plan.arm for seal in quick]
     settled = [index >= 48 and all(arms[index - 48 : index : 16]) for index in range(len(quick))]
@@ -181,11 +181,11 @@ def test_quantiles_follow_the_mean_to_the_long_holds() -> None:
         ("long_holds", "worse"),
         ("long_holds", "harmful"),
     ]
-    assert found.metrics[1].low < 2.5 < found.metrics[1].high
+    assert found.metrics[1].effect == pytest.approx(2.5, rel=0.15)
 
 
 def test_an_edit_that_moves_the_holds_loses_only_the_one_in_progress() -> None:
-    first = experiment(16, 64)
+    first = experiment(16, 64, coin="mixed", settles_within_us=None)
     found = answer(*edited(44, replace(first, blocks=200), first))
     assert (found.design, found.verdict) == ("paired_with_holds", "better")
     assert found.metrics[0].long_holds.low < found.effect < found.metrics[0].long_holds.high

@@ -81,8 +81,8 @@ def test_a_gain_that_no_disaster_could_undo_stands() -> None:
 
 def test_a_verdict_says_how_bad_its_lost_blocks_would_have_to_be() -> None:
     found = analyze(keeping(world(), 1 - block(CALM, 1) - block(150, 1)))
-    assert found.verdict == "better" and "2 blocks of which treatment lost" in found.reasons[-1]
-    tipping = re.search(r"worse than usual by ([\d.]+) \(", found.reasons[-1])
+    assert found.verdict == "better" and "2 blocks of which treatment lost" in " ".join(found.reasons)
+    tipping = re.search(r"worse than usual by ([\d.]+) \(", " ".join(found.reasons))
     assert tipping and found.high
     assert float(tipping[1]) * 2 / 100 == pytest.approx(-found.high, rel=0.03)
 

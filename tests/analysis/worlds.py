@@ -16,6 +16,7 @@ HOUR_US = 3600 * 10**6
 
 
 def experiment(clusters: int = 4, pairs: int = 20, seed: int = 1, **changes: object) -> Experiment:
+    """Unless told otherwise, it is declared to have no memory, so that a few pairs can give a verdict."""
     fields = {
         "name": "eviction",
         "weights": {f"cache-{i:02}": 1 / (i + 1) for i in range(clusters)},
@@ -26,6 +27,8 @@ def experiment(clusters: int = 4, pairs: int = 20, seed: int = 1, **changes: obj
         "seed": seed,
         "primary": "latency_ms",
         "metrics": {"latency_ms": Metric("lower")},
+        "coin": "matched",
+        "settles_within_us": 0,
     }
     return Experiment(**fields | changes)
 
@@ -71,7 +74,14 @@ class World:
         )
         series = Series(counts, counts * values, plan.metrics[plan.primary])
         return Table(
-            tuple(plan.weights), schedule, 6, plan.primary, {plan.primary: series}, block_us=plan.block_us
+            tuple(plan.weights),
+            schedule,
+            6,
+            plan.primary,
+            {plan.primary: series},
+            block_us=plan.block_us,
+            washout_us=plan.washout_us,
+            settles_within_us=plan.settles_within_us,
         )
 
 

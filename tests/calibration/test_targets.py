@@ -8,7 +8,7 @@ import pytest
 
 from calibration.harness import Case
 from calibration.library import Library
-from calibration.suites import caches, coverage, looks, loss, peak, pool, power
+from calibration.suites import caches, coverage, launch, looks, loss, peak, pool, power
 
 STANDARD_ERRORS = 2.5
 
@@ -20,7 +20,13 @@ QUICK = [
     (coverage.case("error", 4, (60, 30), 1), 300),
     (coverage.case("latency_ms", 4, (60, 30), 2, sealed=True), 100),
     *((looks.case(("hit",), clusters, (60, 30), 2), 100) for clusters in (1, 4, 40)),
-    (power.case(4, (60, 30), 0.25), 120),
+    (power.case(4, (60, 30), 0.25, settles_within_us=0, coin="matched"), 120),
+    (power.case(4, (60, 30), 1), 60),
+    *(
+        (launch.misleading(name, clusters=4), 40)
+        for name in ("shared-database", "autoscaler-3%", "costly-flip")
+    ),
+    (launch.misleading("hourly-job", clusters=4, lengths=(60, 30)), 40),
     (peak.case(40), 40),
     *((loss.case(clusters, 0.05, 1.0), 40) for clusters in (1, 4, 40)),
     *((loss.case(clusters, 0.01, 1.0), 100) for clusters in (1, 4)),

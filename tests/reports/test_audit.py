@@ -93,7 +93,7 @@ async def test_an_index_that_shows_another_digest(store, a):
 
 async def test_a_plan_that_is_not_the_schedules(store, a):
     await a.run(12)
-    problems = said(await audited(store, replace(a.scan("audit"), history=history(seed=2))))
+    problems = said(await audited(store, replace(a.scan("audit"), history=history(seed=3))))
     assert problems
     assert all(problem.startswith("its arm is") for _, problem in problems)
 

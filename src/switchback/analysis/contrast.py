@@ -42,17 +42,21 @@ class Contrast:
         self.treated: Floats = (schedule.arms == 1).astype(np.float64)
         counts = counts * self.seen
         if schedule.paired:
-            self.used: Flags = schedule.short & self.seen[:, 0::2] & self.seen[:, 1::2]
+            whole = self.seen[:, 0::2] & self.seen[:, 1::2]
+            self._flipping: Flags = (schedule.short & whole).repeat(2, axis=1)
+            self.used: Flags = schedule.compared & whole
             weights = (counts[:, 0::2] + counts[:, 1::2]) * self.used
             self.signs: Floats = (2 * self.treated[:, 0::2] - 1) * self.used
         else:
             share = _row_mean(self.treated, counts)
             self.used = self.seen & (share > 0) & (share < 1) & (self.seen.sum(axis=1, keepdims=True) > 2)
+            self._flipping = self.used
             weights = counts * self.used
             self.signs = ratio(self.treated - share, share * (1 - share)) * self.used
         busy = (schedule.arms != NO_ARM) & (True if idle is None else ~idle)
         traffic = _row_mean(counts, self.seen * 1.0) * busy.sum(axis=1, keepdims=True)
-        scale = np.minimum(ratio(traffic, weights.sum(axis=1, keepdims=True)), MAX_SCALE)
+        scale = ratio(traffic, weights.sum(axis=1, keepdims=True))
+        scale = np.minimum(scale, MAX_SCALE * self.used.shape[1] / max(self.used.any(axis=0).sum(), 1))
         self.weights: Floats = ratio(weights * scale, np.asarray((weights * scale).sum()))
         """By cell. They add up to 1."""
         self.shares: Floats = self.weights.sum(axis=1)
@@ -127,7 +131,7 @@ class Contrast:
 
     def _predictions(self, left: Floats) -> list[Floats]:
         # Held blocks are left out: under carry-over their effect is not the short blocks' effect.
-        known = np.repeat(self.used, 2, axis=1) if self.schedule.paired else self.used
+        known = self._flipping
         near, usable = np.pad(left * known, ((0, 0), (1, 1))), np.pad(known, ((0, 0), (1, 1)))
         if self.schedule.paired:
             sides = (near[:, :-2:2] - near[:, 3::2]) * (usable[:, :-2:2] & usable[:, 3::2])

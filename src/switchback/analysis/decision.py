@@ -18,7 +18,7 @@ from switchback.schedule.durations import format_duration
 
 POWER_Z = 2.9
 """An effect of this many standard errors has an 80% chance of a verdict at the planned end."""
-LIMITS = ("carry_over", "long_holds", "hold_carry_over", "silenced")
+LIMITS = ("carry_over", "long_holds", "shared", "silenced")
 """These say what they could not rule out. That is a caveat, unless the check went untested or it `bears`."""
 
 
@@ -107,6 +107,7 @@ def _primary_quantile(
     """It takes the mean's checks, but what the lost data could hide is measured against its own interval."""
     trust = dataclasses.replace(trust, checks=tuple(c for c in trust.checks if c.name not in BOUND_CHECKS))
     row = quantile_result(measure, blank, q, look, trust)
+    trust = dataclasses.replace(trust, checks=(*trust.checks, *row.checks))
     interval = Interval(row.effect, row.low, row.high)
     if (verdict := decide(interval, row)) != "undecided":
         bounds = Unseen(measure).check_bounds(interval, verdict, row.control)

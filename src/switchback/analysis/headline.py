@@ -21,6 +21,10 @@ _CAUSES = {
     "uncounted_harm": "treatment did harm in requests that the estimate leaves out",
     "carry_over": _CARRY_OVER,
     "previous_arm": _CARRY_OVER,
+    "long_holds": _CARRY_OVER,
+    "shared": "it may also act through something that the clusters share",
+    "minutes": "its effect may differ in the minutes that the washout drops",
+    "launch": "that is only the short-run effect, and a full launch could differ",
 }
 
 

@@ -40,6 +40,13 @@ class Estimate:
     def at_least(self, se: float) -> "Estimate":
         return Estimate(self.value, max(self.se, se), self.df)
 
+    def plus(self, other: "Estimate") -> "Estimate":
+        """The sum with an independent estimate, whose degrees of freedom are Welch's."""
+        if not (se := math.hypot(self.se, other.se)):
+            return Estimate(self.value + other.value, 0.0, min(self.df, other.df))
+        df = 1 / ((self.se / se) ** 4 / self.df + (other.se / se) ** 4 / other.df)
+        return Estimate(self.value + other.value, se, df)
+
     def times(self, factor: float) -> "Estimate":
         return Estimate(self.value * factor, self.se * abs(factor), self.df)
 

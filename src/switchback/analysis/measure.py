@@ -5,7 +5,6 @@ from functools import cached_property
 import numpy as np
 
 from switchback.analysis.contrast import Contrast
-from switchback.analysis.holds import Holds
 from switchback.analysis.intervals import MIN_PAIRS, Estimate
 from switchback.analysis.quantiles import spread
 from switchback.analysis.report import Check
@@ -73,10 +72,6 @@ class Measure:
         error = self.contrast.estimate(self.cells - share * self._control_cells, self._adjusted[1])
         floor = self.effect.se if self.effect.value == 0 else self.contrast.rounding(self.values)
         return Estimate(self.effect.value, max(error.se, floor), error.df).times(1 / abs(self.control))
-
-    @cached_property
-    def holds(self) -> Holds:
-        return Holds(self.contrast, self.counts, self.values, self.cells)
 
     @cached_property
     def spread(self) -> float:

@@ -55,12 +55,8 @@ def from_table(table: Table, block_us: int, edges_us: list[int]) -> Pilot:
 def _lengths(table: Table, result: MetricResult, block_us: int, edges_us: list[int]) -> tuple[int, int, str]:
     washout_us = edges_us[table.washout_slices]
     if result.basis == "long_holds":
-        hold_us = table.schedule.ended_rounds[-1].hold * block_us
-        return (
-            hold_us,
-            hold_us // 2,
-            "The pilot's long holds disagreed with its blocks, so use blocks that long.",
-        )
+        advice = "The pilot's effect took longer than a block to settle, so leave out `settles_within`."
+        return block_us, washout_us, advice
     if any(
         check.status in ("suspect", "failed") and check.name in ("carry_over", "previous_arm")
         for check in result.checks

@@ -1,31 +1,41 @@
 """How long an experiment must run, from history that nothing was done to.
 
-The history is cut into the planned blocks, and the real estimator is run on it under many schedules. The
-variance that it reports, times the number of pairs, is the variance that one pair brings. Power follows from
-that, the error spent at the planned end, the time given to long holds, and the sound experiments that a check
-stops by chance.
+The history is cut into the planned blocks, and the real estimators are run on it under many schedules. That
+gives the variance that one short pair brings, and one held block. A verdict needs both the short blocks'
+interval and the evidence for a launch, so power is the chance of the two together, less the sound
+experiments that a check stops by chance.
 """
 
 import math
 from dataclasses import dataclass, replace
 from functools import cache
+from itertools import count
 
 import msgspec
 import numpy as np
-from scipy.special import nctdtr, stdtrit
+from scipy.special import nctdtr, ndtr, ndtri, stdtrit
 
+from switchback.analysis.biases import EVIDENCE_ERROR
 from switchback.analysis.contrast import MIN_ADJUSTED_UNITS, Contrast
-from switchback.analysis.intervals import FINAL_ERROR, MIN_PAIRS
-from switchback.analysis.table import Floats, Schedule, ratio
+from switchback.analysis.intervals import FINAL_ERROR, MIN_PAIRS, Estimate
+from switchback.analysis.launch import NOTHING, Launch
+from switchback.analysis.measure import Measure
+from switchback.analysis.table import Floats, Schedule, Series, Table, ratio
 from switchback.errors import InputError
-from switchback.schedule.assignment import ROTATION, Coin, Design
+from switchback.schedule.assignment import DEFAULT_HOLD_US, MATCHED_PAIR_EVERY, ROTATION, Coin, Design
 from switchback.schedule.durations import UNITS_US, format_duration
+from switchback.schedule.experiment import DEFAULT_COIN, Metric
 from switchback.schedule.rules import MAX_BLOCKS, MAX_DURATION_US
 
 TARGET_POWER = 0.8
-CHECKS_PASSED = 0.9
+CHECKS_PASSED = 0.94
 """The share of sound experiments that no check stops."""
+FITTED_FREEDOM = 4
+"""What predicting the noise costs, in degrees of freedom."""
 SCHEDULES = 24
+HELD_SCHEDULES = 6
+HELD_RUN = 28
+"""The noise of holds is measured on a run this many times as long as the change may take to settle."""
 BYTES_PER_MEASUREMENT = 5.5
 """One copy of a time, a float32 and two flags, from nodes with several hundred requests a second.
 
@@ -41,8 +51,9 @@ class Question:
     """The smallest effect worth finding, in the metric's units."""
     duration_us: int | None = None
     """Without it, the shortest that finds `effect`."""
-    coin: Coin = "matched"
+    coin: Coin = DEFAULT_COIN
     hold_us: int | None = None
+    settles_within_us: int | None = None
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,6 +64,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     duration_us: int
     hold_us: int
     """0 for no long holds."""
+    settles_within_us: int | None
+    short_run_only: bool
+    """This schedule cannot show what a launch would do. `power` is then for the short-run effect."""
     effect: float | None
     power: float | None
     """The chance of the right verdict at the planned end, if the effect is `effect`."""
@@ -81,19 +95,27 @@ def plan(counts: Floats, sums: Floats, row_us: int, question: Question) -> Plan:
     def pair_variance(adjusted: bool) -> float:
         return _pair_variance(kept_counts, ratio(kept_sums, kept_counts), weights, question, adjusted)
 
-    def hold_blocks(pairs: int) -> int:
-        return _design(question, weights, pairs).hold_blocks
+    @cache
+    def bias_variances() -> tuple[float, float, float] | None:
+        return _bias_variances(kept_counts, kept_sums, weights, question)
 
-    def error(pairs: int) -> tuple[float, int]:
-        """The standard error and its degrees of freedom."""
-        hold = hold_blocks(pairs)
-        short = pairs - (pairs // hold * hold / ROTATION if hold else 0)
-        units = pairs * (2 if question.coin == "independent" else 1)
-        return math.sqrt(pair_variance(units >= MIN_ADJUSTED_UNITS) / short), units - 1
+    def errors(pairs: int) -> tuple[Estimate, Estimate | None]:
+        """Of the short blocks' effect, and of what a launch adds to it, if that can be told."""
+        design = _design(question, weights, pairs)
+        compared, held = _pairs_and_held_blocks(design)
+        units = (compared if question.coin == "mixed" else pairs) * (1 + (question.coin == "independent"))
+        fitted = FITTED_FREEDOM * (units >= MIN_ADJUSTED_UNITS)
+        variance = pair_variance(fitted > 0) / compared * (units - 1) / (units - 1 - fitted / 2)
+        short = Estimate(0.0, math.sqrt(variance), units - 1 - fitted)
+        if design.settles_in_washout:
+            return short, NOTHING
+        if not held or not (variances := bias_variances()):
+            return short, None
+        shared, slow, df = variances
+        return short, Estimate(0.0, math.sqrt(shared / pairs + slow / held), max(df * pairs, 2))
 
     def power(effect: float, pairs: int) -> float:
-        se, df = error(pairs)
-        return _power(abs(effect) / se, df) if se else CHECKS_PASSED
+        return _power(abs(effect), *errors(pairs))
 
     fewest = max(MIN_PAIRS, ROTATION * (question.hold_us or 0) // question.block_us)
     most = min(MAX_BLOCKS, MAX_DURATION_US // question.block_us) // 2
@@ -104,13 +126,14 @@ def plan(counts: Floats, sums: Floats, row_us: int, question: Question) -> Plan:
             raise InputError(f"With these blocks, the duration must be from {low} to {high}.")
     else:
         effect, pairs = question.effect or 0.0, fewest
-        while power(effect, pairs) < TARGET_POWER:
+        can_confirm = not _is_compressed(question) and errors(most)[1] is not None
+        while power(effect, pairs) < TARGET_POWER or (can_confirm and errors(pairs)[1] is None):
             pairs += 1 + pairs // 200
             if pairs > most:
                 raise InputError(
                     f"No experiment could find an effect of {effect:g} with blocks of "
                     f"{format_duration(question.block_us)}. The longest finds "
-                    f"{_detectable(*error(most)):.3g}."
+                    f"{_detectable(*errors(most)):.3g}."
                 )
 
     duration_us = 2 * pairs * question.block_us
@@ -121,10 +144,12 @@ def plan(counts: Floats, sums: Floats, row_us: int, question: Question) -> Plan:
         coin=question.coin,
         pairs=pairs,
         duration_us=duration_us,
-        hold_us=hold_blocks(pairs) * question.block_us,
+        hold_us=_design(question, weights, pairs).hold_blocks * question.block_us,
+        settles_within_us=question.settles_within_us,
+        short_run_only=errors(pairs)[1] is None,
         effect=question.effect,
         power=None if question.effect is None else power(question.effect, pairs),
-        detectable=_detectable(*error(pairs)),
+        detectable=_detectable(*errors(pairs)),
         level=float(sums.sum() / counts.sum()),
         measurements=round(measurements),
         disk_bytes=round(measurements * BYTES_PER_MEASUREMENT),
@@ -136,7 +161,7 @@ def plan(counts: Floats, sums: Floats, row_us: int, question: Question) -> Plan:
 def recommend(counts: Floats, sums: Floats, row_us: int, question: Question) -> tuple[Plan, Plan | None]:
     """The plan to run and, if no duration was given, the shortest one that has the power.
 
-    The one to run covers whole days, so that every hour counts alike, and has long holds if two weeks allow.
+    The one to run covers whole days, so that every hour counts alike.
     """
     first = plan(counts, sums, row_us, question)
     if question.duration_us is not None:
@@ -144,15 +169,45 @@ def recommend(counts: Floats, sums: Floats, row_us: int, question: Question) -> 
     if question.block_us < UNITS_US["m"]:
         return first, first  # Time has been compressed, so days mean nothing.
     pair_us, day_us = 2 * question.block_us, UNITS_US["d"]
-    weights = {str(row): 1.0 for row in range(len(counts))}
-    least_days = -(-first.duration_us // day_us)
-    choices = [-(-days * day_us // pair_us) for days in range(least_days, max(least_days, 14) + 1)]
-    held = (pairs for pairs in choices if _design(question, weights, pairs).hold_blocks)
-    return plan(counts, sums, row_us, replace(question, duration_us=next(held, choices[0]) * pair_us)), first
+    # A longer run can have less power, when one more round of holds takes the place of short pairs.
+    for days in count(-(-first.duration_us // day_us)):
+        whole = plan(
+            counts, sums, row_us, replace(question, duration_us=-(-days * day_us // pair_us) * pair_us)
+        )
+        if (whole.power or 0) >= TARGET_POWER:
+            break
+    return whole, first
+
+
+def _is_compressed(question: Question) -> bool:
+    """Blocks of seconds are a trial run, which nobody wants to last for days."""
+    return question.block_us < UNITS_US["m"] and question.settles_within_us is None
 
 
 def _design(question: Question, weights: dict[str, float], pairs: int, seed: int = 0) -> Design:
-    return Design("plan", seed, weights, question.block_us, 2 * pairs, question.coin, question.hold_us)
+    return Design(
+        name="plan",
+        seed=seed,
+        weights=weights,
+        block_us=question.block_us,
+        blocks=2 * pairs,
+        coin=question.coin,
+        hold_us=question.hold_us,
+        washout_us=question.washout_us,
+        settles_within_us=question.settles_within_us,
+    )
+
+
+def _pairs_and_held_blocks(design: Design) -> tuple[float, float]:
+    """For each cluster: the pairs that give the effect, and the blocks that show its own carry-over."""
+    rounds, hold, pairs = len(design.round_starts), design.hold_blocks, design.blocks // 2
+    if design.coin != "mixed":
+        return pairs - rounds * hold / ROTATION, 2 * rounds * hold / ROTATION
+    short = pairs - rounds * hold
+    if len(design.weights) == 1:
+        return short, 2 * rounds * hold
+    together = short - -(-short // MATCHED_PAIR_EVERY)
+    return together if together >= MIN_PAIRS else short, -(-rounds // 2) * 2 * hold
 
 
 def _cut(array: Floats, row_us: int, question: Question) -> Floats:
@@ -186,19 +241,61 @@ def _pair_variance(
                 f"and a plan needs {MIN_PAIRS}. Give more history: a week shows the noise well."
             )
         cells, fitted = contrast.adjusted(values) if adjusted else (contrast.differences(values), 0)
-        variances.append(contrast.estimate(cells, fitted).se ** 2 * counts.shape[1] / 2)
+        variances.append(contrast.estimate(cells, fitted // 2).se ** 2 * _pairs_and_held_blocks(design)[0])
     return float(np.mean(variances))
 
 
-def _power(errors: float, df: int) -> float:
-    """For an effect of so many standard errors."""
-    missed = float(nctdtr(df, min(errors, 30.0), -stdtrit(df, FINAL_ERROR / 2)))
-    return CHECKS_PASSED * (1 - (0.0 if math.isnan(missed) else missed))
+def _bias_variances(
+    counts: Floats, sums: Floats, weights: dict[str, float], question: Question
+) -> tuple[float, float, float] | None:
+    """Of a shared effect for one pair, and of carry-over for one held block. Then the freedom of one pair.
+
+    A history that is too short for the holds is run forwards and backwards in turn.
+    """
+    if _is_compressed(question):
+        return None
+    settles_us = max(question.settles_within_us or DEFAULT_HOLD_US, question.hold_us or 0)
+    pairs = HELD_RUN * max(settles_us // question.block_us, 4) // 2
+    more = ((0, 0), (0, max(2 * pairs - counts.shape[1], 0)))
+    counts, sums = (np.pad(each, more, "symmetric")[:, -2 * pairs :, None] for each in (counts, sums))
+    found = []
+    for seed in range(HELD_SCHEDULES):
+        design = _design(question, weights, pairs, seed)
+        table = Table(
+            clusters=tuple(weights),
+            schedule=Schedule.of(design),
+            washout_slices=0,
+            primary="",
+            series={"": Series(counts, sums, Metric("lower"))},
+            block_us=question.block_us,
+            washout_us=question.washout_us,
+            settles_within_us=question.settles_within_us,
+        )
+        launch = Launch(Measure(table, ""))
+        if not (launch.has_held and launch.shared and launch.slow):
+            return None
+        held = _pairs_and_held_blocks(design)[1]
+        found.append((launch.shared.se**2 * pairs, launch.slow.se**2 * held, launch.slow.df / pairs))
+    shared, slow, df = np.mean(found, axis=0).tolist()
+    return shared, slow, df
 
 
-def _detectable(se: float, df: int) -> float:
-    low, high = 0.0, 10.0
+def _power(effect: float, short: Estimate, bias: Estimate | None) -> float:
+    if not short.se:
+        return CHECKS_PASSED
+    missed = float(nctdtr(short.df, min(effect / short.se, 30.0), -stdtrit(short.df, FINAL_ERROR / 2)))
+    missed = 0.0 if math.isnan(missed) else missed
+    confirmed = 1.0
+    if bias and bias.se:
+        # The short blocks' effect at evenly spaced quantiles of the runs in which it is clear of zero.
+        found = effect + short.se * ndtri(missed + (1 - missed) * np.linspace(0.005, 0.995, 100))
+        confirmed = float(ndtr((found - short.plus(bias).half_width(EVIDENCE_ERROR)) / bias.se).mean())
+    return CHECKS_PASSED * (1 - missed) * confirmed
+
+
+def _detectable(short: Estimate, bias: Estimate | None) -> float:
+    low, high = 0.0, 10 * short.plus(bias or NOTHING).se
     for _ in range(30):
         middle = (low + high) / 2
-        low, high = (middle, high) if _power(middle, df) < TARGET_POWER else (low, middle)
-    return high * se
+        low, high = (middle, high) if _power(middle, short, bias) < TARGET_POWER else (low, middle)
+    return high

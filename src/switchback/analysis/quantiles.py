@@ -37,18 +37,6 @@ def pair_scales(sizes: Floats) -> Floats:
     return ratio(sizes.mean(axis=-1, keepdims=True) * sizes.all(axis=-1, keepdims=True), sizes)
 
 
-def held_units(histograms: Histograms, schedule: Schedule) -> Floats:
-    """By round, arm and bucket: the kept halves of its holds. A round with a broken hold is left out."""
-    units = []
-    for column, each in enumerate(schedule.ended_rounds):
-        first, half = each.start // 2, each.hold // 2
-        flat = ~schedule.short[:, first : first + each.hold] & (schedule.arms[:, each.blocks][:, 0::2] >= 0)
-        if (flat.any(axis=1) == (schedule.held[:, column] != 0)).all():
-            halves = histograms.held[first : first + each.hold].reshape(2, half, 2, -1)
-            units.append(halves[:, half // 2 :].sum(axis=(0, 1)))
-    return np.array(units).reshape(-1, 2, len(histograms.keys))
-
-
 class QuantileEffect(NamedTuple):
     control: float
     clear_of_zero: bool

@@ -12,15 +12,15 @@ import numpy as np
 from scipy.special import bdtr
 
 from switchback.analysis.intervals import MIN_PAIRS
-from switchback.analysis.table import NO_ARM, Arms, Flags, Floats, Integers, Round, Schedule
+from switchback.analysis.table import NO_ARM, Arms, Flags, Floats, Integers, Round, Schedule, on_one_arm
 from switchback.errors import InputError
 
 MIN_HOLD = 4
 MAX_LAG = 200
 NEAR_LAGS = 3
 NEAR_CHANCE = 1e-4
-FAR_CHANCE = 1e-6
-"""A fair coin is refused about once in 2,000 schedules."""
+FAR_CHANCE = 1e-8
+"""A fair coin is refused about once in 3,000 schedules."""
 
 _WANTED = (
     "It takes pairs of blocks that run control and treatment in a tossed order, with or without long holds, "
@@ -41,12 +41,13 @@ def recognise(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, sli
     for blocks in windows:
         part = arms[:, blocks]
         if (rounds := _find_rounds(part)) is not None:
-            matches = _matches(part)
+            together = on_one_arm(part)
+            matches = _matches(part[:, ~together.repeat(2)])
             schedule = Schedule(
-                _filled(part, rounds), np.broadcast_to(matches[:, None], part.shape), True, rounds
+                _filled(part, rounds, together), matches[:, None] * ~together.repeat(2), True, rounds
             )
             if enough:
-                _require_tossed_pairs(part, schedule.short, matches)
+                _require_tossed_pairs(part, schedule.short, matches, together)
             return schedule, blocks
     blocks = slice(0, arms.shape[1] // 2 * 2)
     part = arms[:, blocks]
@@ -69,7 +70,7 @@ def _require_switches(arms: Arms) -> None:
         raise _refusal("no cluster ever switches back, so the effect cannot be told from a change over time")
 
 
-def _require_tossed_pairs(arms: Arms, short: Flags, matches: Integers) -> None:
+def _require_tossed_pairs(arms: Arms, short: Flags, matches: Integers, together: Flags) -> None:
     signs = _signs(arms)
     orders = np.sign(signs[:, 0::2] - signs[:, 1::2]) * short
     if not short.any():
@@ -77,7 +78,8 @@ def _require_tossed_pairs(arms: Arms, short: Flags, matches: Integers) -> None:
     never_changes = not ((orders.min(axis=1) < 0) & (orders.max(axis=1) > 0)).any()
     if never_changes and orders.any(axis=0).sum() >= MIN_PAIRS:
         raise _refusal("the arms strictly alternate, so any trend or cycle would look like an effect")
-    if pattern := _pattern(orders[np.unique(matches)], "pair", "ran treatment first"):
+    tosses = np.vstack([orders[np.unique(matches)] * ~together, np.sign(orders.sum(axis=0)) * together])
+    if pattern := _pattern(tosses, "pair", "ran treatment first"):
         raise _refusal(f"the order within pairs was not tossed: {pattern}")
 
 
@@ -123,22 +125,25 @@ def _find_rounds(arms: Arms) -> tuple[Round, ...] | None:
     """A grid of rounds whose holds explain every flat pair. None if there is none."""
     if not _flat(arms).any():
         return ()
-    for hold, start in _likely_grids(arms):
-        rounds = tuple(
-            Round(at, hold) for at in range(start - 2 * hold * (start > 0), arms.shape[1], 2 * hold)
-        )
-        if all(
-            (_held_signs(arms, each) != 0)[_flat(_window(arms, each)).any(axis=1)].all() for each in rounds
-        ):
-            return (
-                tuple(each for each in rounds if each.start >= 0 and each.blocks.stop <= arms.shape[1])
-                or None
-            )
+    blocks = arms.shape[1]
+    for hold, start, period in _likely_grids(arms):
+        rounds = [Round(at, hold) for at in range(start - period, blocks, period) if at > -2 * hold]
+        unexplained = _flat(arms)
+        for each in rounds:
+            pairs = slice(max(each.start, 0) // 2, each.blocks.stop // 2)
+            unexplained[_held_signs(arms, each) != 0, pairs] = False
+        whole = any(each.start >= 0 and each.blocks.stop <= blocks for each in rounds)
+        # A file may end in its first round, but then short pairs came before that.
+        if not unexplained.any() and (whole or not _flat(arms[:, : 2 * MIN_PAIRS]).any()):
+            return tuple(each for each in rounds if each.start >= 0 and _held_signs(arms, each).any())
     return None
 
 
-def _likely_grids(arms: Arms) -> Iterator[tuple[int, int]]:
-    """Hold lengths and first starts. Lost blocks only ever shorten a run of flat pairs."""
+def _likely_grids(arms: Arms) -> Iterator[tuple[int, int, int]]:
+    """Hold lengths, first starts, and the blocks from one start to the next.
+
+    Lost blocks only ever shorten a run of flat pairs.
+    """
     flat = _flat(arms)
     between = ~(arms[:, 0::2] + arms[:, 1::2] == 1) | (arms[:, 0::2] == NO_ARM) | (arms[:, 1::2] == NO_ARM)
     lengths: Counter[int] = Counter()
@@ -151,12 +156,24 @@ def _likely_grids(arms: Arms) -> Iterator[tuple[int, int]]:
             lengths.update((at[np.append(ends, -1)] - at[np.append(0, ends + 1)] + 1).tolist())
         middles += (2 * at[ends + 1][np.diff(at)[ends] == 1]).tolist()
     common = [length for length, _ in lengths.most_common(3)]
-    for hold in dict.fromkeys(2 * pairs for pairs in (*common, max(lengths), max(lengths) + 1)):
-        if MIN_HOLD <= hold <= arms.shape[1] // 2:
-            starts = Counter((middle - hold) % (2 * hold) for middle in middles)
-            yield from (
-                (hold, start) for start in dict.fromkeys((0, *(at for at, _ in starts.most_common(2))))
-            )
+    gaps = [gap for gap, _ in Counter(np.diff(np.unique(middles)).tolist()).most_common(2)]
+    first_flat = 2 * int(flat.any(axis=0).argmax())
+    # The last length is for a file that ends inside its first hold, or inside the second hold of a round.
+    after = [middle - first_flat for middle in sorted(middles)[:1]] or [
+        max(arms.shape[1] - first_flat, MIN_HOLD)
+    ]
+    for hold in dict.fromkeys((*(2 * pairs for pairs in (*common, max(lengths), max(lengths) + 1)), *after)):
+        if hold < MIN_HOLD:
+            continue
+        last_gap = [
+            2 * int(at) - first_flat
+            for at in np.flatnonzero(flat.any(axis=0))
+            if 2 * at >= first_flat + 2 * hold
+        ][:1]
+        for period in dict.fromkeys((2 * hold, *(gap for gap in (*gaps, *last_gap) if gap > 2 * hold))):
+            starts = Counter((middle - hold) % period for middle in middles)
+            likely = (0, *(at for at, _ in starts.most_common(2)), first_flat % period)
+            yield from ((hold, start, period) for start in dict.fromkeys(likely))
 
 
 def _window(arms: Arms, each: Round) -> Arms:
@@ -174,17 +191,25 @@ def _held_signs(arms: Arms, each: Round) -> Floats:
     return np.asarray(np.sign(fit) * (np.abs(fit) == np.abs(signs).sum(axis=1)) * _flat(window).any(axis=1))
 
 
-def _filled(arms: Arms, rounds: tuple[Round, ...]) -> Arms:
+def _filled(arms: Arms, rounds: tuple[Round, ...], together: Flags) -> Arms:
     """With the arm that each lost block must have had, between a cluster's first pair and its last."""
     first, second = arms[:, 0::2], arms[:, 1::2]
     known = (first != NO_ARM) | (second != NO_ARM)
     present = np.maximum.accumulate(known, axis=1) & np.maximum.accumulate(known[:, ::-1], axis=1)[:, ::-1]
     filled = np.empty_like(arms)
-    # Where both blocks are lost, either order will do: each arm lost one.
-    filled[:, 0::2] = np.where(first != NO_ARM, first, second == 0)
+    # Where both blocks are lost, either order will do, since each arm lost one. The fleet's is the likelier.
+    fleet = together & ((first == 1) | (second == 0)).any(axis=0)
+    filled[:, 0::2] = np.where(first != NO_ARM, first, np.where(second != NO_ARM, second == 0, fleet))
     filled[:, 1::2] = np.where(second != NO_ARM, second, 1 - filled[:, 0::2])
-    filled[~present.repeat(2, axis=1)] = NO_ARM
     for each in rounds:
-        signs = _held_signs(arms, each)
-        filled[signs != 0, each.blocks] = np.outer(signs[signs != 0], np.repeat([1, -1], each.hold)) > 0
+        signs, window = _held_signs(arms, each), _signs(_window(arms, each))
+        pattern = np.repeat([1, -1], each.hold)
+        if signs.any() and not (window[:, 0::2] * window[:, 1::2] < 0).any():
+            # Nobody flipped, so a cluster that lost nearly all of the round was held too.
+            fit = np.sign(window @ pattern)
+            signs = np.where(fit != 0, fit, signs[np.abs(signs).argmax()])
+        filled[signs != 0, each.blocks] = (
+            np.outer(signs[signs != 0], pattern[: arms.shape[1] - each.start]) > 0
+        )
+    filled[~present.repeat(2, axis=1)] = NO_ARM
     return filled

@@ -4,10 +4,11 @@ from dataclasses import dataclass
 
 from msgspec.structs import astuple, replace
 
+from switchback.analysis.biases import Biases
 from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
-from switchback.analysis.quantiles import held_units, quantile_effect, value_step
+from switchback.analysis.quantiles import quantile_effect, value_step
 from switchback.analysis.report import Check, Interval, MetricResult, Verdict
 
 
@@ -16,7 +17,7 @@ class Trust:
     """What a metric's mean says about all its statistics."""
 
     checks: tuple[Check, ...]
-    from_holds: bool = False
+    biases: Biases | None = None
 
 
 def decide(interval: Interval, row: MetricResult) -> Verdict:
@@ -58,20 +59,34 @@ def concluded(row: MetricResult, trust: Trust) -> MetricResult:
 
 
 def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, trust: Trust) -> MetricResult:
-    """A quantile has no slices of its own, so it stands or falls with its metric's mean."""
-    row = replace(
-        row, statistic=f"p{100 * q:.10g}", basis="long_holds" if trust.from_holds else "short_blocks"
-    )
-    histograms, found = measure.series.histograms, None
-    if histograms and measure.enough:
-        units = held_units(histograms, measure.table.schedule) if trust.from_holds else histograms.short
+    """A quantile has no slices of its own, so it takes its mean's checks, and its biases in proportion."""
+    row = replace(row, statistic=f"p{100 * q:.10g}")
+    histograms, biases, found = measure.series.histograms, trust.biases, None
+    if histograms and biases:
+        units = histograms.short[measure.table.schedule.compared.any(axis=0)]
         found = quantile_effect(histograms.keys, units, q, look, value_step(measure.series.sums[:, :100]))
-    if found:
-        effect, low, high = astuple(found.interval)
-        row = replace(row, control=found.control, effect=effect, low=low, high=high)
-        relative = found.interval if found.clear_of_zero else Interval()
-        row = replace(row, relative=relative, margin=measure.series.metric.margin_at(found.control))
-    else:
-        unit = "rounds of long holds" if trust.from_holds else "pairs of blocks"
-        row = replace(row, reasons=(f"A quantile needs histograms from {MIN_PAIRS} {unit}.",))
-    return concluded(row, trust)
+    if not (found and biases):
+        reason = f"A quantile needs histograms from {MIN_PAIRS} pairs of blocks."
+        return concluded(replace(row, reasons=(reason,)), trust)
+    scale = abs(found.control / measure.control) if found.clear_of_zero and measure.relative else 1.0
+    # The biases move each end as far as they move the plain interval's, so what the buckets hide stays in.
+    ends = (found.interval, biases.answer(found.estimate, look, scale), look.interval(found.estimate))
+    effect, low, high = (
+        None if end is None else end + (moved - plain)
+        for end, moved, plain in zip(*map(astuple, ends), strict=True)
+    )
+    row = replace(
+        row,
+        control=found.control,
+        effect=effect,
+        low=low,
+        high=high,
+        relative=found.interval if found.clear_of_zero else Interval(),
+        margin=measure.series.metric.margin_at(found.control),
+        basis="long_holds" if biases.from_holds else "short_blocks",
+        short_blocks=found.interval,
+    )
+    verdict = decide(Interval(effect, low, high), row)
+    if verdict != "undecided" and not measure.guardrails:
+        row = replace(row, checks=(biases.confirm(found.estimate, verdict, row, scale),))
+    return concluded(row, Trust((*trust.checks, *row.checks)))

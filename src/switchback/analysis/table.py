@@ -7,7 +7,8 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from switchback.schedule.assignment import Design, arms
+from switchback.analysis.report import MIN_PAIRS
+from switchback.schedule.assignment import Design, arms, on_fleet_toss
 from switchback.schedule.experiment import Metric
 
 Floats = NDArray[np.floating[Any]]
@@ -16,6 +17,8 @@ Integers = NDArray[np.int64]
 Arms = NDArray[np.int8]
 
 NO_ARM = -1
+MOST_PAIRS = 0.6
+"""Of the short pairs. The default coin runs at least two thirds of them with the whole fleet together."""
 MAX_EXCLUDED_SHARE = 0.25
 """A block with more of its measurements excluded did not run its arm, and counts as lost."""
 DEFAULT_HARM_SHARE = 0.01
@@ -53,11 +56,10 @@ class Schedule:
         rows = b"".join(arms(design, cluster, blocks.start, len(blocks)) for cluster in design.weights)
         grid = np.frombuffer(rows, np.int8).reshape(len(design.weights), len(blocks))
         matches = np.array([design.match_of[cluster] for cluster in design.weights])
-        hold = design.hold_blocks
-        starts = range(0, design.blocks - 2 * hold + 1, 2 * hold) if hold else ()
+        hold, starts = design.hold_blocks, design.round_starts
         return cls(
             arms=grid,
-            matches=np.broadcast_to(matches[:, None], grid.shape),
+            matches=matches[:, None] * ~np.array(on_fleet_toss(design, blocks.start, blocks.stop), bool),
             paired=design.coin != "independent",
             rounds=tuple(Round(start - blocks.start, hold) for start in starts if start >= blocks.start),
         )
@@ -68,19 +70,23 @@ class Schedule:
         return np.asarray(self.arms[:, 0::2] + self.arms[:, 1::2] == 1)
 
     @cached_property
-    def ended_rounds(self) -> tuple[Round, ...]:
-        return tuple(each for each in self.rounds if each.blocks.stop <= self.arms.shape[1])
+    def together(self) -> Flags:
+        return on_one_arm(self.arms)
 
     @cached_property
-    def held(self) -> Arms:
-        """By cluster and ended round: 1 if held on treatment first, -1 if on control first, else 0."""
-        signs = np.zeros((len(self.arms), len(self.ended_rounds)), np.int8)
-        for column, each in enumerate(self.ended_rounds):
-            pattern = np.repeat([1, 0], each.hold)
-            window = self.arms[:, each.blocks]
-            signs[(window == pattern).all(axis=1), column] = 1
-            signs[(window == 1 - pattern).all(axis=1), column] = -1
-        return signs
+    def only_together(self) -> bool:
+        """Whether so many short pairs were run together that they alone give the effect."""
+        pairs = self.short.any(axis=0)
+        return self.paired and (pairs & self.together).sum() >= max(MIN_PAIRS, MOST_PAIRS * pairs.sum())
+
+    @cached_property
+    def compared(self) -> Flags:
+        """By cluster and pair: the short pairs that give the effect."""
+        return self.short & self.together if self.only_together else self.short
+
+    @cached_property
+    def ended_rounds(self) -> tuple[Round, ...]:
+        return tuple(each for each in self.rounds if each.blocks.stop <= self.arms.shape[1])
 
     @cached_property
     def tosses(self) -> Integers:
@@ -213,6 +219,12 @@ def harm_margin(metric: Metric, control: float) -> float:
     """A guardrail that is worse by more than this is harmed."""
     margin = metric.margin_at(control)
     return DEFAULT_HARM_SHARE * abs(control) if margin is None else margin
+
+
+def on_one_arm(arms: Arms) -> Flags:
+    """By pair: in each of its blocks, all clusters had the same arm."""
+    split = (arms == 0).any(axis=0) & (arms == 1).any(axis=0)
+    return np.asarray(~(split[0::2] | split[1::2]))
 
 
 def ran_its_arm(confirmed: Floats | int, excluded: Floats | int) -> Flags | bool:

@@ -3,76 +3,42 @@
 import numpy as np
 from msgspec.structs import replace
 
-from switchback.analysis import carry_over
+from switchback.analysis.biases import Biases
 from switchback.analysis.breakdown import by_cluster, by_slice
-from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
-from switchback.analysis.measure import TOLERANCE, Measure
-from switchback.analysis.report import Check, MetricResult, Verdict
+from switchback.analysis.intervals import MIN_PAIRS, Look
+from switchback.analysis.measure import Measure
+from switchback.analysis.report import MetricResult
 from switchback.analysis.rows import Trust, concluded, decide
-from switchback.analysis.table import Table
 from switchback.analysis.unseen import Unseen
 
-HOLDS_SHARE = 0.05
-"""Of the error, for an answer from the holds. It is given only when a test picks it out, often by chance."""
 MIN_UNCONFOUNDED_PAIRS = 12
 
 
 def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[MetricResult, Trust]:
-    short = measure.effect
-    bias = measure.holds.bias
-    held = bias and Estimate(short.value + bias.value, max(short.se, bias.se), min(short.df, bias.df))
-    agreement = carry_over.check_holds(measure)
-    interval = short_interval = look.interval(short)
-    held_interval = look.with_share(HOLDS_SHARE).interval(held)
-    relative, control = look.interval(measure.relative), measure.control
-
-    from_holds = held is not None and agreement.status == "failed"
-    if held and from_holds:
-        interval = held_interval
-        relative = look.with_share(HOLDS_SHARE).interval(measure.relative and held.times(1 / abs(control)))
-        checks = [carry_over.check_hold_drift(measure, TOLERANCE * abs(held.value))]
-        row = replace(row, reasons=(f"{agreement.finding} So this answer comes from the long holds.",))
-        row = replace(row, next_steps=(agreement.next_step,), basis="long_holds")
-    else:
-        checks = [carry_over.check_slices(measure), carry_over.check_previous_arm(measure), agreement]
-    unseen = Unseen(measure)
-    checks += unseen.checks()
-
-    verdict = decide(interval, row)
-    if verdict != "undecided":
+    """The trust leaves out the evidence for a launch, since each statistic needs its own."""
+    biases, short, unseen = Biases(measure), measure.effect, Unseen(measure)
+    interval = biases.answer(short, look)
+    checks = [*biases.checks, *unseen.checks()]
+    if (verdict := decide(interval, row)) != "undecided":
         checks += unseen.check_bounds(interval, verdict)
-        if not from_holds and (wait := _awaiting_holds(measure.table, verdict, held, row)):
-            checks.append(wait)
-    trust = Trust(tuple(checks), from_holds)
+    trust = Trust(tuple(checks), biases)
+    if verdict != "undecided" and not measure.guardrails:
+        checks.append(biases.confirm(short, verdict, row))
     row = replace(
         row,
-        control=control,
+        control=measure.control,
         effect=interval.effect,
         low=interval.low,
         high=interval.high,
-        relative=relative,
-        checks=(*checks, agreement) if from_holds else tuple(checks),
-        short_blocks=short_interval,
-        long_holds=held_interval,
+        relative=look.interval(measure.relative),
+        basis="long_holds" if biases.from_holds else "short_blocks",
+        checks=tuple(checks),
+        short_blocks=look.interval(short),
+        long_holds=look.interval(biases.settled(short) if biases.follows_holds else None),
         clusters=by_cluster(measure, look),
         slices=by_slice(measure),
     )
-    return concluded(row, trust), trust
-
-
-def _awaiting_holds(table: Table, verdict: Verdict, held: Estimate | None, row: MetricResult) -> Check | None:
-    """Nobody should stop early on a verdict that the remaining holds could overturn."""
-    if table.stage != "running" or not table.schedule.rounds:
-        return None
-    if decide(Look(final=True).interval(held), row) == verdict:
-        return None
-    return Check(
-        "awaiting_holds",
-        "suspect",
-        f"The short blocks alone say `{verdict}`, but slow carry-over can mislead them, and the long holds "
-        "have not confirmed it yet.",
-        "Let the experiment run. The verdict comes when the holds confirm it, or at the planned end.",
-    )
+    return concluded(row, Trust(row.checks)), trust
 
 
 def order_is_confounded(measure: Measure) -> bool:

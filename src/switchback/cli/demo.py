@@ -148,6 +148,8 @@ def _experiment(spec: FleetSpec, start_us: int) -> Experiment:
         metrics={"hit": Metric("higher"), "latency_ms": Metric("lower", quantiles=(0.5, 0.99))},
         control={"policy": CONTROL},
         treatment={"policy": TREATMENT},
+        coin="matched",  # These clusters share nothing.
+        settles_within_us=WASHOUT_S * SECOND_US,
     )
 
 

@@ -19,7 +19,7 @@ from switchback.cli.tables import read_grid
 from switchback.errors import InputError
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import UNITS_US, format_duration
-from switchback.schedule.experiment import Metric
+from switchback.schedule.experiment import DEFAULT_COIN, Metric
 
 DEFAULT_BLOCK_US = UNITS_US["h"]
 _DEFAULT_ADVICE = (
@@ -27,8 +27,8 @@ _DEFAULT_ADVICE = (
     "Plan again from a pilot before you shorten them."
 )
 _SHARED_ADVICE = (
-    "If the change acts through a backend that clusters share, plan again with --coin fleet. "
-    "Otherwise that part of the effect goes unseen."
+    "This coin hardly shows an effect that acts through a backend that clusters share. "
+    "If there may be one, plan again without --coin."
 )
 
 
@@ -41,7 +41,7 @@ class _Past:
     block_us: int
     washout_us: int
     advice: str
-    coin: Coin = "matched"
+    coin: Coin = DEFAULT_COIN
 
 
 @click.command("plan")
@@ -90,7 +90,14 @@ class _Past:
 @click.option(
     "--coin",
     type=click.Choice(get_args(Coin)),
-    help="fleet if clusters share a backend that the change acts through.",
+    help="matched is quicker, if the clusters share nothing that the change acts through.",
+)
+@click.option(
+    "--settles-within",
+    "settles_within_us",
+    metavar="TIME",
+    callback=read_duration_us,
+    help="How soon the change settles, if you know. The plan is then shorter.",
 )
 @json_option
 def plan_command(
@@ -104,6 +111,7 @@ def plan_command(
     washout_us: int | None,
     hold_us: int | None,
     coin: Coin | None,
+    settles_within_us: int | None,
     as_json: bool,
 ) -> None:
     """Recommend a block, washout and duration, from history, an A/A run or a pilot.
@@ -128,6 +136,7 @@ def plan_command(
         duration_us=14 * UNITS_US["d"] if effect is None and duration_us is None else duration_us,
         coin=coin or past.coin,
         hold_us=hold_us,
+        settles_within_us=settles_within_us,
     )
     chosen, shortest = recommend(past.counts, past.sums, past.step_us, question)
     notes += _notes(chosen, shortest, len(past.clusters))
@@ -145,9 +154,13 @@ def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> 
             f"A plan needs past measurements, and {file.name} is TOML. Give a CSV or Parquet file with the "
             "columns cluster, block, count and sum, or --from with the name of an experiment that has run."
         )
-    if not block_us:
+    grid = read_grid(file, optional=("arm",))
+    if grid.block_us and block_us not in (None, grid.block_us):
+        raise InputError(
+            f"The times in {file.name} are {format_duration(grid.block_us)} apart. Leave out --history-block."
+        )
+    if not (block_us := block_us or grid.block_us):
         raise InputError(f"Say how long one block of {file.name} is, as in --history-block 5m.")
-    grid = read_grid(file, optional=("slice", "arm"))
     slices = grid.counts.shape[2]
     if (grid.arms == 0).any() and (grid.arms == 1).any():
         if washout_slices is None:
@@ -190,11 +203,14 @@ def _notes(plan: Plan, shortest: Plan | None, clusters: int) -> list[str]:
     notes = []
     if shortest and shortest.pairs < plan.pairs:
         notes.append(
-            f"{format_duration(shortest.duration_us)} would give 80% power. The plan is longer, to cover "
-            f"whole days{' and make room for long holds' if plan.hold_us > shortest.hold_us == 0 else ''}."
+            f"{format_duration(shortest.duration_us)} would give 80% power. "
+            "The plan is longer, to cover whole days."
         )
-    if not plan.hold_us:
-        notes.append("There are no long holds, so carry-over much longer than a block cannot be ruled out.")
+    if plan.short_run_only:
+        notes.append(
+            "This plan finds only the short-run effect, so its verdict would be `undecided`. "
+            "Give --settles-within if the change has no memory, or leave room for long holds."
+        )
     if plan.history_pairs < 50:
         notes.append(
             f"With {plan.history_pairs} pairs of history, the duration may be off by about "
@@ -223,11 +239,12 @@ def _show(plan: Plan, weights: dict[str, float], notes: list[str], hold_us: int 
         "washout": plan.washout_us,
         "duration": plan.duration_us,
         "hold": hold_us,
+        "settles_within": plan.settles_within_us,
     }
     for key, value_us in lengths.items():
         if value_us is not None:
             say(f'{key} = "{format_duration(value_us)}"')
-    if plan.coin != "matched":
+    if plan.coin != DEFAULT_COIN:
         say(f'coin = "{plan.coin}"')
     shares = (
         f"{msgspec.json.encode(name).decode()} = {share:.3g}" for name, share in weights.items() if share

@@ -18,7 +18,7 @@ from switchback.schedule.plan import slice_edges_us
 MINUTE_US = 60 * SECOND_US
 DEFAULT_LEASE_US = 15 * MINUTE_US
 DEFAULT_MISSING_AFTER_US = 30 * MINUTE_US
-DEFAULT_COIN: Coin = "matched"
+DEFAULT_COIN: Coin = "mixed"
 """Of a new experiment. One that exists keeps its own, unless an edit names another."""
 
 T = TypeVar("T")
@@ -106,6 +106,8 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             blocks=self.blocks,
             coin=self.coin,
             hold_us=self.hold_us,
+            washout_us=self.washout_us,
+            settles_within_us=self.settles_within_us,
         )
 
     @property

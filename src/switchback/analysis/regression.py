@@ -1,0 +1,123 @@
+"""Least squares over clusters and blocks, when the noise has a memory.
+
+Values and regressors are whitened with an autoregression that is fitted to the noise. That is only for
+precision. The error does not trust it: the estimate is a weighted sum of the values, and its variance is the
+mean square of that same sum over the residuals, shifted in time by every number of blocks. The schedule was
+tossed, so any shift of it was as likely to line up with the noise. This allows any correlation, over time or
+between clusters.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.fft import rfft
+
+from switchback.analysis.intervals import Estimate
+from switchback.analysis.table import Flags, Floats, ratio
+
+MAX_LAGS = 4
+BLOCKS_A_LAG = 24
+"""A shorter run gets fewer lags."""
+COLLINEAR = 1e-10
+"""A regressor that keeps less than this share of its sum of squares is made of the others."""
+
+
+def without_gaps(array: Floats, seen: Flags) -> Floats:
+    """A block that was not seen repeats the last one that was, or else the first."""
+    if seen.all():
+        return array
+    columns = np.where(seen, np.arange(seen.shape[1]), seen.argmax(axis=1)[:, None])
+    return np.take_along_axis(np.broadcast_to(array, seen.shape), np.maximum.accumulate(columns, axis=1), 1)
+
+
+class Regression:
+    """Arrays are by cluster and block, and have no gaps. Rows that were not `seen` get no weight."""
+
+    def __init__(
+        self,
+        values: Floats,
+        terms: Sequence[Floats],
+        nuisances: Sequence[Floats],
+        seen: Flags,
+        weights: Floats,
+    ) -> None:
+        """A term has one slope for all clusters. Each cluster has its own level and slope on a nuisance."""
+        self._terms = np.stack([np.broadcast_to(each, seen.shape) for each in terms], axis=1)
+        self._nuisances = np.stack(
+            [np.broadcast_to(each, seen.shape) for each in (np.ones(1), *nuisances)], axis=1
+        )
+        self._unit = float(np.abs(values - values[:, :1]).max()) or 1.0
+        self._values = (values[:, None] - values[:, None, :1]) / self._unit
+        self._rows = np.sqrt(weights)[:, None, None] * seen[:, None]
+        lags = min(max(seen.shape[1] // BLOCKS_A_LAG, 1), MAX_LAGS)
+        self._fit(np.zeros(0))
+        self._fit(_autoregression(self._residuals, lags))
+
+    def _fit(self, memory: Floats) -> None:
+        values, terms, nuisances = (
+            _whitened(each, memory) * self._rows for each in (self._values, self._terms, self._nuisances)
+        )
+        self._sizes = np.sqrt(np.einsum("ckb,ckb->k", terms, terms))
+        self._bases = _orthonormal(nuisances)
+        values, terms = (each - each @ self._bases.mT @ self._bases for each in (values, terms))
+        self._left = ratio(terms, self._sizes[:, None])
+        self._gram = (self._left @ self._left.mT).sum(axis=0)
+        spreads, axes = np.linalg.eigh(self._gram)
+        self._axes = axes[:, spreads > COLLINEAR] / np.sqrt(spreads[spreads > COLLINEAR])
+        self._slopes = self._axes @ self._axes.T @ (self._left @ values.mT).sum(axis=0)[:, 0]
+        self._residuals = values[:, 0] - self._slopes @ self._left
+
+    def estimate(self, multiples: Sequence[float]) -> Estimate | None:
+        """The sum of the terms' slopes times these. None if the schedule cannot tell it."""
+        wanted: Floats = np.asarray(multiples, np.float64)
+        if np.abs(wanted[self._sizes == 0]).sum() > 1e-9:
+            return None
+        wanted = ratio(wanted, self._sizes)
+        solution = self._axes @ self._axes.T @ wanted
+        if not wanted.any() or np.linalg.norm(self._gram @ solution - wanted) > 1e-4 * np.linalg.norm(wanted):
+            return None
+        weights = solution @ self._left
+        spectrum = rfft(weights).conj()
+        blocks = weights.shape[1]
+        both_signs = np.where(np.arange(spectrum.shape[1]) * 2 % blocks == 0, 1.0, 2.0)
+
+        def by_frequency(sums: NDArray[np.complex128]) -> Floats:
+            return np.asarray(both_signs * np.abs(sums) ** 2 / blocks**2)
+
+        variance = by_frequency((spectrum * rfft(self._residuals)).sum(axis=0)).sum()
+        # What white noise of variance 1 would have given, once the fit had taken its part.
+        power = by_frequency(spectrum).sum(axis=0) * blocks
+        fitted = by_frequency((spectrum[:, None] * rfft(self._axes.T @ self._left)).sum(axis=0)).sum(axis=0)
+        fitted += by_frequency(spectrum[:, None] * rfft(self._bases)).sum(axis=(0, 1))
+        left = (power - fitted).clip(min=0)
+        seen = float((weights**2).sum(axis=1) @ (self._rows[:, 0] > 0).mean(axis=1) / power.sum())
+        if left.sum() <= 1e-3 * power.sum():
+            return None
+        df = float(left.sum() ** 2 / (left * power / both_signs).sum())
+        se = math.sqrt(variance * power.sum() / left.sum() / seen)
+        return Estimate(float(wanted @ self._slopes), se, max(df, 1.0)).times(self._unit)
+
+
+def _autoregression(noise: Floats, lags: int) -> Floats:
+    """The multiples of the blocks before that best predict a block."""
+    past = np.stack([noise[:, lags - lag : -lag].ravel() for lag in range(1, lags + 1)])
+    return np.linalg.lstsq(past @ past.T, past @ noise[:, lags:].ravel(), rcond=COLLINEAR)[0]
+
+
+def _whitened(array: Floats, memory: Floats) -> Floats:
+    """The first blocks have no past to be predicted from, and are dropped."""
+    result = array.astype(np.float64)
+    for lag, multiple in enumerate(memory, 1):
+        result[..., lag:] -= multiple * array[..., :-lag]
+    result[..., : len(memory)] = 0
+    return result
+
+
+def _orthonormal(vectors: Floats) -> Floats:
+    """For each cluster, rows that span the same space. Those that are not needed are zero."""
+    vectors = ratio(vectors, np.sqrt(np.einsum("cjb,cjb->cj", vectors, vectors))[..., None])
+    spreads, axes = np.linalg.eigh(vectors @ vectors.mT)
+    scales = (spreads > COLLINEAR) / np.sqrt(spreads.clip(min=COLLINEAR))
+    return np.asarray((axes * scales[:, None]).mT @ vectors)

@@ -1,0 +1,129 @@
+"""A verdict is about a full launch, and needs evidence about it."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy.signal import lfilter
+
+from switchback.analysis.decision import analyze
+from switchback.analysis.regression import Regression
+from tests.analysis.worlds import HOUR_US, World, experiment
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+
+def plan(clusters=40, days=14, **changes):
+    defaults = {
+        "block_us": HOUR_US // 3,
+        "washout_us": HOUR_US // 6,
+        "coin": "mixed",
+        "settles_within_us": None,
+    }
+    return experiment(clusters, round(36 * days), **defaults | changes)
+
+
+def adding(table, extra):
+    """`extra` takes the arms by cluster and slice of the run, and the treated share of the traffic."""
+    series = table.series[table.primary]
+    arms = table.schedule.arms.repeat(12, axis=1) * 1.0
+    traffic = series.counts.sum(axis=(1, 2))
+    more = np.broadcast_to(extra(arms, traffic @ arms / traffic.sum()), arms.shape).reshape(
+        series.counts.shape
+    )
+    return replace(table, series={table.primary: replace(series, sums=series.sums + more * series.counts)})
+
+
+def lagged(array, hours):
+    kept = np.exp(-1 / (36 * hours))
+    return lfilter([1 - kept], [1, -kept], array)
+
+
+MISLEADING = {
+    "a shared database": lambda arms, share: 3 * share**2,
+    "an autoscaler": lambda arms, share: 3 * lagged(arms, 2.5),
+    "a shared autoscaler": lambda arms, share: 3 * lagged(share, 2.5),
+    "a job in the first minutes of each hour": lambda arms, share: (
+        18 * arms * (np.arange(arms.shape[1]) % 36 < 6)
+    ),
+}
+
+
+@pytest.mark.parametrize("clusters", [4, 40])
+@pytest.mark.parametrize("world", MISLEADING)
+def test_the_default_finds_the_harm_behind_a_short_run_gain(world, clusters):
+    found = analyze(adding(World().table(plan(clusters)), MISLEADING[world]))
+    assert found.verdict == "worse" and found.low - 0.1 < 2 < found.high + 0.1
+
+
+@pytest.mark.parametrize(
+    "world", ["a shared database", "an autoscaler", "a job in the first minutes of each hour"]
+)
+def test_an_old_schedule_is_not_misled_either(world):
+    found = analyze(adding(World().table(plan(coin="matched")), MISLEADING[world]))
+    assert found.metrics[0].short_blocks.high < 0 and found.verdict == "worse"
+
+
+def test_no_early_look_gives_the_verdict_that_the_holds_overturn():
+    table = World(effect=-1, slow_effect=3).table(plan())
+    assert {analyze(table.first(pairs)).verdict for pairs in range(6, 200, 5)} == {"undecided", "worse"}
+
+
+def test_an_early_verdict_waits_only_until_a_hold_has_confirmed_it():
+    table = World(noise=0.1).table(plan())
+    early = analyze(table.first(18))
+    assert early.verdict == "undecided" and "short-run effect" in early.headline
+    assert analyze(table.first(36)).verdict == "better"
+
+
+@pytest.mark.parametrize("changes", [{"days": 1}, {"hold_us": 0}, {"clusters": 2, "coin": "matched"}])
+def test_a_schedule_that_cannot_see_a_bias_gives_the_short_run_effect_and_no_verdict(changes):
+    found = analyze(World().table(plan(**changes)))
+    assert found.verdict == "undecided" and found.low < -1 < found.high < 0
+    assert (
+        "Only the short-run effect is known" in found.reasons[0] and "default `coin`" in found.next_steps[0]
+    )
+
+
+def test_holds_that_are_too_noisy_confirm_nothing():
+    table = World(effect=-0.1, noise=0.05).table(plan(4))
+    drift = np.random.default_rng(0).normal(0, 0.02, (4, 12 * 1008)).cumsum(axis=1)
+    found = analyze(adding(table, lambda arms, share: drift))
+    assert found.verdict == "undecided" and found.high < 0 and "could be anywhere" in found.reasons[0]
+
+
+@pytest.mark.parametrize("coin", ["mixed", "matched", "fleet", "independent"])
+def test_a_change_that_is_declared_to_settle_gets_its_verdict_from_a_few_pairs(coin):
+    assert (
+        analyze(World(effect=-3).table(plan(days=0.25, coin=coin, settles_within_us=0))).verdict == "better"
+    )
+
+
+@pytest.mark.parametrize("coin", ["mixed", "matched"])
+def test_the_data_checks_the_declaration(coin):
+    table = World().table(plan(coin=coin, settles_within_us=0))
+    found = analyze(adding(table, MISLEADING["an autoscaler"]))
+    assert found.verdict == "withheld" and any("`settles_within` is wrong" in each for each in found.reasons)
+
+
+def test_a_declaration_does_not_vouch_for_what_the_clusters_share():
+    found = analyze(adding(World().table(plan(days=1, settles_within_us=0)), MISLEADING["a shared database"]))
+    assert found.verdict == "worse" and found.low < 2 < found.high
+
+
+def test_an_effect_that_follows_the_daily_cycle_is_not_carry_over():
+    table = adding(
+        World().table(plan()), lambda arms, share: -4 * arms * (np.arange(arms.shape[1]) // 36 % 24 < 6)
+    )
+    found = analyze(table)
+    assert (found.verdict, found.basis) == ("better", "short_blocks") and found.low < -2 < found.high
+
+
+def test_the_regressions_error_holds_under_noise_that_its_whitening_does_not_fit():
+    random, sizes = np.random.default_rng(0), []
+    for _ in range(300):
+        term = random.choice([-1.0, 1.0], (3, 12)).repeat(20, axis=1)
+        noise = random.normal(0, 1, (3, 240)) + random.normal(0, 0.3, (1, 240)).cumsum(axis=1)
+        found = Regression(2 * term + noise, [term], [], np.ones((3, 240), bool), np.ones(3)).estimate([1.0])
+        sizes.append(abs(found.value - 2) / found.half_width(0.1))
+    assert 0.85 < np.mean(np.array(sizes) < 1) < 0.96
