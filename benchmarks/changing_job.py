@@ -187,11 +187,13 @@ Totals        {inside:,} recorded in the experiment, {sealed:,} sealed
 Lost          {short:,}, of the {lost:,} that nodes had unanswered when their disks went
 Seals         {seals:,}: {exact:,} equal the record in every count and sum, and {naming:,} name a node
 Seal delay    median {median_seal_delay_s} s where nobody is named
-Latency       {effect} ms, from {low} to {high}; the truth is {truth}
-Verdict       {verdict}; halted itself after {halted_after_s} s
+Latency       {estimate}; the truth is {truth} ms
+Verdict       {verdict}{halt}
 Node cost     {fleet_us_per_request:.2f} us a request, with the caches
 Server cost   {cpu_s_per_million:.3f} CPU-seconds per million"""
     shown = {name: round(value, 4) if isinstance(value, float) else value for name, value in figures.items()}
-    print(lines.format(**shown).replace("; halted itself after None s", ""))
+    estimate = "no estimate" if shown["effect"] is None else "{effect} ms, from {low} to {high}"
+    halt = "; it halted itself after {halted_after_s:.1f} s" if shown["halted_after_s"] else ""
+    print(lines.format(**shown, estimate=estimate.format(**shown), halt=halt.format(**shown)))
     for reason in figures["reasons"]:
         print(f"              {reason}")
