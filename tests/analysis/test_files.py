@@ -211,7 +211,16 @@ PLAN = ("plan", "--history-block", "1h")
 
 @pytest.mark.parametrize("spell", [datetime.isoformat, lambda time: f"{time.timestamp() * 1000:.0f}"])
 def test_a_history_may_give_times(answer: Callable[..., Any], spell: Callable[[datetime], str]) -> None:
-    assert answer(timed(HISTORY, spell), *PLAN) == answer(HISTORY, *PLAN)
+    assert (
+        answer(timed(HISTORY, spell), *PLAN)
+        == answer(timed(HISTORY, spell), "plan")
+        == answer(HISTORY, *PLAN)
+    )
+
+
+def test_a_block_length_that_the_times_contradict_is_refused(run: Callable[..., Result]) -> None:
+    result = run(timed(HISTORY, datetime.isoformat), "plan", "--history-block", "5m")
+    assert result.exit_code == 1 and "are 1h apart" in result.stderr
 
 
 def test_a_plan_covers_whole_days_and_makes_room_for_holds(answer: Callable[..., Any]) -> None:
