@@ -37,6 +37,8 @@ class Served:
     finished_us: int | None = None
     knew_time: bool = False
     """Whether its node had fleet time when it finished."""
+    clock_was_true: bool = True
+    """When it began, its node's clock had never been frozen or slewed."""
 
 
 @dataclass(eq=False)

@@ -319,6 +319,7 @@ class Node:
         settings = {stamp.experiment: request.settings(stamp.experiment) for stamp in request.stamps}
         in_force = None if self.in_force is None else dict(self.in_force)
         served = Served(self.client, true_us(), len(self.grants), arms, settings, in_force, request.stamps)
+        served.clock_was_true = not self.client.clock_lied
         requests.append(served)
         return request, len(requests) - 1
 

@@ -9,6 +9,9 @@ from switchback.clock import Interval, drift_us
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Stamp, Status, stamp_for
 
+_ANY_TIME = Interval(0, 1 << 53)
+"""A node whose clock has lied must still go by its newest grant."""
+
 
 def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
     leases_end_us = {
@@ -19,14 +22,14 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
     }
     for n, served in enumerate(evidence.requests):
         who = f"request {n} of {served.client.name} at {seconds(served.began_us)}"
-        now = evidence.fleet_time(served.began_us)
+        now = evidence.fleet_time(served.began_us) if served.clock_was_true else _ANY_TIME
         confirmed = {
             stamp.experiment: stamp for stamp in served.first_stamps if stamp.status is Status.CONFIRMED
         }
         for name, arm in served.arms.items():
             if arm != "control" and name not in confirmed:
                 yield f"{who} ran {arm} for {name} unconfirmed: {served.first_stamps}"
-        for name, stamp in confirmed.items() if not served.client.clock_lied else ():
+        for name, stamp in confirmed.items():
             if not any(_confirms(grant, stamp, now) for grant in _newest_grants(served, name)):
                 yield f"{who} claims {stamp}, which no grant that it held confirms"
             if now.low_us > leases_end_us.get(name, now.low_us):
