@@ -1,0 +1,132 @@
+"""How much of what short-lived workers record is confirmed and counted, against a real server.
+
+    python benchmarks/short_lived.py [--seconds 20]
+
+One case forks a child for each job, 50 a second. Two run gunicorn with `--max-requests 100` under one client.
+"""
+
+import argparse
+import contextlib
+import datetime
+import json
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections import Counter
+from pathlib import Path
+
+BLOCK_S = 5
+EXPERIMENT = """
+name = "bench"
+clusters = ["jobs", "preload", "plain"]
+start = {start}
+block = "{block_s}s"
+washout = "0s"
+duration = "1h"
+seed = 1
+primary = "n"
+arms = {{ control = {{}}, treatment = {{}} }}
+metrics = {{ n = {{ better = "lower" }} }}
+"""
+JOBS = """
+import os, sys, time, switchback
+node = switchback.connect("jobs")
+assert node.wait_ready()
+began = time.monotonic()
+for number in range(50 * int(sys.argv[1])):
+    time.sleep(max(0, began + number / 50 - time.monotonic()))
+    if not (pid := os.fork()):
+        node.begin().record(n=1)
+        os._exit(0)
+    os.waitpid(pid, 0)
+"""
+SHOP = """
+import os, switchback
+node = switchback.connect(os.environ["CLUSTER"])
+def app(environ, start_response):
+    node.begin().record(n=1)
+    start_response("200 OK", [])
+    return [b"ok"]
+"""
+
+
+def run(*words: str) -> bytes:
+    return subprocess.check_output([Path(sys.executable).with_name("switchback"), *words])
+
+
+def ask(*words: str):
+    return json.loads(run(*words, "--json"))
+
+
+def run_jobs(seconds: int) -> tuple[int, int]:
+    """How many were served, and the most that the spools held."""
+    peak_bytes = 0
+    with subprocess.Popen([sys.executable, "-c", JOBS, str(seconds)]) as jobs:
+        while jobs.poll() is None:
+            with contextlib.suppress(OSError):
+                peak_bytes = max(peak_bytes, sum(path.stat().st_size for path in Path("spools").rglob("*")))
+            time.sleep(0.5)
+    return 50 * seconds, peak_bytes
+
+
+def run_gunicorn(cluster: str, seconds: int, *options: str) -> int:
+    opener, served = urllib.request.build_opener(urllib.request.ProxyHandler({})), 0
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        command = [
+            sys.executable,
+            "-m",
+            "gunicorn",
+            "shop:app",
+            "--workers=4",
+            "--max-requests=100",
+            *options,
+        ]
+        command += [f"--bind=fd://{listener.fileno()}", "--log-level=error", "--no-control-socket"]
+        environment = os.environ | {"CLUSTER": cluster}
+        with subprocess.Popen(command, env=environment, pass_fds=[listener.fileno()]) as master:
+            time.sleep(2)
+            began_s = time.monotonic()
+            while time.monotonic() < began_s + seconds:
+                time.sleep(max(0, began_s + served / 300 - time.monotonic()))
+                opener.open(f"http://127.0.0.1:{listener.getsockname()[1]}/").close()
+                served += 1
+            master.terminate()
+    return served
+
+
+def report(name: str, cluster: str, served: int) -> None:
+    time.sleep(BLOCK_S + 5)
+    counts = sum(
+        (Counter(block["counts"]) for block in ask("blocks", "bench", "--cluster", cluster)), Counter()
+    )
+    left = len(ask("nodes", cluster))
+    print(f"{name}: {served} served, {counts.total()} sealed, {counts['excluded']} excluded, {left} open")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seconds", type=int, default=20)
+    seconds = parser.parse_args().seconds
+    with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
+        os.environ.update(SWITCHBACK_CONFIG=f"{folder}/sb/client.toml", SWITCHBACK_SPOOL=f"{folder}/spools")
+        run("up", "sb")
+        try:
+            start = datetime.datetime.fromtimestamp(int(time.time()) + 6, datetime.UTC)
+            Path("bench.toml").write_text(EXPERIMENT.format(start=start.isoformat(), block_s=BLOCK_S))
+            Path("shop.py").write_text(SHOP)
+            run("create", "bench.toml")
+            time.sleep(6)
+            served, peak_bytes = run_jobs(seconds)
+            report(f"a child for each job (spools at most {peak_bytes / 1e6:.1f} MB)", "jobs", served)
+            report("gunicorn --preload", "preload", run_gunicorn("preload", seconds, "--preload"))
+            report("gunicorn", "plain", run_gunicorn("plain", seconds))
+        finally:
+            run("down", "sb")
+
+
+if __name__ == "__main__":
+    main()
