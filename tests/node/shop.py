@@ -1,4 +1,4 @@
-"""The app that test_app_servers.py runs. `/slow` takes a second, and says when it has begun."""
+"""The app that test_app_servers.py runs. `/slow` and `/spin` say when they have begun."""
 
 import asyncio
 import os
@@ -17,6 +17,11 @@ def wsgi(environ, start_response):
     if environ["PATH_INFO"] == "/slow":
         Path("begun").touch()
         time.sleep(1)
+    if environ["PATH_INFO"] == "/spin":
+        time.sleep(1)
+        Path("begun").touch()
+        while True:
+            pass
     if environ["PATH_INFO"] == "/flush":
         assert node.flush(90)
     request.record(n=1)

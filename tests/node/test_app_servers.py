@@ -189,6 +189,16 @@ def test_uwsgi_stores_every_request(trial, tmp_path, options, wait_ready):
         assert app.counts().total() in (20, 21)
 
 
+@pytest.mark.parametrize("options", ["", "--master --die-on-term --lazy-apps"])
+def test_uwsgi_stopped_in_the_middle_of_python_code_closes_too(trial, tmp_path, options):
+    with App(trial, tmp_path, UWSGI + options) as app, ThreadPoolExecutor() as pool:
+        assert until(app.get) == b"sync"
+        pool.submit(app.get, "/spin")
+        until((tmp_path / "begun").exists)
+        app.stop(signal.SIGTERM if options else signal.SIGINT)
+        assert app.counts().total() == 1
+
+
 EVENTLET = """
 import sys
 {before}

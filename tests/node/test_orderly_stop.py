@@ -96,6 +96,16 @@ assert node.flush(90)
     run(ignore + CONNECT + check)
 
 
+def test_a_signal_that_the_app_blocks_and_waits_for_is_not_taken_by_our_thread(platform):
+    wait = """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+os.kill(os.getpid(), signal.SIGTERM)
+assert node.flush(90)
+sys.exit(signal.sigwait([signal.SIGTERM]))
+"""
+    run(CONNECT + wait, returncode=signal.SIGTERM)
+
+
 def test_sigterm_kills_a_process_whose_c_code_keeps_the_gil(platform):
     program = """
         import ctypes

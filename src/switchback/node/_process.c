@@ -86,7 +86,53 @@ static PyObject *stop_if_dying(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(
 }
 
 /* C's exit. uWSGI calls it from a signal handler, and skips Python's hooks if a request is running. With the GIL
- * held, the interpreter may have been interrupted anywhere, and then no Python code can safely run. */
+ * held, the interpreter may have been interrupted anywhere, and then no Python code can safely run. So such a
+ * signal is handed to uWSGI a moment later, between two instructions and without the GIL. */
+static void (*server_handlers[NSIG])(int);
+static volatile sig_atomic_t deferred;
+
+static void run_deferred(int Py_UNUSED(alarm_number)) {
+    int number = __atomic_exchange_n(&deferred, 0, __ATOMIC_SEQ_CST);
+    if (number) {
+        server_handlers[number](number);
+    }
+}
+
+static int call_server_handler(void *Py_UNUSED(nothing)) {
+    Py_BEGIN_ALLOW_THREADS
+    run_deferred(0);
+    Py_END_ALLOW_THREADS
+    return 0;
+}
+
+static void on_server_signal(int number) {
+    int saved_errno = errno;
+    if (!deferred && watched_pid == getpid() && PyGILState_Check()) {
+        deferred = number;
+        signal(SIGALRM, run_deferred); /* The main thread may never reach another instruction. */
+        alarm(1);
+        Py_AddPendingCall(call_server_handler, NULL);
+    } else {
+        server_handlers[number](number);
+    }
+    errno = saved_errno;
+}
+
+static PyObject *defer_handler(PyObject *Py_UNUSED(module), PyObject *args) {
+    int number;
+    struct sigaction action;
+    if (!PyArg_ParseTuple(args, "i", &number)) {
+        return NULL;
+    }
+    if (sigaction(number, NULL, &action) == 0 && !(action.sa_flags & SA_SIGINFO) && action.sa_handler != SIG_DFL &&
+        action.sa_handler != SIG_IGN && action.sa_handler != on_signal && action.sa_handler != on_server_signal) {
+        server_handlers[number] = action.sa_handler;
+        action.sa_handler = on_server_signal;
+        sigaction(number, &action, NULL);
+    }
+    Py_RETURN_NONE;
+}
+
 static void at_c_exit(void) {
     if (watched_pid == getpid() && Py_IsInitialized() && !PyGILState_Check()) {
         PyGILState_STATE state = PyGILState_Ensure();
@@ -193,6 +239,7 @@ static PyObject *copies_on_write(PyObject *Py_UNUSED(module), PyObject *args) {
 static PyMethodDef methods[] = {
     {"copies_on_write", copies_on_write, METH_VARARGS, NULL},
     {"delay_default", delay_default, METH_VARARGS, NULL},
+    {"defer_handler", defer_handler, METH_VARARGS, NULL},
     {"stop_if_dying", stop_if_dying, METH_NOARGS, NULL},
     {"watch", watch, METH_VARARGS, NULL},
     {"unwatch", unwatch, METH_NOARGS, NULL},

@@ -16,6 +16,9 @@ def unwatch() -> None:
 def delay_default(number: int, /) -> None:
     """If this signal has its default action, delay that. The `signal` module still reports `SIG_DFL`."""
 
+def defer_handler(number: int, /) -> None:
+    """Have this signal's handler, which ends the process, wait up to a second for a safe moment."""
+
 def stop_if_dying() -> None:
     """Never return if a signal is being delayed. Other threads go on."""
 

@@ -2,21 +2,19 @@
 
 import asyncio
 import contextlib
-import logging
 import os
-import sys
 from pathlib import Path
 from typing import Protocol
 
 from switchback.node import _process, _request, unpatched
 from switchback.node.exits import ExitWatch
 from switchback.node.runtime import Runtime
+from switchback.node.uwsgi import adapt_to_uwsgi, keeps_the_gil
 
 EXIT_TIMEOUT_S = 2.0
 FORK_WAIT_S = 0.25
 
 _FORKED_WITHOUT_EXEC = 0x40
-_log = logging.getLogger("switchback")
 
 
 class OpenNode(Protocol):
@@ -25,6 +23,9 @@ class OpenNode(Protocol):
 
     def _disown(self) -> None:
         """In a forked child: leave the parent's stream to the parent."""
+
+    def _start_afresh(self) -> None:
+        """Start a new stream at the next use, now that the last has closed."""
 
     def _start_for_exit(self) -> None:
         """Get a thread, if the node has measurements and has had none so far."""
@@ -64,11 +65,16 @@ class NodeProcess:
             if not self._runtime:
                 self._runtime = Runtime(self._on_signal)
                 self._exits.start(self._runtime.wake_descriptor)
-                _prepare_uwsgi()
+                adapt_to_uwsgi(self._runtime.loop)
             return self._runtime
 
     def _before_fork(self) -> None:
         _process.note_python_fork()
+        if keeps_the_gil():  # This process's streams would fall silent, and its children's with them.
+            nodes = list(self.nodes)
+            self._close_streams()
+            for node in nodes:
+                node._start_afresh()
         if self._runtime and self._runtime.busy.acquire(timeout=FORK_WAIT_S):
             self._paused[unpatched.get_ident()] = self._runtime
             for node in list(self.nodes):
@@ -115,19 +121,6 @@ def is_forked_worker() -> bool:
     except OSError:
         return False
     return bool(flags & _FORKED_WITHOUT_EXEC)
-
-
-def _prepare_uwsgi() -> None:
-    """uWSGI forks from C, and without the GIL. If our thread had it just then, the worker would hang."""
-    uwsgi = sys.modules.get("uwsgi")
-    if not uwsgi or not hasattr(uwsgi, "worker_id"):
-        return
-    if uwsgi.worker_id() == 0:
-        _process.hook_c_forks()
-    if not uwsgi.has_threads:
-        _log.error(
-            "This uWSGI runs no threads between requests, so the node will stall. Add --enable-threads."
-        )
 
 
 process = NodeProcess()

@@ -114,6 +114,12 @@ class Node(Gate):
             process.nodes.add(self)
         self._follow(self._first_pin)
 
+    def _start_afresh(self) -> None:
+        if self._running and not self._running.open:
+            self._running.stream.recorder.heir = self._row_sink
+            self._running = None
+            self._follow(self._first_pin)
+
     def _own_recorder(self) -> RowSink:
         return self._here().stream.recorder
 

@@ -10,6 +10,7 @@ import builtins
 import importlib.machinery
 import importlib.util
 import math
+import signal
 import threading
 import time
 from collections.abc import Callable
@@ -19,6 +20,7 @@ T = TypeVar("T")
 
 GREEN_POLL_S = 0.005
 
+_SENT_SIGNALS = signal.valid_signals() - {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL}
 _copies: dict[str, Any] = {}
 
 
@@ -57,8 +59,12 @@ class Socket(_socket.socket):
 
 
 def start_thread(work: Callable[[], object]) -> None:
-    """Like a daemon thread, it does not keep the process alive."""
-    _thread.start_new_thread(work, ())
+    """It does not keep the process alive, and takes none of the signals that are meant for the app."""
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SENT_SIGNALS)
+    try:
+        _thread.start_new_thread(work, ())
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
 def take(queue: "_queue.SimpleQueue[T]", timeout_s: float | None = None) -> T:

@@ -1,0 +1,40 @@
+"""uWSGI forks and exits from C, with none of the care that Python takes over either."""
+
+import asyncio
+import logging
+import signal
+import sys
+from types import ModuleType
+
+from switchback.node import _process
+
+CHECK_S = 0.5
+
+_log = logging.getLogger("switchback")
+
+
+def keeps_the_gil() -> bool:
+    """Before 2.0.27, uWSGI by default lets no other thread run while it waits, as a master always does."""
+    return not getattr(sys.modules.get("uwsgi"), "has_threads", True)
+
+
+def adapt_to_uwsgi(loop: asyncio.AbstractEventLoop) -> None:
+    """Does nothing under any other server."""
+    uwsgi = sys.modules.get("uwsgi")
+    if not uwsgi or not hasattr(uwsgi, "worker_id"):
+        return
+    if (
+        uwsgi.worker_id() == 0
+    ):  # It forks without the GIL. If our thread had it just then, the worker would hang.
+        _process.hook_c_forks()
+    if keeps_the_gil():
+        _log.warning("This uWSGI runs the node only during requests, so it will lag. Add --enable-threads.")
+    loop.call_soon_threadsafe(_guard_handlers, loop, uwsgi)
+
+
+def _guard_handlers(loop: asyncio.AbstractEventLoop, uwsgi: ModuleType) -> None:
+    """A worker installs its handlers after it has loaded the app, and tells nobody."""
+    for number in (signal.SIGTERM, signal.SIGINT) if uwsgi.worker_id() else ():
+        if signal.getsignal(number) in (None, signal.SIG_DFL, signal.default_int_handler):  # Not the app's.
+            _process.defer_handler(number)
+    loop.call_later(CHECK_S, _guard_handlers, loop, uwsgi)
