@@ -22,6 +22,7 @@ from typing import Any, TypeVar
 from switchback.config import ClientConfig
 from switchback.node import tls, unpatched
 from switchback.node.folder import DiskFolder
+from switchback.node.green_log import GreenLog
 from switchback.node.nursery import adopt_orphans
 from switchback.node.stamper import Settings
 from switchback.node.surroundings import Surroundings
@@ -71,6 +72,7 @@ class Runtime:
             self.loop.add_reader(woken, self._wake, on_wake)
             unpatched.start_thread(self.loop.run_forever)
             undo.pop_all()
+        self.log = GreenLog(self.loop)
 
     def _wake(self, on_wake: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self.loop.remove_reader(self._pipe[0])
@@ -84,7 +86,10 @@ class Runtime:
         """Wait for `work` on one of the app's threads. After a TimeoutError it goes on."""
         done: unpatched.SimpleQueue[asyncio.Task[T]] = unpatched.SimpleQueue()
         self.loop.call_soon_threadsafe(lambda: self.loop.create_task(work).add_done_callback(done.put))
-        return unpatched.take(done, timeout_s).result()
+        try:
+            return unpatched.take(done, timeout_s).result()
+        finally:
+            self.log.drain()
 
     async def run_async(self, work: Coroutine[Any, Any, T]) -> T:
         """Wait for `work` on one of the app's loops."""
@@ -108,6 +113,7 @@ class Runtime:
 
     def disown(self) -> None:
         """In a forked child: let go of what would keep a dead parent looking alive."""
+        self.log.disown()
         for descriptor in self._pipe:
             with contextlib.suppress(OSError):
                 os.close(descriptor)

@@ -58,6 +58,11 @@ class Socket(_socket.socket):
     """The subclass can have weak references."""
 
 
+def is_green() -> bool:
+    """Whether the app's threads are green ones by now."""
+    return type(threading.Lock()).__module__ != "_thread"
+
+
 def start_thread(work: Callable[[], object]) -> None:
     """It does not keep the process alive, and takes none of the signals that are meant for the app."""
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SENT_SIGNALS)
@@ -73,7 +78,7 @@ def take(queue: "_queue.SimpleQueue[T]", timeout_s: float | None = None) -> T:
     It has to poll, since neither library can be woken from a real thread through the standard interfaces.
     """
     try:
-        if type(threading.Lock()).__module__ == "_thread":
+        if not is_green():
             return queue.get(timeout=timeout_s)
         deadline_s = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
         while queue.empty() and time.monotonic() < deadline_s:

@@ -1,0 +1,48 @@
+"""The SDK beside gevent and eventlet. test_app_servers.py has their servers."""
+
+import msgspec
+import pytest
+
+from switchback.config import load_config
+from tests.node.processes import run
+
+PATCHES = {
+    "gevent": "from gevent import monkey; monkey.patch_all()\n",
+    "eventlet": "import eventlet; eventlet.monkey_patch()\n",
+}
+pytestmark = pytest.mark.parametrize("library", PATCHES)
+
+
+def test_on_flip_runs_on_the_app_s_thread_and_waiting_lets_others_run(platform, tmp_path, library):
+    platform.pattern, config = b"\1", load_config()
+    by_name = (config.ingest[0].replace("127.0.0.1", "localhost"),)
+    (tmp_path / "client.toml").write_bytes(
+        msgspec.toml.encode(msgspec.structs.replace(config, ingest=by_name))
+    )
+    program = """
+import threading
+calls = []
+def on_flip(experiment, arm, settings):
+    calls.append((arm, threading.get_native_id()))
+node = switchback.connect("cache-01", on_flip=on_flip)
+assert node.wait_ready(30) and node.close(30)
+assert calls == [("treatment", os.getpid()), ("control", os.getpid())]
+"""
+    run(PATCHES[library] + program)
+
+
+def test_a_warning_while_the_app_is_logging_stalls_nobody(platform, library):
+    program = """
+import logging
+handler = logging.StreamHandler()
+logging.getLogger().addHandler(handler)
+node = switchback.connect("cache-01")
+assert node.wait_ready(30)
+with handler.lock:
+    node.begin().record(n="text")
+    node.flush(3)
+node.begin().record(n=1)
+assert node.flush(30)
+"""
+    result = run(PATCHES[library] + program)
+    assert "is not a number" in result.stderr and "Traceback" not in result.stderr
