@@ -139,7 +139,7 @@ async def _storm(world: World, crash_at: str | None) -> None:
         kinds = random.sample(faults.all(), random.randint(3, len(faults.all())))
         gap_s = random.choice([0.8, 1.5, 3])
         for order, name in enumerate(EXPERIMENTS[: random.randint(1, len(EXPERIMENTS))]):
-            tasks.create_task(_operate(world, name, clusters, random.uniform(0, 5 * order), end_us))
+            tasks.create_task(_operate(world, faults, name, clusters, random.uniform(0, 5 * order), end_us))
         tasks.create_task(_read(world, end_us))
         while true_us() < end_us:
             tasks.create_task(random.choice(kinds)())
@@ -158,7 +158,9 @@ async def _read(world: World, end_us: int) -> None:
         await world.users.read()
 
 
-async def _operate(world: World, name: str, clusters: list[str], wait_s: float, end_us: int) -> None:
+async def _operate(
+    world: World, faults: Faults, name: str, clusters: list[str], wait_s: float, end_us: int
+) -> None:
     random = world.random
     block_us = random.choice([700_000, 1_500_000, 2_000_000, 3_300_000, 5_000_000])
 
@@ -189,6 +191,7 @@ async def _operate(world: World, name: str, clusters: list[str], wait_s: float, 
         await asyncio.sleep(wait_s)
         if random.random() < 0.08:
             await world.users.halt(name)
+            await faults.echo()  # An old grant can do most harm now.
         else:
             await world.users.write("edit", draw(known[name].experiment.start_us))
 
