@@ -14,4 +14,4 @@ done
 # CPython does not free everything at exit, so leaks are left to a test of their own.
 LD_PRELOAD=$(gcc -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc PYTHONPATH=$copy \
     "$python" -m pytest -q --capture=sys -n 4 tests/wire tests/ledger tests/node/test_native.py \
-    tests/node/test_spool.py tests/node/test_stamps.py tests/node/test_sdk.py
+    tests/node/test_spool.py tests/node/test_stamps.py tests/node/test_sdk.py tests/node/test_control.py
