@@ -11,6 +11,8 @@ from calibration.layout import Floats, Ints
 from calibration.world import Run
 from switchback.analysis import planning
 from switchback.analysis.decision import analyze
+from switchback.analysis.harm import RECENT_BLOCKS, KeptWindows, twice_as_bad
+from switchback.analysis.limits import RECENT_READINGS, broken_limit
 from switchback.analysis.panel import Panel
 from switchback.analysis.quantiles import merge_blocks
 from switchback.analysis.recognise import recognise
@@ -22,7 +24,15 @@ from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
 from switchback.schedule.versions import History
 
-__all__ = ["Panel", "Results"]
+__all__ = [
+    "RECENT_BLOCKS",
+    "RECENT_READINGS",
+    "KeptWindows",
+    "Panel",
+    "Results",
+    "broken_limit",
+    "twice_as_bad",
+]
 
 
 def at_end(run: Run) -> Results:

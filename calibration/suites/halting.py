@@ -15,9 +15,9 @@ import numpy as np
 from scipy.signal import lfilter
 
 from calibration import layout
+from calibration.estimator import RECENT_BLOCKS, RECENT_READINGS, KeptWindows, broken_limit, twice_as_bad
 from calibration.harness import Case, Figure, new_seed, share
-from switchback.analysis.harm import RECENT_BLOCKS, Floats, KeptWindows, twice_as_bad
-from switchback.analysis.limits import RECENT_READINGS, broken_limit
+from calibration.layout import Floats
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import DEFAULT_COIN, Metric
 from switchback.schedule.plan import KEPT_SLICES

@@ -29,7 +29,8 @@ Floats = NDArray[np.float64]
 FACTOR = 2
 RECENT_BLOCKS = 128
 """How many the rule wants to see."""
-MOST = 0.75
+MOST_COMPARISONS = 0.75
+MOST_CLUSTERS = 0.9
 CHANCE_AT_START = 0.004
 """Four comparisons out of four, or five treated clusters against five."""
 CHANCE_LATER = 1e-6
@@ -74,7 +75,7 @@ def _over_time(windows: KeptWindows, large: Floats, small: Floats) -> bool:
     total_large, total_small = np.cumsum(large[::-1]), np.cumsum(small[::-1])
     return any(
         _beyond_counting_noise(windows, total_large[choice], total_small[choice])
-        for choice in np.flatnonzero(unlikely & (seen >= MOST * tested))
+        for choice in np.flatnonzero(unlikely & (seen >= MOST_COMPARISONS * tested))
     )
 
 
@@ -110,7 +111,7 @@ def _over_clusters(windows: KeptWindows, large_if_harmed: NDArray[np.bool_], col
     )
     allowed = CHANCE_AT_START if windows.first_block + column == 0 else CHANCE_LATER
     unlikely = shuffles / math.comb(len(side), tested) <= allowed
-    return unlikely and seen >= MOST * tested and _beyond_counting_noise(windows, large, small)
+    return unlikely and seen >= MOST_CLUSTERS * tested and _beyond_counting_noise(windows, large, small)
 
 
 def _beyond_counting_noise(windows: KeptWindows, large: float, small: float) -> bool:

@@ -30,6 +30,7 @@ class HaltDisk:
     def __init__(self, halts: Halts, data: Path) -> None:
         self._halts = halts
         self._path = data / HALTS_FILE
+        make_folder(data)
         self._saving = asyncio.Lock()
         self._failing = False
         self._saved = self._read()
@@ -67,7 +68,6 @@ class HaltDisk:
             await asyncio.sleep(_LOOK_EVERY_S)
 
     def _write(self, content: _Content) -> None:
-        make_folder(self._path.parent)
         write_secret(self._path, msgspec.json.encode(content, order="deterministic"))
 
     def _read(self) -> _Content:
