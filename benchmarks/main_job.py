@@ -30,6 +30,7 @@ from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
+from switchback.fleet.spec import CASE_A_KEYS
 from switchback.schedule.assignment import Coin
 from switchback.schedule.experiment import DEFAULT_COIN
 
@@ -139,7 +140,7 @@ def run(options: argparse.Namespace, install: Install) -> dict:
     meter = Meter(install)
     sizes = [f"--{name}={getattr(options, name)}" for name in ("clusters", "nodes", "rate")]
     command = [*COMMAND, "fleet", *sizes, f"--duration={options.seconds}s", f"--seed={seed}"]
-    command += [f"--cache-keys={options.cache_keys}", "--steady", "--json"]
+    command += [f"--cache-keys={options.cache_keys or CASE_A_KEYS}", "--steady", "--json"]
     kill_s, killed = time.time() + options.seconds / 2, None
     with tempfile.TemporaryFile() as output, subprocess.Popen(command, stdout=output) as process:
         while process.poll() is None:
@@ -237,7 +238,7 @@ def main() -> None:
     parser.add_argument("--keep", type=Path, help="use this folder for the install, and leave it afterwards")
     parser.add_argument("--json", action="store_true")
     parser.add_argument("--seed", type=int, default=int.from_bytes(os.urandom(4)))
-    parser.add_argument("--cache-keys", type=int, default=5000, help="fewer settle sooner, for a low rate")
+    parser.add_argument("--cache-keys", type=int, help="fewer settle sooner, for a low rate")
     changing = parser.add_argument_group("on a fleet that changes")
     changing.add_argument("--changing", action="store_true")
     changing.add_argument("--day", type=int, help="seconds in the daily cycle; by default, those of the run")

@@ -42,5 +42,13 @@ The truth is a replay of each cluster with the settings always on. On 8 clusters
 | LFU | -0.478 ms | -0.473 | `better` |
 | LFU with `query_cost = 1.3`, matched clusters | +1.326 | -0.487 | `better`, which is wrong |
 | The same, with one coin for the fleet | +1.344 | +1.316 | `worse` |
+| The same, with the default `mixed` coin | +1.337 | +1.367 | `worse` |
 
 The second row is the fault that the database was built to show: half the traffic is always treated, so the harm is in both arms.
+
+## A run that failed
+
+With 600 nodes and 40 caches of 200 keys in two processes, on a busy machine, the workers could not keep up. They achieved 109,000
+of 150,000 requests a second, orderly stops ran out of time, and the verdict was withheld. The likely cause is that the SDK's one
+thread shares the interpreter with the load of 300 nodes. With four processes and caches of 1,000 keys, every check passed. So read
+the achieved rate first: a fleet that sheds load is testing itself.
