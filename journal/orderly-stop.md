@@ -27,6 +27,7 @@ Only the last was built. The others were rejected on reading, so they have no nu
 - **A C handler that stands in only for the default action.** Chosen. It wakes the SDK's thread, which closes the streams and then
   raises the same signal. An alarm bounds the delay.
 
+With one server on loopback, a process died 0.33 s after SIGTERM (five runs, 0.325 to 0.349 s).
 The price is two wrapped functions, `os._exit` and `_signal.signal`, since neither has a hook or an audit event.
 
 ## Details that mattered

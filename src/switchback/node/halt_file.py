@@ -41,13 +41,16 @@ class HaltFile:
             _log.warning("The halt file is gone, so experiments resume here.")
         return self._seen
 
-    async def watch(self, on_change: Callable[[bool], None]) -> None:
-        """Call `on_change` at once and after each change, until cancelled."""
+    async def watch(self, on_change: Callable[[bool], None], phase: float = 0) -> None:
+        """Call `on_change` at once and after each change, until cancelled.
+
+        `phase` is the part of a second at which the thread wakes anyway.
+        """
         loop, last = asyncio.get_running_loop(), None
         while True:
             if (present := self.check()) != last:
                 on_change(last := present)
-            await asyncio.sleep(POLL_S - loop.time() % POLL_S)  # A process's watches share their wake-ups.
+            await asyncio.sleep(POLL_S - (loop.time() - phase) % POLL_S)
 
 
 def halted(experiments: Iterable[ExperimentGrant]) -> tuple[ExperimentGrant, ...]:
