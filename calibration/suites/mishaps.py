@@ -118,7 +118,8 @@ def _score(least: float | None, outcomes: Sequence[tuple[str, set[str]]]) -> lis
     doubts = Counter(name for verdict, names in outcomes if verdict != "better" for name in names)
     detail = ", ".join(f"{name} {count / len(outcomes):.1%}" for name, count in doubts.most_common(5))
     right = share(verdict == "better" for verdict, _ in outcomes)
-    return [Figure("better", right, least=least, detail=detail)]
+    withheld = share(verdict == "withheld" for verdict, _ in outcomes)
+    return [Figure("better", right, least=least, detail=detail), Figure("withheld", withheld)]
 
 
 def _false_verdicts(outcomes: Sequence[tuple[str, set[str]]]) -> list[Figure]:

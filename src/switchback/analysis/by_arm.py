@@ -6,7 +6,7 @@ import numpy as np
 from scipy.special import bdtrc
 
 from switchback.analysis.intervals import Estimate, from_totals
-from switchback.analysis.table import NO_ARM, Flags, Floats, Schedule
+from switchback.analysis.table import NO_ARM, Flags, Floats, Schedule, ratio
 from switchback.wire.stamp import Arm
 
 ONE_SIDED_RATIO = 3
@@ -23,9 +23,10 @@ class Lean(NamedTuple):
     other: int
 
     @classmethod
-    def of(cls, schedule: Schedule, events: Floats | Flags, arm: Arm) -> "Lean":
+    def of(cls, schedule: Schedule, events: Floats | Flags, arm: Arm, by_moment: bool = False) -> "Lean":
+        """With `by_moment`, it counts the blocks of time instead."""
         signs = (schedule.arms == arm) * 1.0 - (schedule.arms == 1 - arm)
-        net = _by_toss(schedule, signs * events)
+        net = (signs * events).sum(axis=0) if by_moment else _by_toss(schedule, signs * events)
         return cls(int((net > 0).sum()), int((net < 0).sum()))
 
     @property
@@ -42,10 +43,16 @@ def gap_by_arm(schedule: Schedule, shares: Floats, weights: Floats) -> Estimate 
     if not (shares.any() and weights.any()):
         return None
     signed = 2 * weights * (2.0 * schedule.arms - 1) * (shares - (shares * weights).sum() / weights.sum())
-    # Tosses that begin together are one unit, so an accident that takes many clusters at once is one event.
-    starts = np.full(schedule.tosses.max() + 1, schedule.arms.shape[1])
-    np.minimum.at(starts, schedule.tosses.ravel(), np.indices(schedule.arms.shape)[1].ravel())
-    gap = from_totals(*(np.bincount(starts, _by_toss(schedule, each)) * 1.0 for each in (signed, weights)))
+    # All clusters in one short pair are one unit, so an accident that takes many at once is one event.
+    units = schedule.tosses
+    if schedule.paired:
+        times = units.max() + 1 + np.arange(units.shape[1]) // 2
+        units = np.where(schedule.short.repeat(2, axis=1), times, units)
+    else:
+        units = np.indices(units.shape)[1]
+    totals, sizes = (np.bincount(units.ravel(), each.ravel()) * 1.0 for each in (signed, weights))
+    # A few long holds would otherwise outweigh all the pairs, and leave nothing to measure the noise with.
+    gap = from_totals(ratio(totals, np.sqrt(sizes)), np.sqrt(sizes))
     return gap and gap.at_least(1e-12)
 
 

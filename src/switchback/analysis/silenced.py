@@ -24,8 +24,8 @@ STRAINED = 0.1
 """The share of a cluster's blocks that count as under strain. It also bounds the chance of a false alarm."""
 LIKE_STRAIN = 2
 """A block is under like strain if up to this many times as many blocks were worse."""
-LEAST_SHARE = 0.0025
-"""Of an arm's requests. Accidents on a large fleet often take less, and no disaster is supposed in them."""
+LEAST_SHARE = 0.003
+"""Of an arm's requests, in the outages' first blocks. Accidents on a large fleet seldom take more."""
 LOAD_DISCOUNT = 3
 """The metric shows strain better than the load does, so a block must rank this much higher by load."""
 DISASTER = 10
@@ -41,7 +41,7 @@ class Outages:
         """`unseen` is the share of each block."""
         self._arms, self.unseen = schedule.arms, unseen
         self.blocks: Flags = unseen >= SILENCED
-        self.onsets: Flags = self.blocks & ~np.pad(self.blocks, ((0, 0), (1, 0)))[:, :-1]
+        self.onsets = _starts(self.blocks)
         self._numbers = self.onsets.cumsum().reshape(unseen.shape) * self.blocks
 
     def begun_under(self, arm: Arm) -> Flags:
@@ -77,10 +77,10 @@ class Silenced:
         harm = max(reach, times * abs(measure.control))
         for arm in arms:
             suspects = self._suspects(self._outages.only_in(arm), lost[Arm(1 - arm)])
-            shares = self._shares[suspects]
+            shares, first = self._shares[suspects], self._shares[_starts(suspects)]
             # The tosses may have spared this arm more such moments than they showed: two standard errors.
             share = float(shares.sum()) + 2 * math.sqrt(shares @ shares)
-            if (hidden := share * harm) > edge and shares.sum() >= LEAST_SHARE:
+            if (hidden := share * harm) > edge and first.sum() >= LEAST_SHARE:
                 return Check(
                     "silenced",
                     measure.table.doubt,
@@ -153,6 +153,10 @@ class Silenced:
             for each in (values * self._known, self._known)
         )
         return np.where(weights > 0, ratio(totals, weights), otherwise)
+
+
+def _starts(blocks: Flags) -> Flags:
+    return blocks & ~np.pad(blocks, ((0, 0), (1, 0)))[:, :-1]
 
 
 def _ranks(values: Floats) -> Floats:

@@ -31,7 +31,7 @@ def check_traffic(measure: Measure) -> Check:
         "traffic",
         change,
         TRAFFIC_ERROR,
-        _harmless_shift(measure),
+        _harmless_shift(measure) + change.se,
         f"Traffic moves with the arm. {finding}, so the arms do not serve the same requests.",
         "Look for retries, unrecorded failures or a load balancer that reacts to the change. Record "
         'every request in both arms; if load shifts between clusters, use coin = "fleet". '

@@ -22,6 +22,8 @@ from switchback.analysis.uncounted import check_uncounted
 from switchback.wire.stamp import Arm
 
 BLOCKS_ERROR = 0.01
+LOSER_BLOCKS_ERROR = 0.001
+"""If it is the losing arm that lacks blocks, they are unlikely to have been its best."""
 MEASUREMENTS_ERROR = 0.005
 QUIET_COUNT = 10
 DILUTION = 4
@@ -128,7 +130,7 @@ class Unseen:
     ) -> Check | None:
         """A handful of outages can never pass a strict test, yet each may have been a disaster."""
         for arm in favoured:
-            lean = Lean.of(self._schedule, outages.onsets, arm)
+            lean = Lean.of(self._schedule, outages.onsets, arm, by_moment=True)
             own, other = (self._share(outages.unseen * outages.begun_under(Arm(a))) for a in (arm, 1 - arm))
             hidden = 2 * (own - other) * max(reach, abs(self._measure.control))
             if lean.one_sided and hidden > edge:
@@ -145,8 +147,7 @@ class Unseen:
         measure = self._measure
         if not (datings := measure.table.deaths):
             return None
-        worse = 1 if measure.series.metric.better == "lower" else -1
-        loses = measure.enough and worse * measure.effect.value > measure.effect.half_width(BLOCKS_ERROR)
+        loses = measure.enough and self._treatment_loses()
         for arm in (Arm.CONTROL, Arm.TREATMENT) if loses else (Arm.TREATMENT,):
             for deaths in datings[::-1]:
                 if Lean.of(self._schedule, deaths, arm).one_sided:
@@ -160,6 +161,11 @@ class Unseen:
                     return Check("deaths", measure.table.doubt, finding, step)
         counts = self._by_arm(datings[1])
         return Check("deaths", "passed", self._death_counts(datings[1]), bears=counts[0] > 0 == counts[1])
+
+    def _treatment_loses(self) -> bool:
+        effect = self._measure.effect
+        worse = 1 if self._measure.series.metric.better == "lower" else -1
+        return worse * effect.value > effect.half_width(BLOCKS_ERROR)
 
     def _death_counts(self, deaths: Floats) -> str:
         treatment, control = self._by_arm(deaths)
@@ -201,8 +207,14 @@ class Unseen:
             "Find out why one arm loses blocks: it may crash or overload the nodes that would report "
             "its harm. Fix that, then run a new experiment."
         )
+        harmless = gap and self._measure.enough and (gap.value > 0) == self._treatment_loses()
         failure = gap and self._measure.judge(
-            "loss", gap, BLOCKS_ERROR, 0, f"Loss differs by arm: {finding}", step
+            "loss",
+            gap,
+            LOSER_BLOCKS_ERROR if harmless else BLOCKS_ERROR,
+            0,
+            f"Loss differs by arm: {finding}",
+            step,
         )
         return failure or Check("loss", "passed", finding, bears=bool(stopped))
 
