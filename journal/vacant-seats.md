@@ -62,3 +62,9 @@ evidence that it could later see tells it what happened meanwhile. And a running
 
 `tests/deploy/test_turn.py` compares the rule with a search of all majorities, for every mix of witnesses, vacant seats and absent members among
 three and five. `tests/deploy/test_vacancy.py` runs real members through each case above, with C paused for step 6.
+
+`python -m benchmarks.etcd_soak --one-dead --rounds 15` adds this to every round of the soak: kill or pause a server until its seat is vacant,
+then kill and restart the survivors twice. The usual kills and a harmed disk follow. With seed 2 on etcd 3.4.23 and seed 1 on 3.5.16, it lost
+none of 29,783 acknowledged writes, and needed no operator. A write through the restarted member worked again after a median of 3.6 s on 3.4
+and 8.8 s on 3.5, and 10.5 s at most, on a busy machine. Through the survivor, writes resumed after 2.0 to 3.6 s on either (six restarts each).
+We guess that 3.5's extra time is its 7 s request timeout, but did not trace it.

@@ -19,6 +19,11 @@ def raw_bytes(machine):
     return sum(len(data) for name, data in machine.disk.cache.items() if name.startswith("raw"))
 
 
+async def mark_gone(world, stream):
+    shard = world.install.owner(CLUSTER).server.core.placement.shards[CLUSTER]
+    await asyncio.wait_for(shard.mark(stream, True, "admin"), 10)
+
+
 async def fill(world):
     """Leave the disks just their reserve."""
     machines = world.install.machines.values()
@@ -77,7 +82,7 @@ async def test_on_a_full_disk_a_mark_seals_and_nobody_goes_missing_by_silence():
     await world.users.read()
     assert not seals(world)
 
-    await world.install.owner(CLUSTER).server.core.placement.shards[CLUSTER].mark(dead.stream, True, "admin")
+    await mark_gone(world, dead.stream)
     await world.users.read()
     assert 2 <= len(seals(world)) <= 4
     disk.others_bytes = 0
@@ -126,7 +131,7 @@ async def test_a_block_that_waits_for_a_dead_node_holds_back_nothing(monkeypatch
     assert policy_of(world).eras[0].began_us > true_us() - 2 * KEEP_US
     assert raw_bytes(owner) < 1.5 * early_bytes
 
-    await world.install.owner(CLUSTER).server.core.placement.shards[CLUSTER].mark(dead.stream, True, "admin")
+    await mark_gone(world, dead.stream)
     await world.all_seal()
     assert all(seal.counts["included"] for seal in seals(world)[1:])
 
