@@ -233,13 +233,15 @@ JOBS = """
 import os, time
 from pathlib import Path
 from celery import Celery
-from shop import node
+if not os.environ.get("CONNECT_IN_JOB"):
+    import shop
 
 folders = {"data_folder_in": "queue", "data_folder_out": "queue"}
 app = Celery(broker="filesystem://", broker_transport_options=folders)
 
 @app.task(name="job")
 def job(number):
+    from shop import node
     request = node.begin()
     Path(f"begun-{number}").touch()
     time.sleep(number == 19)
@@ -251,13 +253,18 @@ if __name__ == "__main__":
 """
 
 
-@pytest.mark.parametrize("options", ["-c 2", "-c 2 --max-tasks-per-child 5", "--pool threads -c 2"])
-def test_celery_s_warm_shutdown_closes_every_stream(trial, tmp_path, options):
+@pytest.mark.parametrize(
+    ("options", "in_job"),
+    [("-c 2", ""), ("-c 2", "yes"), ("-c 2 --max-tasks-per-child 5", ""), ("--pool threads -c 2", "")],
+)
+def test_celery_s_warm_shutdown_closes_every_stream(trial, tmp_path, options, in_job):
     (tmp_path / "jobs.py").write_text(JOBS)
     (tmp_path / "queue").mkdir()
     with App(trial, tmp_path, "python jobs.py") as sender:
         assert sender.process.wait(90) == 0
-    with App(trial, tmp_path, f"celery -A jobs worker --prefetch-multiplier 20 {options}") as app:
+    with App(
+        trial, tmp_path, f"celery -A jobs worker --prefetch-multiplier 20 {options}", CONNECT_IN_JOB=in_job
+    ) as app:
         until(lambda: len(list(tmp_path.glob("begun-*"))) == 20)
         assert app.stop() == 0
         assert app.counts().total() == 20
