@@ -12,7 +12,7 @@ from typing import NamedTuple
 from switchback.analysis import carry_over
 from switchback.analysis.carry_over import largest, shown
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
-from switchback.analysis.launch import NOTHING, Launch, horizon_blocks, settles_in_washout
+from switchback.analysis.launch import NOTHING, Launch, horizon_blocks
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import Check, Interval, MetricResult, Verdict
 from switchback.schedule.durations import format_duration
@@ -46,7 +46,7 @@ class Biases:
 
     def __init__(self, measure: Measure) -> None:
         self._measure, self._table, self._launch = measure, measure.table, Launch(measure)
-        self._declared = settles_in_washout(measure.table)
+        self._declared = measure.table.settles_in_washout
         self.follows_holds = self._launch.has_held and not self._declared and bool(self._launch.slow)
         quick = [carry_over.check_slices(measure), carry_over.check_previous_arm(measure)]
         findings = [self._shared(), self._minutes(), self._slow()]

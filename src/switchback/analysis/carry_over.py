@@ -24,16 +24,13 @@ _LENGTHEN = (
 
 
 def check_slices(measure: Measure) -> Check:
-    kept = measure.kept
-    if kept.stop - kept.start < 2:
+    if not (edges := measure.edges):
         return Check(
             "carry_over",
             "untested",
             "With one slice after the washout, carry-over inside a block went untested.",
         )
-    third = max((kept.stop - kept.start) // 3, 1)
-    late = measure.in_slices(slice(kept.stop - third, kept.stop))
-    drift = measure.contrast.compare(late - measure.in_slices(slice(kept.start, kept.start + third)))
+    drift = measure.contrast.compare(edges.late - edges.early)
     drift = drift.at_least(measure.contrast.rounding(measure.values))
     finding = (
         "Carry-over outlasts the washout: the effect is still moving after it, by "

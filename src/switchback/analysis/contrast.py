@@ -10,12 +10,14 @@ fleet's traffic.
 
 Noise that could have been predicted is then taken out: from the blocks on either side, and from the other
 matches at the same time. A prediction enters multiplied by the cell's toss, on which it does not depend. So
-a poor prediction costs precision but adds no bias, and the error is still measured, not modelled.
+a poor prediction costs precision but adds no bias, and the error is still measured, not modelled. If the change is
+declared to settle in the washout, the slopes inside a pair's own blocks predict its noise too.
 """
 
 import math
 from collections.abc import Sequence
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
@@ -24,12 +26,23 @@ from switchback.analysis.table import NO_ARM, Flags, Floats, Integers, Schedule,
 
 MIN_ADJUSTED_UNITS = 30
 """With fewer, fitting the predictions costs more than it saves."""
+MIN_EDGED_UNITS = 60
+"""The same, for the further predictions that come from the edges of kept windows."""
 MAX_SCALE = 4.0
 """A few surviving cells may not speak for a whole cluster."""
 UNEVENNESS = 1.5
 """Weights may be this uneven over time, as under a daily cycle, at no cost in degrees of freedom."""
 RESOLUTION = 1e-12
 """Differences below this share of the values are rounding."""
+
+
+class Edges(NamedTuple):
+    """By cluster and block: the first and the last third of the kept window, less the whole window."""
+
+    early: Floats
+    late: Floats
+    settled: bool
+    """The effect is taken to be the same throughout a kept window, so that a slope inside one is noise."""
 
 
 class Contrast:
@@ -110,13 +123,15 @@ class Contrast:
         left = values - effects * self.treated
         return np.asarray((left - _row_mean(left, self.seen * 1.0)) * self.seen)
 
-    def adjusted(self, values: Floats) -> tuple[Floats, int]:
+    def adjusted(self, values: Floats, edges: Edges | None = None) -> tuple[Floats, int]:
         """The differences less their predictable noise, and the degrees of freedom that this cost."""
         differences = self.differences(values)
         # A short run of a cluster leaves too much of its own noise in its fitted effect.
         steady = self.signs * (self._cells >= MIN_PAIRS)
-        predictions = [steady * each for each in self._predictions(self.without_arms(values, differences))]
-        return self.less(differences, predictions)
+        predictions = self._predictions(self.without_arms(values, differences))
+        if edges and self.schedule.paired and self.units >= MIN_EDGED_UNITS:
+            predictions += self._edge_predictions(edges)
+        return self.less(differences, [steady * each for each in predictions])
 
     def less(self, cells: Floats, predictions: Sequence[Floats]) -> tuple[Floats, int]:
         """Take out the best fit of predictions that are zero on average. Also gives its cost in freedom."""
@@ -132,19 +147,30 @@ class Contrast:
     def _predictions(self, left: Floats) -> list[Floats]:
         # Held blocks are left out: under carry-over their effect is not the short blocks' effect.
         known = self._flipping
-        near, usable = np.pad(left * known, ((0, 0), (1, 1))), np.pad(known, ((0, 0), (1, 1)))
         if self.schedule.paired:
-            sides = (near[:, :-2:2] - near[:, 3::2]) * (usable[:, :-2:2] & usable[:, 3::2])
-            return [
-                sides,
-                mean_of_others(left[:, 0::2] - left[:, 1::2], self.used, self.schedule.matches[:, 0::2]),
-            ]
+            return [self._sides(left, left), self._in_others(left[:, 0::2] - left[:, 1::2])]
+        near, usable = np.pad(left * known, ((0, 0), (1, 1))), np.pad(known, ((0, 0), (1, 1)))
         beside = ratio(near[:, :-2] + near[:, 2:], usable[:, :-2] * 1.0 + usable[:, 2:])
         # Centred as the differences are. A constant left between them would count as error, and is none.
         return [
             each - self.by_cluster(each)
             for each in (beside, mean_of_others(left, self.used, self.schedule.matches))
         ]
+
+    def _edge_predictions(self, edges: Edges) -> list[Floats]:
+        outer = self._sides(edges.late, edges.early)
+        if not edges.settled:
+            return [outer]
+        inner = edges.late[:, 0::2] - edges.early[:, 1::2]
+        return [outer, inner, self._in_others(inner)]
+
+    def _sides(self, before: Floats, after: Floats) -> Floats:
+        """By pair: one value of the block before it, less another of the block after it."""
+        before, after, usable = (np.pad(each, ((0, 0), (1, 1))) for each in (before, after, self._flipping))
+        return np.asarray((before[:, :-2:2] - after[:, 3::2]) * (usable[:, :-2:2] * usable[:, 3::2]))
+
+    def _in_others(self, cells: Floats) -> Floats:
+        return mean_of_others(cells, self.used, self.schedule.matches[:, 0::2])
 
     @cached_property
     def _telling_units(self) -> float:

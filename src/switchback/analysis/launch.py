@@ -19,12 +19,10 @@ from scipy.signal import lfilter
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, norm
 from switchback.analysis.measure import Measure
 from switchback.analysis.regression import Regression, without_gaps
-from switchback.analysis.table import Floats, Table, over_slices, ratio
+from switchback.analysis.table import ASSUMED_BLOCK_US, Floats, Table, over_slices, ratio
 from switchback.schedule.assignment import DEFAULT_HOLD_US
 from switchback.schedule.durations import UNITS_US
 
-ASSUMED_BLOCK_US = 20 * UNITS_US["m"]
-"""For a file with no stated block length and no holds. The shorter the block, the more evidence is asked."""
 SETTLING_CONSTANTS = 4
 """A change has settled after this many of the longest time constant."""
 CONSTANT_RATIO = 2.5
@@ -45,15 +43,9 @@ MIN_DAYS = 4
 NOTHING = Estimate(0.0, 0.0, math.inf)
 
 
-def settles_in_washout(table: Table) -> bool:
-    """By the user's word. Without a block length, the washout is taken to be what they had in mind."""
-    washout_us = ASSUMED_BLOCK_US if table.washout_us is None else table.washout_us
-    return table.settles_within_us is not None and table.settles_within_us <= washout_us
-
-
 def horizon_blocks(table: Table) -> float:
     """How long the change may take to settle."""
-    settles_us = (not settles_in_washout(table) and table.settles_within_us) or DEFAULT_HOLD_US
+    settles_us = (not table.settles_in_washout and table.settles_within_us) or DEFAULT_HOLD_US
     if table.block_us:
         return settles_us / table.block_us
     # Holds are no shorter than the time to settle, so a hold of few blocks means long blocks.

@@ -4,7 +4,7 @@ from functools import cached_property
 
 import numpy as np
 
-from switchback.analysis.contrast import Contrast
+from switchback.analysis.contrast import Contrast, Edges
 from switchback.analysis.intervals import MIN_PAIRS, Estimate
 from switchback.analysis.quantiles import spread
 from switchback.analysis.report import Check
@@ -42,7 +42,17 @@ class Measure:
 
     @cached_property
     def _adjusted(self) -> tuple[Floats, int]:
-        return self.contrast.adjusted(self.values)
+        return self.contrast.adjusted(self.values, self.edges)
+
+    @cached_property
+    def edges(self) -> Edges | None:
+        """None if a kept window is one slice."""
+        start, stop = self.kept.start, self.kept.stop
+        if stop - start < 2:
+            return None
+        third = max((stop - start) // 3, 1)
+        early, late = (self.in_slices(slice(at, at + third)) - self.values for at in (start, stop - third))
+        return Edges(early, late, self.table.settles_in_washout)
 
     @property
     def cells(self) -> Floats:

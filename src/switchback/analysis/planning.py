@@ -16,7 +16,7 @@ import numpy as np
 from scipy.special import nctdtr, ndtr, ndtri, stdtrit
 
 from switchback.analysis.biases import EVIDENCE_ERROR
-from switchback.analysis.contrast import MIN_ADJUSTED_UNITS, Contrast
+from switchback.analysis.contrast import MIN_ADJUSTED_UNITS, MIN_EDGED_UNITS
 from switchback.analysis.intervals import FINAL_ERROR, MIN_PAIRS, Estimate
 from switchback.analysis.launch import NOTHING, Launch
 from switchback.analysis.measure import Measure
@@ -30,8 +30,6 @@ from switchback.schedule.rules import MAX_BLOCKS, MAX_DURATION_US
 TARGET_POWER = 0.8
 CHECKS_PASSED = 0.94
 """The share of sound experiments that no check stops."""
-FITTED_FREEDOM = 4
-"""What predicting the noise costs, in degrees of freedom."""
 SCHEDULES = 24
 HELD_SCHEDULES = 6
 HELD_RUN = 28
@@ -92,8 +90,8 @@ def plan(counts: Floats, sums: Floats, row_us: int, question: Question) -> Plan:
     history_pairs = kept_counts.shape[1] // 2
 
     @cache
-    def pair_variance(adjusted: bool) -> float:
-        return _pair_variance(kept_counts, ratio(kept_sums, kept_counts), weights, question, adjusted)
+    def pair_variance(least_units: int) -> tuple[float, float]:
+        return _pair_variance(kept_counts, kept_sums, weights, question, least_units)
 
     @cache
     def bias_variances() -> tuple[float, float, float] | None:
@@ -104,8 +102,10 @@ def plan(counts: Floats, sums: Floats, row_us: int, question: Question) -> Plan:
         design = _design(question, weights, pairs)
         compared, held = _pairs_and_held_blocks(design)
         units = (compared if question.coin == "mixed" else pairs) * (1 + (question.coin == "independent"))
-        fitted = FITTED_FREEDOM * (units >= MIN_ADJUSTED_UNITS)
-        variance = pair_variance(fitted > 0) / compared * (units - 1) / (units - 1 - fitted / 2)
+        variance, fitted = pair_variance(
+            max(each for each in (0, MIN_ADJUSTED_UNITS, MIN_EDGED_UNITS) if each <= units)
+        )
+        variance *= (units - 1) / (units - 1 - fitted / 2) / compared
         short = Estimate(0.0, math.sqrt(variance), units - 1 - fitted)
         if design.settles_in_washout:
             return short, NOTHING
@@ -211,7 +211,7 @@ def _pairs_and_held_blocks(design: Design) -> tuple[float, float]:
 
 
 def _cut(array: Floats, row_us: int, question: Question) -> Floats:
-    """By cluster and planned block: the total of the columns that reach into the kept window."""
+    """By cluster, planned block and slice: the columns that lie in the kept window."""
     columns, rest_us = divmod(question.block_us, row_us)
     if rest_us or not columns:
         raise InputError(
@@ -223,26 +223,49 @@ def _cut(array: Floats, row_us: int, question: Question) -> Floats:
     blocks = array.shape[1] // (2 * columns) * 2
     # Part of a column cannot be had. Dropping it makes the plan cautious; keeping it would flatter it.
     washout = min(-(-question.washout_us // row_us), columns - 1)
-    return np.asarray(
-        array[:, : blocks * columns].reshape(len(array), blocks, columns)[:, :, washout:].sum(axis=2)
+    return np.asarray(array[:, : blocks * columns].reshape(len(array), blocks, columns)[:, :, washout:])
+
+
+def _measure(counts: Floats, sums: Floats, design: Design) -> Measure:
+    """Of the history, as if it had run under this design. Its washout is already gone."""
+    table = Table(
+        clusters=tuple(design.weights),
+        schedule=Schedule.of(design),
+        washout_slices=0,
+        primary="",
+        series={"": Series(counts, sums, Metric("lower"))},
+        block_us=design.block_us,
+        washout_us=design.washout_us,
+        settles_within_us=design.settles_within_us,
     )
+    return Measure(table, "")
 
 
 def _pair_variance(
-    counts: Floats, values: Floats, weights: dict[str, float], question: Question, adjusted: bool
-) -> float:
-    variances = []
+    counts: Floats, sums: Floats, weights: dict[str, float], question: Question, least_units: int
+) -> tuple[float, float]:
+    """With the predictions of noise that so many units allow. Also gives the freedom that they cost."""
+    found = []
     for seed in range(SCHEDULES):
         design = _design(replace(question, hold_us=0), weights, counts.shape[1] // 2, seed)
-        contrast = Contrast(Schedule.of(design), counts)
-        if contrast.pairs < MIN_PAIRS:
+        measure = _measure(counts, sums, design)
+        contrast = measure.contrast
+        if not measure.enough:
             raise InputError(
                 f"The history holds {contrast.pairs} pairs of {format_duration(question.block_us)} blocks, "
                 f"and a plan needs {MIN_PAIRS}. Give more history: a week shows the noise well."
             )
-        cells, fitted = contrast.adjusted(values) if adjusted else (contrast.differences(values), 0)
-        variances.append(contrast.estimate(cells, fitted // 2).se ** 2 * _pairs_and_held_blocks(design)[0])
-    return float(np.mean(variances))
+        cells, fitted = contrast.differences(measure.values), 0
+        if least_units:
+            cells, fitted = contrast.adjusted(
+                measure.values, measure.edges if least_units >= MIN_EDGED_UNITS else None
+            )
+        # Half of the cost is in the fit itself, and the other half depends on how long the experiment is.
+        found.append(
+            (contrast.estimate(cells, fitted // 2).se ** 2 * _pairs_and_held_blocks(design)[0], fitted)
+        )
+    variance, freedom = np.mean(found, axis=0).tolist()
+    return variance, freedom
 
 
 def _bias_variances(
@@ -256,22 +279,12 @@ def _bias_variances(
         return None
     settles_us = max(question.settles_within_us or DEFAULT_HOLD_US, question.hold_us or 0)
     pairs = HELD_RUN * max(settles_us // question.block_us, 4) // 2
-    more = ((0, 0), (0, max(2 * pairs - counts.shape[1], 0)))
-    counts, sums = (np.pad(each, more, "symmetric")[:, -2 * pairs :, None] for each in (counts, sums))
+    more = ((0, 0), (0, max(2 * pairs - counts.shape[1], 0)), (0, 0))
+    counts, sums = (np.pad(each, more, "symmetric")[:, -2 * pairs :] for each in (counts, sums))
     found = []
     for seed in range(HELD_SCHEDULES):
         design = _design(question, weights, pairs, seed)
-        table = Table(
-            clusters=tuple(weights),
-            schedule=Schedule.of(design),
-            washout_slices=0,
-            primary="",
-            series={"": Series(counts, sums, Metric("lower"))},
-            block_us=question.block_us,
-            washout_us=question.washout_us,
-            settles_within_us=question.settles_within_us,
-        )
-        launch = Launch(Measure(table, ""))
+        launch = Launch(_measure(counts, sums, design))
         if not (launch.has_held and launch.shared and launch.slow):
             return None
         held = _pairs_and_held_blocks(design)[1]

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from switchback.analysis.report import MIN_PAIRS
 from switchback.schedule.assignment import Design, arms, on_fleet_toss
-from switchback.schedule.experiment import Metric
+from switchback.schedule.experiment import MINUTE_US, Metric
 
 Floats = NDArray[np.floating[Any]]
 Flags = NDArray[np.bool_]
@@ -17,6 +17,8 @@ Integers = NDArray[np.int64]
 Arms = NDArray[np.int8]
 
 NO_ARM = -1
+ASSUMED_BLOCK_US = 20 * MINUTE_US
+"""For a file with no stated block length. The shorter the block, the more evidence a verdict needs."""
 MOST_PAIRS = 0.6
 """Of the short pairs. The default coin runs at least two thirds of them with the whole fleet together."""
 MAX_EXCLUDED_SHARE = 0.25
@@ -171,6 +173,12 @@ class Table:
     def doubt(self) -> Literal["suspect", "failed"]:
         """The status of a finding that rests on a few events, which later ones may balance."""
         return "suspect" if self.stage == "running" else "failed"
+
+    @property
+    def settles_in_washout(self) -> bool:
+        """By the user's word. Without a block length, any time up to a block is taken to mean that."""
+        washout_us = ASSUMED_BLOCK_US if self.washout_us is None else self.washout_us
+        return self.settles_within_us is not None and self.settles_within_us <= washout_us
 
     def first(self, pairs: int) -> "Table":
         """As it stood when this many pairs were sealed."""
