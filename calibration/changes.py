@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.signal import lfilter
 
-from calibration.layout import Floats
+from calibration.layout import Floats, traffic_shares
 
 HOUR = 60
 
@@ -75,6 +75,12 @@ def cautious_autoscaler(arms: Floats, share: Floats, random: np.random.Generator
 def big_clusters_autoscale(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
     """Only the busiest quarter of the clusters, which carry two thirds of the traffic, have an autoscaler."""
     taken = 0.0225 * (np.arange(len(arms)) < len(arms) / 4)[:, None] * (1 if len(arms) > 4 else 1.4)
+    return Response(taken * lagged(arms, random.uniform(2, 4) * HOUR) - 0.01 * arms, taken - 0.01)
+
+
+def biggest_cluster_autoscales(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Only the busiest cluster has one, and there it costs more than the whole fleet gains."""
+    taken = 0.015 / traffic_shares(len(arms))[0] * (np.arange(len(arms)) == 0)[:, None]
     return Response(taken * lagged(arms, random.uniform(2, 4) * HOUR) - 0.01 * arms, taken - 0.01)
 
 

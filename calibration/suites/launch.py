@@ -32,6 +32,7 @@ MISLEADING: dict[str, Change] = {
     "autoscaler-3%": partial(changes.autoscaler, 0.03),
     "cautious-autoscaler": changes.cautious_autoscaler,
     "big-clusters-autoscale": changes.big_clusters_autoscale,
+    "biggest-cluster-autoscales": changes.biggest_cluster_autoscales,
     "shared-autoscaler": changes.shared_autoscaler,
     "slow-cache": changes.slow_cache,
     "hourly-job": changes.hourly_job,

@@ -99,9 +99,21 @@ def test_a_change_that_is_declared_to_settle_gets_its_verdict_from_a_few_pairs(c
     )
 
 
-@pytest.mark.parametrize("coin", ["mixed", "matched"])
-def test_the_data_checks_the_declaration(coin):
-    table = World().table(plan(coin=coin, settles_within_us=0))
+def test_carry_over_in_the_busiest_cluster_alone_is_weighed_by_its_traffic():
+    first = (np.arange(40) == 0)[:, None]
+    found = analyze(adding(World().table(plan()), lambda arms, share: 8 * first * lagged(arms, 2)))
+    assert found.verdict != "better" and found.effect > 0 and found.low < 8 * 0.234 - 1 < found.high
+
+
+def test_a_declared_time_longer_than_the_washout_is_allowed_for_sooner():
+    table = World(noise=0.1).table(plan(days=1, settles_within_us=2 * HOUR_US))
+    found = analyze(adding(table, lambda arms, share: 3 * lagged(arms, 0.5)))
+    assert found.verdict == "worse" and found.effect == pytest.approx(2, rel=0.1)
+
+
+@pytest.mark.parametrize(("coin", "settles_us"), [("mixed", 0), ("matched", 0), ("mixed", HOUR_US)])
+def test_the_data_checks_the_declaration(coin, settles_us):
+    table = World().table(plan(coin=coin, settles_within_us=settles_us))
     found = analyze(adding(table, MISLEADING["an autoscaler"]))
     assert found.verdict == "withheld" and any("`settles_within` is wrong" in each for each in found.reasons)
 
@@ -124,6 +136,7 @@ def test_the_regressions_error_holds_under_noise_that_its_whitening_does_not_fit
     for _ in range(300):
         term = random.choice([-1.0, 1.0], (3, 12)).repeat(20, axis=1)
         noise = random.normal(0, 1, (3, 240)) + random.normal(0, 0.3, (1, 240)).cumsum(axis=1)
-        found = Regression(2 * term + noise, [term], [], np.ones((3, 240), bool), np.ones(3)).estimate([1.0])
+        fit = Regression(2 * term + noise, [term], [], np.ones((3, 240), bool), np.ones(3))
+        found = fit.estimate(fit.weights([1.0]))
         sizes.append(abs(found.value - 2) / found.half_width(0.1))
     assert 0.85 < np.mean(np.array(sizes) < 1) < 0.96

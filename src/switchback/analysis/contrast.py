@@ -10,8 +10,8 @@ fleet's traffic.
 
 Noise that could have been predicted is then taken out: from the blocks on either side, and from the other
 matches at the same time. A prediction enters multiplied by the cell's toss, on which it does not depend. So
-a poor prediction costs precision but adds no bias, and the error is still measured, not modelled. If the change is
-declared to settle in the washout, the slopes inside a pair's own blocks predict its noise too.
+a poor prediction costs precision but adds no bias, and the error is still measured, not modelled. If the
+change is declared to settle in the washout, the slopes inside a pair's own blocks predict its noise too.
 """
 
 import math
@@ -166,7 +166,8 @@ class Contrast:
 
     def _sides(self, before: Floats, after: Floats) -> Floats:
         """By pair: one value of the block before it, less another of the block after it."""
-        before, after, usable = (np.pad(each, ((0, 0), (1, 1))) for each in (before, after, self._flipping))
+        edge = ((0, 0), (1, 1))
+        before, after, usable = np.pad(before, edge), np.pad(after, edge), np.pad(self._flipping, edge)
         return np.asarray((before[:, :-2:2] - after[:, 3::2]) * (usable[:, :-2:2] * usable[:, 3::2]))
 
     def _in_others(self, cells: Floats) -> Floats:

@@ -18,7 +18,7 @@ from switchback.schedule.durations import format_duration
 
 POWER_Z = 2.9
 """An effect of this many standard errors has an 80% chance of a verdict at the planned end."""
-LIMITS = ("carry_over", "long_holds", "shared", "silenced")
+LIMITS = ("carry_over", "long_holds", "shared", "minutes", "silenced")
 """These say what they could not rule out. That is a caveat, unless the check went untested or it `bears`."""
 
 

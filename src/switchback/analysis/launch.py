@@ -19,7 +19,7 @@ from scipy.signal import lfilter
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, norm
 from switchback.analysis.measure import Measure
 from switchback.analysis.regression import Regression, without_gaps
-from switchback.analysis.table import ASSUMED_BLOCK_US, Floats, Table, over_slices, ratio
+from switchback.analysis.table import ASSUMED_BLOCK_US, Floats, over_slices, ratio
 from switchback.schedule.assignment import DEFAULT_HOLD_US
 from switchback.schedule.durations import UNITS_US
 
@@ -43,19 +43,12 @@ MIN_DAYS = 4
 NOTHING = Estimate(0.0, 0.0, math.inf)
 
 
-def horizon_blocks(table: Table) -> float:
-    """How long the change may take to settle."""
-    settles_us = (not table.settles_in_washout and table.settles_within_us) or DEFAULT_HOLD_US
-    if table.block_us:
-        return settles_us / table.block_us
-    # Holds are no shorter than the time to settle, so a hold of few blocks means long blocks.
-    return min([settles_us / ASSUMED_BLOCK_US, *(each.hold for each in table.schedule.ended_rounds)])
-
-
 class Launch:
     """Each estimate is in the metric's units, and None if this schedule cannot show it."""
 
-    def __init__(self, measure: Measure) -> None:
+    def __init__(self, measure: Measure, settles_us: int = DEFAULT_HOLD_US) -> None:
+        """`settles_us` is how long the change may take to settle."""
+        self.settles_us = settles_us
         self._measure, self._table, self._contrast = measure, measure.table, measure.contrast
         self._schedule, self._seen = measure.table.schedule, measure.contrast.seen
         self._treated = measure.contrast.treated
@@ -63,16 +56,26 @@ class Launch:
         self._differ = not self._schedule.together.all()
 
     @cached_property
+    def horizon(self) -> float:
+        """The time to settle, in blocks."""
+        if self._table.block_us:
+            return self.settles_us / self._table.block_us
+        # Holds are no shorter than the time to settle, so a hold of few blocks means long blocks.
+        return min([self.settles_us / ASSUMED_BLOCK_US, *(each.hold for each in self._schedule.ended_rounds)])
+
+    @cached_property
     def shared(self) -> Estimate | None:
         """From how the clusters respond to the share of the fleet's traffic that is treated."""
         if not self._differ or self._schedule.only_together:
             return NOTHING
         fit = self._by_cluster(self._values, [self._fleet_share], [self._treated])
-        return fit.estimate([self._shown(self._treated) - self._shown(self._fleet_share)])
+        return fit.estimate(fit.weights([self._shown(self._treated) - self._shown(self._fleet_share)]))
 
     @cached_property
     def minutes(self) -> Estimate | None:
         """From washouts that follow no flip, each against the kept windows on either side of it."""
+        if not self._table.washout_slices:
+            return NOTHING
         measure, washout = self._measure, slice(self._table.washout_slices)
         counts, sums = (over_slices(each, washout) for each in (measure.series.counts, measure.series.sums))
         arms, seen = self._schedule.arms, self._seen
@@ -115,6 +118,21 @@ class Launch:
         """Each cluster's own carry-over, from how clusters on different arms move apart."""
         if not self._differ:
             return None
+        fit, multiples = self._fit_apart
+        return fit.estimate(fit.weights(multiples))
+
+    @cached_property
+    def slow_by_traffic(self) -> tuple[Estimate, Estimate] | None:
+        """The same with each cluster counted by its traffic, and how far that is from `slow_apart`."""
+        fit, multiples = self._fit_apart
+        pooled, by_traffic = fit.weights(multiples), fit.weights(multiples, self._contrast.shares)
+        if pooled is None or by_traffic is None:
+            return None
+        slow, gap = fit.estimate(by_traffic), fit.estimate(by_traffic - pooled)
+        return (slow, gap) if slow and gap else None
+
+    @cached_property
+    def _fit_apart(self) -> tuple[Regression, list[float]]:
         terms = self._unsettled
         # Holds and short pairs may cover the hours unequally, and the effect may differ by hour.
         by_hour = [self._treated * wave for wave in self._day]
@@ -122,8 +140,8 @@ class Launch:
         fleet = self._pooled(self._values)
         nuisances = [self._treated, self._pooled(self._treated), self._treated * self._load, fleet]
         nuisances += self._day[:2]
-        fit = self._by_cluster(values, apart, nuisances)
-        return fit.estimate([-self._shown(term) for term in terms] + [0.0] * len(by_hour))
+        multiples = [-self._shown(term) for term in terms] + [0.0] * len(by_hour)
+        return self._by_cluster(values, apart, nuisances), multiples
 
     @cached_property
     def slow_in_fleet(self) -> Estimate | None:
@@ -136,20 +154,20 @@ class Launch:
         fading = [kept ** np.arange(seen.shape[1])[None] for kept in self._decays]
         nuisances = [share, share * self._load, *fading, *self._day]
         fit = Regression(self._pooled(self._left), terms, nuisances, seen, np.ones(1))
-        return fit.estimate([-self._shown(term) for term in terms])
+        return fit.estimate(fit.weights([-self._shown(term) for term in terms]))
 
     @cached_property
     def has_held(self) -> bool:
         """Whether clusters have stayed on treatment for long enough to show where its effect is going."""
         clock = np.arange(self._treated.shape[1])
         stayed = clock - np.maximum.accumulate(np.where(self._treated, -1, clock), axis=1)
-        long = (stayed >= horizon_blocks(self._table) * LONG_STAY) & self._seen
+        long = (stayed >= self.horizon * LONG_STAY) & self._seen
         return bool(self._contrast.shares @ long.mean(axis=1) >= MIN_LONG_STAYS)
 
     @cached_property
     def _decays(self) -> list[float]:
         """For each time constant, the share of a change that is still to come after one block."""
-        longest = min(horizon_blocks(self._table), self._seen.shape[1]) / SETTLING_CONSTANTS
+        longest = min(self.horizon, self._seen.shape[1]) / SETTLING_CONSTANTS
         count = min(1 + int(math.log(max(longest / SHORTEST_CONSTANT, 1), CONSTANT_RATIO)), MAX_CONSTANTS)
         return [math.exp(-(CONSTANT_RATIO**step) / longest) for step in range(count)]
 
@@ -199,7 +217,7 @@ class Launch:
 
     @cached_property
     def _weights(self) -> Floats:
-        """Halfway between weighting by traffic, which is noisy, and counting every cluster alike."""
+        """By cluster. Halfway between traffic, which leaves much noise, and counting all clusters alike."""
         steps = np.diff(self._values)
         noise = ratio((ratio(steps, np.abs(steps).max()) ** 2).sum(axis=1), self._seen.sum(axis=1))
         present = self._contrast.shares > 0

@@ -15,8 +15,8 @@ import msgspec
 import numpy as np
 from scipy.special import nctdtr, ndtr, ndtri, stdtrit
 
-from switchback.analysis.biases import EVIDENCE_ERROR
 from switchback.analysis.contrast import MIN_ADJUSTED_UNITS, MIN_EDGED_UNITS
+from switchback.analysis.evidence import EVIDENCE_ERROR
 from switchback.analysis.intervals import FINAL_ERROR, MIN_PAIRS, Estimate
 from switchback.analysis.launch import NOTHING, Launch
 from switchback.analysis.measure import Measure
@@ -284,7 +284,7 @@ def _bias_variances(
     found = []
     for seed in range(HELD_SCHEDULES):
         design = _design(question, weights, pairs, seed)
-        launch = Launch(_measure(counts, sums, design))
+        launch = Launch(_measure(counts, sums, design), question.settles_within_us or DEFAULT_HOLD_US)
         if not (launch.has_held and launch.shared and launch.slow):
             return None
         held = _pairs_and_held_blocks(design)[1]

@@ -9,6 +9,7 @@ between clusters.
 
 import math
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,19 +42,26 @@ class Regression:
         terms: Sequence[Floats],
         nuisances: Sequence[Floats],
         seen: Flags,
-        weights: Floats,
+        importance: Floats,
     ) -> None:
-        """A term has one slope for all clusters. Each cluster has its own level and slope on a nuisance."""
+        """A term has one slope for all clusters, unless `weights` is asked otherwise.
+
+        Each cluster has its own level and slope on a nuisance.
+        """
         self._terms = np.stack([np.broadcast_to(each, seen.shape) for each in terms], axis=1)
         self._nuisances = np.stack(
             [np.broadcast_to(each, seen.shape) for each in (np.ones(1), *nuisances)], axis=1
         )
         self._unit = float(np.abs(values - values[:, :1]).max()) or 1.0
         self._values = (values[:, None] - values[:, None, :1]) / self._unit
-        self._rows = np.sqrt(weights)[:, None, None] * seen[:, None]
+        self._rows = np.sqrt(importance)[:, None, None] * seen[:, None]
         lags = min(max(seen.shape[1] // BLOCKS_A_LAG, 1), MAX_LAGS)
         self._fit(np.zeros(0))
         self._fit(_autoregression(self._residuals, lags))
+        # The estimate is about these very clusters, so that their slopes differ is no error.
+        own = _orthonormal(self._left)
+        self._residuals -= (self._residuals[:, None] @ own.mT @ own)[:, 0]
+        self._fitted = rfft(np.concatenate([self._bases, own], axis=1))
 
     def _fit(self, memory: Floats) -> None:
         values, terms, nuisances = (
@@ -63,41 +71,48 @@ class Regression:
         self._bases = _orthonormal(nuisances)
         values, terms = (each - each @ self._bases.mT @ self._bases for each in (values, terms))
         self._left = ratio(terms, self._sizes[:, None])
-        self._gram = (self._left @ self._left.mT).sum(axis=0)
-        spreads, axes = np.linalg.eigh(self._gram)
-        self._axes = axes[:, spreads > COLLINEAR] / np.sqrt(spreads[spreads > COLLINEAR])
-        self._slopes = self._axes @ self._axes.T @ (self._left @ values.mT).sum(axis=0)[:, 0]
-        self._residuals = values[:, 0] - self._slopes @ self._left
+        self._grams = self._left @ self._left.mT
+        self._explained = values[:, 0]
+        slopes = _inverse(self._grams.sum(axis=0)) @ (self._left @ values.mT).sum(axis=0)[:, 0]
+        self._residuals = self._explained - slopes @ self._left
 
-    def estimate(self, multiples: Sequence[float]) -> Estimate | None:
-        """The sum of the terms' slopes times these. None if the schedule cannot tell it."""
+    def weights(self, multiples: Sequence[float], shares: Floats | None = None) -> Floats | None:
+        """What `estimate` needs for the sum of the slopes times these. None if the schedule cannot tell it.
+
+        With `shares`, each cluster has slopes of its own, and they are averaged in those proportions.
+        """
         wanted: Floats = np.asarray(multiples, np.float64)
         if np.abs(wanted[self._sizes == 0]).sum() > 1e-9:
             return None
         wanted = ratio(wanted, self._sizes)
-        solution = self._axes @ self._axes.T @ wanted
-        if not wanted.any() or np.linalg.norm(self._gram @ solution - wanted) > 1e-4 * np.linalg.norm(wanted):
+        grams = self._grams.sum(axis=0, keepdims=True) if shares is None else self._grams
+        solutions = (_inverse(grams) @ wanted)[:, None]
+        told = np.linalg.norm((solutions @ grams)[:, 0] - wanted, axis=1) < 1e-4 * np.linalg.norm(wanted)
+        shares = told * (1.0 if shares is None else shares)
+        return (solutions @ self._left)[:, 0] * (shares / shares.sum())[:, None] if shares.any() else None
+
+    def estimate(self, weights: Floats | None) -> Estimate | None:
+        """Of any sum or difference of what `weights` gives. None if no residual is left to tell its error."""
+        if weights is None or not weights.any():
             return None
-        weights = solution @ self._left
         spectrum = rfft(weights).conj()
         blocks = weights.shape[1]
         both_signs = np.where(np.arange(spectrum.shape[1]) * 2 % blocks == 0, 1.0, 2.0)
 
-        def by_frequency(sums: NDArray[np.complex128]) -> Floats:
+        def by_frequency(sums: NDArray[Any]) -> Floats:
             return np.asarray(both_signs * np.abs(sums) ** 2 / blocks**2)
 
         variance = by_frequency((spectrum * rfft(self._residuals)).sum(axis=0)).sum()
         # What white noise of variance 1 would have given, once the fit had taken its part.
         power = by_frequency(spectrum).sum(axis=0) * blocks
-        fitted = by_frequency((spectrum[:, None] * rfft(self._axes.T @ self._left)).sum(axis=0)).sum(axis=0)
-        fitted += by_frequency(spectrum[:, None] * rfft(self._bases)).sum(axis=(0, 1))
+        fitted = by_frequency(spectrum[:, None] * self._fitted).sum(axis=(0, 1))
         left = (power - fitted).clip(min=0)
         seen = float((weights**2).sum(axis=1) @ (self._rows[:, 0] > 0).mean(axis=1) / power.sum())
         if left.sum() <= 1e-3 * power.sum():
             return None
         df = float(left.sum() ** 2 / (left * power / both_signs).sum())
         se = math.sqrt(variance * power.sum() / left.sum() / seen)
-        return Estimate(float(wanted @ self._slopes), se, max(df, 1.0)).times(self._unit)
+        return Estimate(float((weights * self._explained).sum()), se, max(df, 1.0)).times(self._unit)
 
 
 def _autoregression(noise: Floats, lags: int) -> Floats:
@@ -113,6 +128,12 @@ def _whitened(array: Floats, memory: Floats) -> Floats:
         result[..., lag:] -= multiple * array[..., :-lag]
     result[..., : len(memory)] = 0
     return result
+
+
+def _inverse(grams: Floats) -> Floats:
+    """Of what is not collinear."""
+    spreads, axes = np.linalg.eigh(grams)
+    return np.asarray(axes * ((spreads > COLLINEAR) / spreads.clip(min=COLLINEAR))[..., None, :] @ axes.mT)
 
 
 def _orthonormal(vectors: Floats) -> Floats:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from msgspec.structs import astuple, replace
 
 from switchback.analysis.biases import Biases
+from switchback.analysis.evidence import confirm
 from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
@@ -88,5 +89,5 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     )
     verdict = decide(Interval(effect, low, high), row)
     if verdict != "undecided" and not measure.guardrails:
-        row = replace(row, checks=(biases.confirm(found.estimate, verdict, row, scale),))
+        row = replace(row, checks=(confirm(biases, found.estimate, verdict, row, scale),))
     return concluded(row, Trust((*trust.checks, *row.checks)))

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from switchback.analysis.biases import Biases
 from switchback.analysis.breakdown import by_cluster, by_slice
+from switchback.analysis.evidence import confirm
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import MetricResult
@@ -23,7 +24,7 @@ def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[Metric
         checks += unseen.check_bounds(interval, verdict)
     trust = Trust(tuple(checks), biases)
     if verdict != "undecided" and not measure.guardrails:
-        checks.append(biases.confirm(short, verdict, row))
+        checks.append(confirm(biases, short, verdict, row))
     row = replace(
         row,
         control=measure.control,
