@@ -35,7 +35,10 @@ def arms(experiment: Experiment, seed: int, matched: bool) -> Arms:
     return np.asarray(treated, np.int8).reshape(-1, experiment.blocks)
 
 
-def interval(run: Run, covariates: list[str], by_traffic: bool) -> tuple[float, float]:
+def interval(
+    run: Run, covariates: list[str], by_traffic: bool, predicted: Floats | None = None
+) -> tuple[float, float]:
+    """`predicted` is for CUPAC: each block's outcome, by a model of the days before the experiment."""
     counts, sums = (array[..., KEPT].sum(axis=2) for array in (run.counts, run.sums["hit"]))
     rates = sums / np.where(counts, counts, np.nan)
     columns = {
@@ -46,6 +49,8 @@ def interval(run: Run, covariates: list[str], by_traffic: bool) -> tuple[float, 
         "lag_arm": _shifted(run.arms, 1),
         "lead_arm": _shifted(run.arms, -1),
     }
+    if predicted is not None:
+        columns["predicted"] = predicted
     rows = _units(run.experiment).assign(**{name: values.ravel() for name, values in columns.items()})
     if by_traffic:
         copies = np.rint(ROWS_A_BLOCK * counts / counts.sum(axis=0).mean()).clip(min=1).astype(np.int64)

@@ -153,7 +153,7 @@ def misleading(name: str, binding: bool = True, **options: object) -> Case:
 
 def watched(name: str, clusters: int) -> Case:
     setting = Setting(MISLEADING[name], clusters)
-    return Case(f"watched/{name}/{setting.label()}", partial(_first_verdict, setting, 12), _score_watched)
+    return Case(f"watched/{name}/{setting.label()}", partial(_first_verdict, setting, 24), _score_watched)
 
 
 def sound(name: str, setting: Setting, least: float, binding: bool = True) -> Case:

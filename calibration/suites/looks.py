@@ -11,7 +11,7 @@ from calibration.harness import Case, Figure, new_seed, share
 from calibration.layout import Lengths
 from calibration.world import World
 
-DECIDED = ("better", "worse")
+DECIDED = ("better", "worse", "harmful")
 
 
 class Watched(NamedTuple):
@@ -21,16 +21,25 @@ class Watched(NamedTuple):
     withheld: bool
 
 
-def case(metrics: tuple[str, ...], clusters: int, lengths: Lengths, days: float) -> Case:
-    name = f"looks/{metrics[0]}/{layout.label(clusters, lengths, days)}"
+def case(
+    metrics: tuple[str, ...], clusters: int, lengths: Lengths, days: float, declared: bool = False
+) -> Case:
+    name = f"looks/{metrics[0]}/{layout.label(clusters, lengths, days)}{'-declared' * declared}"
     score = partial(_score, len(metrics) > 1)
-    return Case(name, partial(_trial, metrics, clusters, lengths, days), score)
+    return Case(name, partial(_trial, metrics, clusters, lengths, days, declared), score)
 
 
 def _trial(
-    metrics: tuple[str, ...], clusters: int, lengths: Lengths, days: float, random: np.random.Generator
+    metrics: tuple[str, ...],
+    clusters: int,
+    lengths: Lengths,
+    days: float,
+    declared: bool,
+    random: np.random.Generator,
 ) -> Watched:
-    experiment = layout.experiment(clusters, lengths, days, new_seed(random), metrics)
+    experiment = layout.experiment(
+        clusters, lengths, days, new_seed(random), metrics, settles_within_us=0 if declared else None
+    )
     looks = list(estimator.after_every_pair(World.draw(experiment, random).run(scale=0)))
     return Watched(
         false_primary=any(look.verdict in DECIDED for look in looks),
@@ -53,6 +62,8 @@ def _score(guardrails: bool, runs: Sequence[Watched]) -> list[Figure]:
 
 
 CASES = [
+    case(("latency_ms",), 40, (20, 5), 14),
     *(case(("hit",), clusters, (60, 30), 14) for clusters in (1, 4, 40)),
-    *(case(("error", "latency_ms", "hit"), clusters, (20, 5), 1) for clusters in (1, 4, 40)),
+    case(("hit",), 4, (60, 30), 14, declared=True),
+    *(case(("error", "latency_ms", "hit"), clusters, (20, 5), 1, declared=True) for clusters in (1, 4, 40)),
 ]

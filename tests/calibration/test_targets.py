@@ -19,7 +19,7 @@ QUICK = [
     (coverage.case("hit", 40, (60, 30), 4), 150),
     (coverage.case("error", 4, (60, 30), 1), 300),
     (coverage.case("latency_ms", 4, (60, 30), 2, sealed=True), 100),
-    *((looks.case(("hit",), clusters, (60, 30), 2), 100) for clusters in (1, 4, 40)),
+    *((looks.case(("hit",), clusters, (60, 30), 2, declared=True), 100) for clusters in (1, 4, 40)),
     (power.case(4, (60, 30), 0.25, settles_within_us=0, coin="matched"), 120),
     (power.case(4, (60, 30), 1), 60),
     *(
