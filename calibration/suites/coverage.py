@@ -55,7 +55,7 @@ CASES = [
     *(
         case(metric, clusters, lengths, days)
         for lengths, days in (((60, 30), 14), ((20, 5), 2), ((60, 30), 1))
-        for metric in layout.BETTER
+        for metric in ("latency_ms", "hit", "error")
         for clusters in (1, 4, 40)
     ),
     *(case("hit", clusters, (60, 30), 14, coin) for coin in ("fleet", "independent") for clusters in (4, 40)),
