@@ -5,7 +5,8 @@ import io
 import json
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import product
 
 import pyarrow.parquet as pq
 
@@ -34,8 +35,15 @@ def unpacked(stream: bytes) -> str:
 
 
 class Canary:
-    def __init__(self, servers: Servers, diary: Diary) -> None:
+    def __init__(
+        self,
+        servers: Servers,
+        diary: Diary,
+        names: Sequence[str] = ("open", "brief"),
+        clusters: Sequence[str] = (CLUSTER,),
+    ) -> None:
         self.servers, self.diary = servers, diary
+        self.places = list(product(names, clusters))
 
     def plant(self) -> None:
         start = now() + 5 * SECOND
@@ -56,7 +64,7 @@ class Canary:
         status, body = self.servers.http(server, "/openapi.json", self.servers.client["reader_token"])
         routes = json.loads(body)["paths"] if status == 200 else {}
         templates = [path for path in routes if "get" in routes[path]] + [f"/v1/pages/{p}" for p in PAGES]
-        filled = (t.format(name=n, cluster=CLUSTER, block=0) for t in templates for n in ("open", "brief"))
+        filled = (t.format(name=n, cluster=c, block=0) for t in templates for n, c in self.places)
         yield from dict.fromkeys(filled)
 
     def read(self, server: str) -> dict[str, str]:

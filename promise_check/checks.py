@@ -10,7 +10,8 @@ from .plan import CLUSTERS, EXPERIMENTS, HALTED, HASTY, PATIENT, SECOND, STATUSE
 from .record import REASONS, TALLIES, Array, Record
 
 Findings = Iterator[str]
-CONFIRMED, MIXED = STATUSES.index("confirmed"), STATUSES.index("mixed")
+CONFIRMED, CLOCK, MIXED = map(STATUSES.index, ("confirmed", "clock", "mixed"))
+MOST_DOUBTED = 0.05
 FLEET_ERROR_US = 50_000  # Fleet time against this machine's clock, which is every server's.
 TIME_ERROR_US = 500_000  # A measurement's time: a node's interval is wide on a busy machine.
 HALT_US = SECOND
@@ -31,6 +32,14 @@ def troubled(r: Record, node: Event, since: float, until: float) -> bool:
         if ours and fault["since"] < until and ended > since:
             return True
     return False
+
+
+def near_a_server_fault(r: Record, times: Array) -> Array:
+    """Another server may take over fleet time then. A node measures it about every 6 s."""
+    near = np.zeros(len(times), bool)
+    for fault in (fault for fault in r.of("fault") if "servers" in fault):
+        near |= (times > fault["since"] - 2 * SECOND) & (times < fault["at"] + 6 * SECOND)
+    return near
 
 
 def unheard(r: Record, node: Event, name: str, seal: Event) -> bool:
@@ -78,11 +87,10 @@ def leases(r: Record) -> Findings:
         inside = r.sent["begun"] < blackout["at"]
         if blackout["cluster"]:
             inside &= r.sent["cluster"] == CLUSTERS.index(blackout["cluster"])
-        newborn = np.isin(
-            r.sent["node"], [n for n, e in r.nodes.items() if e["at"] > blackout["since"] + 10**5]
-        )
+        born = [n for n, e in r.nodes.items() if e["at"] > blackout["since"] + 10**5 and not e["parent"]]
+        newborn = np.isin(r.sent["node"], born)  # A forked child has its parent's grant.
         for e in EXPERIMENTS:
-            over = r.sent["asked"] > blackout["since"] + e.lease_s * SECOND + FLEET_ERROR_US
+            over = r.sent["asked"] > blackout["since"] + r.setting(e.name, "lease_us") + FLEET_ERROR_US
             wrong = inside & (over | newborn) & (r.stamp(e.name, "status") == CONFIRMED)
             yield from flag(
                 wrong, r.sent["id"], f"{e.name}: confirmed in the blackout from {blackout['since']}"
@@ -151,8 +159,9 @@ def acknowledgements(r: Record) -> Findings:
 
 
 def crashes(r: Record) -> Findings:
-    """3. A killed node loses nothing, if its spool is adopted"""
-    safe = [n for n, node in r.nodes.items() if not node["lone_spool"] and not node["small_spool"]]
+    """3. A node loses nothing if it stops in order, or is killed and its spool is adopted"""
+    vanished = [fault["node"] for fault in r.of("fault") if fault["what"] == "vanish"]
+    safe = [n for n, node in r.nodes.items() if n not in vanished and not node["small_spool"]]
     wrong = fates(r, list(r.stored))[0] & np.isin(r.sent["node"], safe) & (r.sent["returned"] > 0)
     yield from flag(wrong, r.sent["id"], "record() returned, but it is not stored")
 
@@ -165,9 +174,20 @@ def tallies(r: Record) -> Findings:
         offset = (s["time"] - schedule["start_us"]) % length
         washed = offset < r.by_version(name, s["block"], "washout_us")
         washed |= offset >= length - min(SECOND, length // 20)
+        doubted = (
+            (s["stamp_status"] == CONFIRMED) & (s["reason"] == CLOCK) & near_a_server_fault(r, s["time"])
+        )
+        if doubted.mean() > MOST_DOUBTED:
+            yield f"{name}: {doubted.mean():.1%} are excluded for their nodes' clocks, which were right"
         reason = np.select(
-            [s["late"], s["stamp_status"] < 0, s["stamp_status"] > 0, s["stamp_block"] != s["block"]],
-            [REASONS.index("late"), REASONS.index("no_stamp"), s["stamp_status"], MIXED],
+            [
+                s["late"],
+                s["stamp_status"] < 0,
+                s["stamp_status"] > 0,
+                doubted,
+                s["stamp_block"] != s["block"],
+            ],
+            [REASONS.index("late"), REASONS.index("no_stamp"), s["stamp_status"], CLOCK, MIXED],
             -1,
         )
         tally = np.select([s["late"], reason >= 0, washed], [-1, 2, 1], 0)
@@ -259,10 +279,15 @@ def nothing_partial(r: Record) -> Findings:
             for stream, since, until in spans + [
                 (n["stream"], seal["start_us"], seal["end_us"]) for n in strangers
             ]:
-                span = r.span(numbers[stream])
+                span = r.span(numbers.get(stream, 0))
                 if lacking[span].any():
                     lacking[span] &= (times[span] < since - slack[span]) | (times[span] > until + slack[span])
         yield from flag(lacking, r.sent["id"], f"{name}: neither counted nor named missing")
+
+
+def is_patient(r: Record, name: str) -> bool:
+    """Whether it waits for a silent node for longer than the run lasts."""
+    return r.setting(name, "missing_after_us") >= PATIENT.missing_after_s * SECOND
 
 
 def patience(r: Record) -> Findings:
@@ -276,10 +301,15 @@ def patience(r: Record) -> Findings:
             yield f"{e.name}: {len(seals)} seals, where {due} are due"
         for seal in seals:
             for m in seal["missing"]:
-                node = nodes[m["stream"]]
-                waited = seal["sealed_us"] - m["from_us"] > e.missing_after_s * SECOND - FLEET_ERROR_US
+                if not (node := nodes.get(m["stream"])):
+                    yield f"{e.name} {seal['cluster']}/{seal['block']}: an unknown stream is missing: {m}"
+                    continue
+                waited = (
+                    seal["sealed_us"] - m["from_us"] > r.setting(e.name, "missing_after_us") - FLEET_ERROR_US
+                )
                 fair = {
-                    "silent": troubled(r, node, m["from_us"], seal["sealed_us"]) and e != PATIENT,
+                    "silent": troubled(r, node, m["from_us"], seal["sealed_us"])
+                    and not is_patient(r, e.name),
                     "operator": node["lone_spool"],
                     "dropped": node["small_spool"],
                 }
@@ -287,7 +317,7 @@ def patience(r: Record) -> Findings:
                     yield f"{e.name} {seal['cluster']}/{seal['block']}: missing too soon: {m}"
                 if not fair.get(m["reason"]):
                     yield f"{e.name} {seal['cluster']}/{seal['block']}: node {node['number']} is missing: {m}"
-    if s := r.stored.get(PATIENT.name):
+    if (s := r.stored.get(PATIENT.name)) and is_patient(r, PATIENT.name):
         yield from flag(s["late"], s["id"], f"{PATIENT.name}: late, though no outage reached missing_after")
 
 
@@ -297,7 +327,8 @@ def recovery(r: Record) -> Findings:
     yield from (f"audit of {name}: {f['audit'][1]}" for name, f in r.final.items() if f["audit"][0])
     yield from (event["text"] for event in r.of("error"))
     killed = {fault["node"] for fault in r.of("fault") if fault["what"] in ("crash", "vanish")}
-    if unfinished := set(r.nodes) - killed - {event["node"] for event in r.of("closed")}:
+    closing = {n for n, node in r.nodes.items() if not node["unaware"] and not node["short_lived"]}
+    if unfinished := closing - killed - {event["node"] for event in r.of("closed")}:
         yield f"nodes {unfinished} did not finish: see their logs"
     if HASTY.name in r.stored and (r.stored[HASTY.name]["tally"] == 0).mean() < 0.1:
         yield "under a tenth of the measurements are included, so this run shows little"

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from . import checks, read_checks
+from . import checks, fleet_checks, read_checks
 from .plan import CLUSTERS, HALTED, HASTY, PATIENT
 from .record import Array, Record
 
@@ -28,7 +28,44 @@ def lies_after_a_loss(r: Record) -> Iterator[Lie]:
     middle = np.argsort(s["time"])[len(s["time"]) // 2]
     yield read_checks.survivors, s["sent"], middle, s["sent"][middle] + 1
     yield read_checks.survivors, r.stamp(HALTED.name, "status"), np.argmax(r.sent["asked"]), 0
+    yield read_checks.spools_after_a_loss, r.of("flush")[-1], "ok", True
     yield from wrong_answers(r, read_checks.backups, read_checks.saved_results)
+
+
+def lies_in_churn(r: Record) -> Iterator[Lie]:
+    s, seals = r.stored[PATIENT.name], r.final[PATIENT.name]["blocks"]
+    first, last = ((PATIENT.name, CLUSTERS[2], seal["block"]) for seal in (seals[0], seals[-1]))
+    yield fleet_checks.deploys, seals[0], "sealed_us", seals[0]["end_us"] + 8 * 10**6
+    yield fleet_checks.nobody_healthy_is_named, r.gone, first, {r.nodes[1]["stream"]}
+    yield fleet_checks.vanished, r.gone, last, set()
+    yield fleet_checks.vanished, r.gone, (*first[:2], 1), r.gone[last]
+    number = next(number for number, node in r.nodes.items() if node["short_lived"])
+    row = _first(s["node"] == number)
+    yield checks.crashes, s["sent"], row, s["sent"][row] + 1
+    yield checks.halts, r.stamp(HALTED.name, "status"), r.span(number).stop - 1, 0
+    yield (
+        fleet_checks.children,
+        r.sent,
+        f"{PATIENT.name}.status",
+        r.stamp(PATIENT.name, "status") + (r.sent["node"] == number),
+    )
+    yield from wrong_answers(r, fleet_checks.deploys, fleet_checks.late_answers, read_checks.secrecy)
+
+
+def lies_in_outages(r: Record) -> Iterator[Lie]:
+    status = r.stamp(HALTED.name, "status")
+    (file,) = r.of("halt_file")
+    during = (r.sent["node"] == file["node"]) & (r.sent["begun"] < file["at"])
+    yield fleet_checks.halts_without_quorum, status, np.argmax(during * r.sent["asked"]), 0
+    if r.of("partial_halt"):
+        yield fleet_checks.halts_without_quorum, status, np.argmax(r.sent["asked"]), 0
+    yield from wrong_answers(r, fleet_checks.comebacks)
+
+
+def lies_on_a_full_disk(r: Record) -> Iterator[Lie]:
+    counts = r.final[PATIENT.name]["blocks"][3]["counts"]
+    yield fleet_checks.way_out, counts, "included", counts["included"] - 1
+    yield from wrong_answers(r, fleet_checks.way_out)
 
 
 def lies(r: Record) -> Iterator[Lie]:

@@ -76,17 +76,20 @@ class Loss:
             lost = {name: servers.ask("blocks", name) for name in old}
             schedules = {name: servers.ask("schedule", name) for name in old[:2]}
             with network.cluster_cut_off(cut := self.random.choice(CLUSTERS)):
+                since = now()
                 time.sleep(1.5)
                 servers.install.down()
+                down = now()
                 (servers.folder / "data").rename(self.folder / "lost-data")
                 servers.ask("restore", str(self.folder / "archive"), str(servers.folder), tries=1)
                 restored = now()
                 seals = {name: servers.ask("blocks", name) for name in old}
+                ended = servers.ask("schedule", HASTY.name)["loss"]["restored_us"]
                 rival = LONG_LEASE.toml(now() + 9 * SECOND, 60, 1).replace('"halted"', '"rival"')
                 code = servers.run("create", "-", stdin=rival).returncode
                 diary.expect("backups", "a setting that a cut-off node may still drive", code, 1)
                 time.sleep(2)
-            diary.note("loss", cut=cut, restored=restored, healed=now())
+            diary.note("loss", cut=cut, since=since, down=down, restored=restored, healed=now(), ended=ended)
             start = now() + 6 * SECOND
             servers.ask("create", "-", stdin=PATIENT.toml(start, 20, self.seed))
             sleep_until(start + 2 * SECOND)
@@ -105,9 +108,11 @@ class Loss:
 
     def kill_one(self) -> None:
         time.sleep(self.random.uniform(0.3, 1.5))
-        self.servers.install.kill(self.random.choice(self.servers.names))
+        since, name = now(), self.random.choice(self.servers.names)
+        self.servers.install.kill(name)
         time.sleep(1)
         self.servers.install.up()
+        self.diary.note("fault", what="kill", since=since, servers=[name])
 
     def wide_results(self) -> list[Any]:
         return [self.servers.await_index(n, f"experiments/{WIDE.name}/results") for n in self.servers.names]
@@ -132,11 +137,13 @@ class Loss:
         expect("the seals that results used", [used["count"], used["digest"]], digest_of(seals, used))
         expect("results have an effect", truth["effect"] is None, False)
         for kind in ("fresh", "damaged", "old", "lost"):
+            since = now()
             for name in self.servers.names:
                 self.servers.install.kill(name)
             for folder in self.servers.dirs.values():
                 self.plant(kind, folder / "server")
             self.servers.install.up()
+            self.diary.note("fault", what="kill", since=since, servers=self.servers.names)
             expect(f"servers that differ on {kind} files", sum(r != truth for r in self.wide_results()), 0)
             expect(f"blocks on {kind} files", self.servers.ask("blocks", WIDE.name) == seals, True)
 

@@ -12,20 +12,23 @@ from .plan import CLUSTERS
 
 SERVER_GROUPS = {"s1": 61001, "s2": 61002, "s3": 61003}
 CLUSTER_GROUPS = {cluster: 62000 + i for i, cluster in enumerate(CLUSTERS)}
+LONE_GROUP = 62100  # Of a node that is cut off without its cluster.
 _OUTER = "PROMISE_CHECK_OUTER_NAMESPACE"
 _tables = count()
 
 
 def enter_namespace() -> None:
-    """Starts this program again in an empty namespace, so that no rule can touch the machine's network."""
+    """Starts this program again in namespaces of its own, so that no rule or mount touches the machine."""
     here = os.readlink("/proc/self/ns/net")
     if os.environ.get(_OUTER, here) == here:
         os.environ[_OUTER] = here
-        os.execvp("unshare", ["unshare", "--net", sys.executable, "-m", "promise_check", *sys.argv[1:]])
+        os.execvp(
+            "unshare", ["unshare", "--net", "--mount", sys.executable, "-m", "promise_check", *sys.argv[1:]]
+        )
     if any(name.startswith(("e", "w")) for _, name in socket.if_nameindex()):
         sys.exit(f"This is not an empty network namespace. Unset {_OUTER}.")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    groups = [*SERVER_GROUPS.values(), *CLUSTER_GROUPS.values()]
+    groups = [*SERVER_GROUPS.values(), *CLUSTER_GROUPS.values(), LONE_GROUP]
     _add_table("marks", "output", [f"ct state new meta skgid {g} ct mark set {g}" for g in groups])
 
 
@@ -47,6 +50,12 @@ def _dropping(*matches: str) -> Iterator[None]:
 @contextmanager
 def cluster_cut_off(cluster: str) -> Iterator[None]:
     with _dropping(f"ct mark {CLUSTER_GROUPS[cluster]}"):
+        yield
+
+
+@contextmanager
+def lone_node_cut_off() -> Iterator[None]:
+    with _dropping(f"ct mark {LONE_GROUP}"):
         yield
 
 

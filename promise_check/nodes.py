@@ -28,10 +28,16 @@ class Nodes:
             "cache": False,
             "small_spool": False,
             "lone_spool": False,
+            "spool": "spool",
             "fork_at": None,
+            "jobs": False,  # It forks a child for each job.
+            "unaware": False,  # It never flushes or closes.
+            "drains": False,  # It has a handler of its own for SIGTERM.
+            "parent": None,
+            "short_lived": False,  # It stands for all the children of `parent`.
         }
 
-    def start(self, cluster: str, **traits: Any) -> int:
+    def start(self, cluster: str, group: int | None = None, **traits: Any) -> int:
         number = next(self.numbers)
         spec = {**self.defaults, "cluster": cluster, "number": number, **traits}
         spec["seed"] = self.seed * 10_000 + 2 * number
@@ -39,13 +45,13 @@ class Nodes:
             self.processes[number] = subprocess.Popen(
                 [sys.executable, "-m", "promise_check.worker", json.dumps(spec)],
                 stderr=log,
-                group=CLUSTER_GROUPS[cluster],
+                group=group or CLUSTER_GROUPS[cluster],
                 start_new_session=True,
             )
         return number
 
     def wait(self) -> dict[int, int]:
-        return {number: process.wait(120) for number, process in self.processes.items()}
+        return {number: process.wait(120) for number, process in list(self.processes.items())}
 
     def kill_all(self) -> None:
         for process in self.processes.values():

@@ -175,9 +175,20 @@ def survivors(r: Record) -> Findings:
     if idle := set(r.nodes) - set(s["node"][s["tally"] == 0]):
         yield f"nodes {idle} have nothing included in the new experiment"
     yield from (f"a new seal names {seal['missing']}" for seal in seals if seal["missing"])
+
+
+def spools_after_a_loss(r: Record) -> Findings:
+    """3. What reaches a restored install for a lost block is answered late, and all else is acknowledged"""
+    (loss,) = r.of("loss")
+    finished = r.sent["finished"]
+    held = (r.stamp(HASTY.name, "status") == CONFIRMED) | (r.stamp(HALTED.name, "status") == CONFIRMED)
+    surely = (finished > loss["down"]) & (held | (finished < loss["ended"] - FLEET_ERROR_US))
+    perhaps = (finished > loss["since"] - RECONNECT_US) & (held | (finished < loss["ended"] + FLEET_ERROR_US))
     for number, last in {flush["node"]: flush for flush in r.of("flush")}.items():
-        if not last["ok"] or last["acknowledged"] != last["recorded"]:
-            yield f"node {number}: its spool was not all acknowledged: {last}"
+        least, most = (int(rows[r.span(number)].sum()) for rows in (surely, perhaps))
+        answered = last["acknowledged"] + last["late"] == last["recorded"]
+        if last["ok"] or not answered or not least <= last["late"] <= most:
+            yield f"node {number}: {least} to {most} should be late, and the rest acknowledged: {last}"
 
 
 def doors(r: Record) -> Findings:

@@ -27,12 +27,17 @@ class Record:
     stored: dict[str, Columns]  # By experiment. `sent` is each row's place in `sent`.
     final: dict[str, Event]  # By experiment: `blocks`, `schedule`, `results` and `audit`.
     rosters: dict[tuple[str, str, int], set[str]]
+    gone: dict[tuple[str, str, int], set[str]]
 
     def of(self, kind: str) -> list[Event]:
         return [event for event in self.events if event["kind"] == kind]
 
     def stamp(self, name: str, field: str) -> Array:
         return self.sent[f"{name}.{field}"]
+
+    def setting(self, name: str, key: str) -> int:
+        """One that no edit of a run changes."""
+        return int(self.final[name]["schedule"]["versions"][0]["experiment"][key])
 
     def span(self, node: int) -> slice:
         return slice(*np.searchsorted(self.sent["node"], [node, node + 1]))
@@ -93,6 +98,14 @@ def _load_stored(folder: Path, name: str, sent: Columns, nodes: dict[int, Event]
     stored["late"] = np.array(table["late"])
     stored["time"] = np.array(table["time"].cast(pa.int64()))
     stored["sent"] = np.minimum(np.searchsorted(sent["id"], stored["id"]), len(sent["id"]) - 1)
+    for number, node in nodes.items():
+        if node[
+            "parent"
+        ]:  # A child first runs under its parent's stream. A short-lived one's own is not known.
+            streams = [node["parent"], -1] if node["short_lived"] else [node["parent"]]
+            stored["node"][(sent["node"][stored["sent"]] == number) & np.isin(stored["node"], streams)] = (
+                number
+            )
     return stored
 
 
@@ -101,10 +114,16 @@ def load(folder: Path) -> Record:
     nodes = {event["number"]: event for event in events if event["kind"] == "born"}
     final = {event["experiment"]: event for event in events if event["kind"] == "final"}
     sent = _load_sent(folder, nodes)
-    rosters = {
-        (seal["experiment"], seal["cluster"], seal["block"]): {member["stream"] for member in seal["roster"]}
+    seals = [
+        seal
         for path in folder.glob("export/sealed/*.parquet")
-        for seal in pq.read_table(path, columns=["experiment", "cluster", "block", "roster"]).to_pylist()
-    }
-    stored = {name: _load_stored(folder, name, sent, nodes) for name in final}
-    return Record(events, nodes, sent, stored, final, rosters)
+        for seal in pq.read_table(
+            path, columns=["experiment", "cluster", "block", "roster", "gone"]
+        ).to_pylist()
+    ]
+    rosters, gone = (
+        {(s["experiment"], s["cluster"], s["block"]): {each["stream"] for each in s[key]} for s in seals}
+        for key in ("roster", "gone")
+    )
+    stored = {name: _load_stored(folder, name, sent, nodes) for name in final if (folder / "export").exists()}
+    return Record(events, nodes, sent, stored, final, rosters, gone)

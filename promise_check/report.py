@@ -6,9 +6,10 @@ from pathlib import Path
 import numpy as np
 
 from . import checks as c
+from . import fleet_checks as fc
 from . import read_checks as rc
 from .checks import troubled
-from .doctor import lies, lies_after_a_loss, unnoticed
+from .doctor import lies, lies_after_a_loss, lies_in_churn, lies_in_outages, lies_on_a_full_disk, unnoticed
 from .plan import EXPERIMENTS, HALTED
 from .record import REASONS, Record, load
 
@@ -17,7 +18,29 @@ UNDER_FAULTS = (
     *(*OF_ROWS, c.leases, c.halts, c.acknowledgements, c.crashes, c.edits, c.nothing_partial, c.patience),
     *(rc.seals_stay, rc.results, rc.pages, rc.secrecy, rc.history, rc.backups, rc.doors, c.recovery),
 )
-AFTER_A_LOSS = (*OF_ROWS, rc.survivors, rc.backups, rc.saved_results, c.recovery)
+AFTER_A_LOSS = (*OF_ROWS, rc.survivors, rc.spools_after_a_loss, rc.backups, rc.saved_results, c.recovery)
+IN_ANY_FLEET = (
+    *(*OF_ROWS, c.leases, c.acknowledgements, c.crashes, c.nothing_partial, c.patience),
+    *(rc.seals_stay, rc.results, rc.pages, fc.nobody_healthy_is_named, fc.children, c.recovery),
+)
+IN_CHURN = (*IN_ANY_FLEET, c.halts, fc.deploys, fc.vanished, fc.late_answers, rc.secrecy)
+IN_OUTAGES = (*IN_ANY_FLEET, fc.halts_without_quorum, fc.comebacks)
+ON_A_FULL_DISK = (
+    c.agreement,
+    c.halts,
+    c.patience,
+    rc.seals_stay,
+    fc.nobody_healthy_is_named,
+    fc.way_out,
+    c.recovery,
+)
+PARTS = {
+    "faults": (UNDER_FAULTS, lies),
+    "loss": (AFTER_A_LOSS, lies_after_a_loss),
+    "outages": (IN_OUTAGES, lies_in_outages),
+    "full-disk": (ON_A_FULL_DISK, lies_on_a_full_disk),
+    "churn": (IN_CHURN, lies_in_churn),
+}
 
 
 def print_figures(r: Record) -> None:
@@ -31,6 +54,9 @@ def print_figures(r: Record) -> None:
         print(
             f"The halt reached connected nodes in {(times.max() - halt['answer']['halted_us']) / 1000:.0f} ms"
         )
+    for halt in r.of("partial_halt"):
+        last = r.sent["asked"][r.stamp(HALTED.name, "status") == 0].max()
+        print(f"The halt with no quorum reached every node in {(last - halt['since']) / 1e6:.1f} s")
     for name, s in r.stored.items():
         seals = r.final[name]["blocks"]
         reasons = {REASONS[i]: int(n) for i, n in enumerate(np.bincount(s["reason"][s["reason"] >= 0])) if n}
@@ -43,7 +69,7 @@ def print_figures(r: Record) -> None:
 def report(folder: Path) -> bool:
     record = load(folder)
     print_figures(record)
-    checks, untruths = (AFTER_A_LOSS, lies_after_a_loss) if record.of("loss") else (UNDER_FAULTS, lies)
+    checks, untruths = PARTS[record.of("part")[0]["name"]]
     findings = {check.__name__: list(dict.fromkeys(check(record))) for check in checks}
     for check in checks:
         found = findings[check.__name__]

@@ -18,13 +18,14 @@ from .wall_clock import WallClock
 
 
 class Servers:
-    def __init__(self, folder: Path, count: int, seed: int) -> None:
+    def __init__(self, folder: Path, count: int, seed: int, every_clock: bool = False) -> None:
         self.folder = folder / "install"
         self.config = self.folder / "client.toml"
         self.names = list(SERVER_GROUPS)[:count]
         prefixes = {n: ["setpriv", f"--regid={SERVER_GROUPS[n]}", "--clear-groups"] for n in self.names}
         self.wall_clock = WallClock(folder)
-        prefixes[self.names[seed % count]] += self.wall_clock.prefix
+        for name in self.names if every_clock else [self.names[seed % count]]:
+            prefixes[name] += self.wall_clock.prefix
         self.install = Install(str(self.folder), prefixes=prefixes)
 
     def start(self) -> None:

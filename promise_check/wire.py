@@ -16,11 +16,18 @@ WELCOME, ACK, CLOSED, REDIRECT, REFUSE = 16, 18, 20, 21, 22
 
 
 def batch(
-    stream: str, seq: int, time_us: int, stamps: list[Any], watermark_us: int, padding: int = 0
+    stream: str,
+    seq: int,
+    time_us: int,
+    stamps: list[Any],
+    watermark_us: int,
+    padding: int = 0,
+    count: int = 1,
 ) -> bytes:
-    """One measurement. With one row, byte planes are the plain bytes."""
-    payload = zstandard.compress(struct.pack("<Id", 0, 1.5) + bytes(padding))
-    group = [stamps, ["value"], ["d"], 1, time_us, time_us]
+    """Equal measurements, so each byte plane repeats one byte."""
+    planes = b"".join(bytes([byte]) * count for byte in struct.pack("<Id", 0, 1.5))
+    payload = zstandard.compress(planes + bytes(padding))
+    group = [stamps, ["value"], ["d"], count, time_us, time_us]
     return msgpack.encode([1, stream, seq, watermark_us, [], [group], payload])
 
 
@@ -63,10 +70,10 @@ class Link:
         self.open(secrets.choice(named or self.servers.names))
         return True
 
-    def hello(self, token: str, cluster: str, stream: str = "") -> list[Any]:
+    def hello(self, token: str, cluster: str, stream: str = "", unanswered_seq: int = 0) -> list[Any]:
         self.token, self.cluster, self.stream = token, cluster, stream or secrets.token_hex(16)
         for _ in range(30):
-            self.send(HELLO, 1, token, cluster, self.stream, "by-hand", "app", 0, 0)
+            self.send(HELLO, 1, token, cluster, self.stream, "by-hand", "app", 0, unanswered_seq)
             if not self.follow(answer := self.receive(WELCOME)):
                 break
         return answer

@@ -6,6 +6,7 @@ import math
 import mmap
 import os
 import random
+import signal
 import struct
 import sys
 import threading
@@ -22,6 +23,8 @@ ROW = struct.Struct(f"{len(ROW_FIELDS)}d")
 RETURNED = 8 * ROW_HEAD.index("returned")
 NAMES = [experiment.name for experiment in EXPERIMENTS]
 TICK_US = 5000
+DRAINED = 7  # The exit status of a process that handled SIGTERM.
+JOBS_PER_S, ROWS_PER_JOB = 20, 40
 
 
 class WrongClock:
@@ -52,7 +55,10 @@ class Worker:
             options.update(role="cache", on_flip=self.apply)
         if spec["small_spool"]:
             options["spool_bytes"] = 256 * 1024
-        spool = self.folder / (f"spool-{spec['number']}" if spec["lone_spool"] else "spool")
+        if spec["drains"]:
+            signal.signal(signal.SIGTERM, lambda *_: spec.update(until=now() + SECOND // 2))
+        lone = spec["lone_spool"] or spec["small_spool"]  # The nodes of one folder share one bound.
+        spool = self.folder / (f"spool-{spec['number']}" if lone else spec["spool"])
         spool.mkdir(exist_ok=True)
         self.node = switchback.connect(
             cluster=spec["cluster"], config=spec["config"], spool_dir=str(spool), **options
@@ -112,7 +118,9 @@ class Worker:
         self.spec["fork_at"] = None
         if os.fork() == 0:
             self.spec.update(
-                number=self.spec["number"] + 500, until=min(self.spec["until"], now() + 9 * SECOND)
+                parent=self.spec["number"],
+                number=self.spec["number"] + 500,
+                until=min(self.spec["until"], now() + 9 * SECOND),
             )
             self.random.seed(self.spec["seed"] + 1)
             try:
@@ -120,16 +128,49 @@ class Worker:
             finally:
                 os._exit(0)
 
+    def map_rows(self, number: int, rate: int) -> mmap.mmap:
+        with open(self.folder / f"rows-{number}", "w+b") as file:
+            file.truncate(ROW.size * rate * (max(0, self.spec["until"] - now()) // SECOND + 2))
+            return mmap.mmap(file.fileno(), 0)
+
+    def fork_jobs(self) -> None:
+        """All the children write to one file, under one number. Each has its own range of ids."""
+        spec = self.spec | {"parent": self.spec["number"], "number": self.spec["number"] + 500}
+        rows = self.map_rows(spec["number"], JOBS_PER_S * ROWS_PER_JOB)
+        self.diary.note("born", stream=f"children of {spec['parent']}", **spec | {"short_lived": True})
+        pids: list[int] = []
+        while now() < spec["until"] - 4 * SECOND:
+            if (pid := os.fork()) == 0:
+                try:
+                    self.spec, self.rows, self.count = spec, rows, len(pids) * ROWS_PER_JOB
+                    self.do_job()
+                except Exception as error:
+                    self.diary.note("error", text=f"a child raised {error!r}")
+                finally:
+                    os._exit(0)
+            pids.append(pid)
+            time.sleep(1 / JOBS_PER_S)
+        for pid in pids:
+            os.waitpid(pid, 0)
+
+    def do_job(self) -> None:
+        """Most end at once, and some live for 2.5 s. They exit, or die of SIGTERM or SIGKILL."""
+        self.random.seed(self.spec["seed"] * 10**6 + self.count)
+        lasting = self.random.random() < 0.15
+        for _ in range(ROWS_PER_JOB if lasting else self.random.randint(1, 5)):
+            time.sleep(lasting * 2.5 / ROWS_PER_JOB)
+            self.finish(*self.begin())
+        os.kill(os.getpid(), self.random.choice([0, 0, signal.SIGTERM, signal.SIGKILL]))
+
     def serve(self) -> None:
         spec = self.spec
-        self.count = 0
-        with open(self.folder / f"rows-{spec['number']}", "w+b") as file:
-            file.truncate(ROW.size * (spec["rate"] * ((spec["until"] - now()) // SECOND + 2)))
-            self.rows = mmap.mmap(file.fileno(), 0)
+        self.count, self.rows = 0, self.map_rows(spec["number"], spec["rate"])
         self.diary.note("born", stream=self.node.stats().stream, **spec)
         sleep_until(spec["from"])
-        flusher = threading.Thread(target=self.keep_flushing, args=(spec["until"],), daemon=True)
-        flusher.start()
+        beside = self.fork_jobs if spec["jobs"] else lambda: self.keep_flushing(spec["until"])
+        helper = threading.Thread(target=beside, daemon=True)
+        if not spec["unaware"]:
+            helper.start()
         slow: list[tuple[float, float, Any, list[float]]] = []
         reply = self.node.begin()
         while (tick := now()) < spec["until"] and not self.stop.exists():
@@ -149,7 +190,9 @@ class Worker:
             while slow and slow[0][0] < tick:
                 self.finish(*heapq.heappop(slow)[2:])
             sleep_until(tick + TICK_US)
-        flusher.join()
+        if spec["unaware"]:
+            sys.exit(DRAINED * spec["drains"])
+        helper.join()
         self.flush(45)
         self.diary.note("closed", node=spec["number"], ok=self.node.close(timeout=45))
 

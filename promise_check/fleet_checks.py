@@ -1,0 +1,138 @@
+"""The checks of a changing fleet, and of outages. Each yields what it finds broken."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from .checks import CONFIRMED, FLEET_ERROR_US, HALT_US, Findings, flag
+from .churn import DEPLOYED, FORKING
+from .diary import Event
+from .plan import CLUSTERS, HALTED, HASTY, PATIENT, SECOND
+from .read_checks import judged
+from .record import Record
+
+SEAL_US = 5 * SECOND  # The docs' target for a seal that waits for nobody. It is under every `missing_after`.
+PARTIAL_HALT_US = 5 * SECOND  # The docs say "a few seconds".
+GONE_US = 12 * SECOND  # The docs give no bound on how soon a stream is gone, once it may be.
+HANG_UP_US = 60 * SECOND  # A frozen node can renew its grant until its silent connection is closed.
+REPORT_US = 2 * SECOND  # A living node reports about once a second.
+
+
+def seals_of(r: Record, *clusters: str) -> Iterator[tuple[str, Event]]:
+    for name, final in r.final.items():
+        yield from ((name, seal) for seal in final["blocks"] if seal["cluster"] in clusters)
+
+
+def absences(r: Record) -> dict[int, Event]:
+    return {fault["node"]: fault for fault in r.of("fault") if fault["what"] in ("vanish", "freeze")}
+
+
+def deploys(r: Record) -> Findings:
+    """5. No seal waits for a node or a child that stopped in order, and exit statuses stay"""
+    yield from judged(r, "deploys")
+    for name, seal in seals_of(r, DEPLOYED, FORKING):
+        if (waited := seal["sealed_us"] - seal["end_us"]) > SEAL_US:
+            yield f"{name} {seal['cluster']}/{seal['block']} was sealed {waited / SECOND:.1f} s after its end"
+
+
+def nobody_healthy_is_named(r: Record) -> Findings:
+    """3, 5. Deploys, children, copied spools and outages make nobody missing or gone, and nothing late"""
+    absent = {r.nodes[number]["stream"] for number in absences(r)}
+    for name, seal in seals_of(r, *CLUSTERS):
+        key = name, seal["cluster"], seal["block"]
+        if named := ({m["stream"] for m in seal["missing"]} | r.gone.get(key, set())) - absent:
+            yield f"{key} names {named}: {seal['missing']}"
+    for name, s in r.stored.items():
+        yield from flag(s["late"] & ~np.isin(s["node"], list(absences(r))), s["id"], f"{name}: late")
+
+
+def vanished(r: Record) -> Findings:
+    """5. A silent node is missing, then gone, and on the roster again if it returns"""
+    wait_us, lease_us = (max(r.setting(n, key) for n in r.final) for key in ("missing_after_us", "lease_us"))
+    for number, fault in absences(r).items():
+        node, back = r.nodes[number], fault["at"] if fault["what"] == "freeze" else np.inf
+        stream, states = node["stream"], set()
+        granted_us = lease_us + HANG_UP_US * (fault["what"] == "freeze")
+        gone_by = fault["since"] + max(wait_us, granted_us) + GONE_US
+        for name, seal in seals_of(r, node["cluster"]):
+            key = name, seal["cluster"], seal["block"]
+            missing, gone = any(m["stream"] == stream for m in seal["missing"]), stream in r.gone[key]
+            state = (
+                "gone" if gone else "missing" if missing else "present" if stream in r.rosters[key] else ""
+            )
+            allowed = {"present", "missing", "gone"}
+            if seal["start_us"] > back + SEAL_US or seal["end_us"] < fault["since"] - REPORT_US:
+                allowed = {"present"}
+            elif seal["sealed_us"] < back and seal["start_us"] > gone_by:
+                allowed = {"gone"}
+            elif seal["sealed_us"] < back and seal["end_us"] > fault["since"] + REPORT_US:
+                allowed = {"missing", "gone"}
+            if seal["sealed_us"] < fault["since"] + wait_us - REPORT_US or seal["start_us"] < fault["since"]:
+                allowed -= {"gone"}
+            if seal["start_us"] > node["at"] and (state not in allowed or (gone and missing)):
+                yield f"{key}: node {number} is {state or 'not listed'}, and not {allowed}"
+            states.add(state)
+        if not states >= {"missing", "gone"}:
+            yield f"node {number} was only ever {states}"
+        s = r.stored[PATIENT.name]
+        if back < np.inf and not ((s["node"] == number) & (s["time"] > back) & (s["tally"] == 0)).any():
+            yield f"nothing of node {number} was included after it returned"
+
+
+def children(r: Record) -> Findings:
+    """2. Short-lived children are confirmed as often as their parent"""
+    for number, node in r.nodes.items():
+        if node["short_lived"]:
+            status = r.stamp(PATIENT.name, "status")
+            ours, parents = ((status[r.span(n)] == CONFIRMED).mean() for n in (number, node["parent"]))
+            if not ours > parents - 0.03:
+                yield f"node {number} was confirmed {ours:.1%} of the time, and its parent {parents:.1%}"
+
+
+def late_answers(r: Record) -> Findings:
+    """3. A retry gets its first answer, however many late answers and closed streams came between"""
+    yield from judged(r, "late_answers")
+
+
+def comebacks(r: Record) -> Findings:
+    """Acknowledgements resume while one server is dead, and a partial halt says so and is committed"""
+    yield from judged(r, "comebacks")
+
+
+def halts_without_quorum(r: Record) -> Findings:
+    """2. One live server stops every node for good, and a file stops one machine within a second"""
+    confirmed = r.stamp(HALTED.name, "status") == CONFIRMED
+    for halt in r.of("partial_halt"):
+        wrong = confirmed & (r.sent["asked"] > halt["at"] + PARTIAL_HALT_US)
+        yield from flag(wrong, r.sent["id"], "confirmed after a halt with no quorum")
+        if not (confirmed & (r.sent["asked"] > halt["since"] - SECOND)).any():
+            yield "no node was confirmed just before the halt, so this run shows little"
+    for file in r.of("halt_file"):
+        ours = np.isin(r.sent["node"], [n for n, e in r.nodes.items() if file["node"] in (n, e["parent"])])
+        during = (r.sent["asked"] > file["since"] + HALT_US) & (r.sent["begun"] < file["at"])
+        yield from flag(confirmed & ours & during, r.sent["id"], "confirmed beside a halt file")
+        if not (confirmed & ours & (r.sent["asked"] > file["at"])).any():
+            yield "the machine did not resume when its halt file was removed"
+
+
+def way_out(r: Record) -> Findings:
+    """3. Full disks stop acknowledgements, a retention resumes them, and the seals count all that was sent"""
+    yield from judged(r, "way_out")
+    for name, seal in seals_of(r, *CLUSTERS):
+        times = r.sent["finished"][r.sent["cluster"] == CLUSTERS.index(seal["cluster"])]
+        least, most = (
+            ((times >= seal["start_us"] + error) & (times < seal["end_us"] - error)).sum()
+            for error in (FLEET_ERROR_US, -FLEET_ERROR_US)
+        )
+        if seal["late"] or not least <= sum(seal["counts"].values()) <= most:
+            yield f"{name} {seal['cluster']}/{seal['block']}: {seal['counts']}, for {least} to {most} sent"
+    for name in (PATIENT.name, HASTY.name):
+        for i, cluster in enumerate(CLUSTERS):
+            sealed = sum(
+                sum(s["counts"].values()) for s in r.final[name]["blocks"] if s["cluster"] == cluster
+            )
+            if sealed != (sent := (r.sent["cluster"] == i).sum()):
+                yield f"{name} {cluster}: {sealed} are sealed, and {sent} were sent"
+    for number, last in {flush["node"]: flush for flush in r.of("flush")}.items():
+        if not last["ok"] or last["acknowledged"] != last["recorded"]:
+            yield f"node {number}: not all was acknowledged: {last}"
