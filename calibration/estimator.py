@@ -66,14 +66,27 @@ def from_panel(panel: Panel, experiment: Experiment) -> Results:
 
 def planned_pairs(counts: Ints, sums: Floats, row_us: int, effect: float, experiment: Experiment) -> int:
     """For 80% power, from untreated history by cluster and row."""
-    question = planning.Question(
-        effect=effect,
+    return planning.plan(counts.astype(np.float64), sums, row_us, _question(experiment, effect=effect)).pairs
+
+
+def detectable(counts: Floats, sums: Floats, row_us: int, experiment: Experiment) -> float:
+    """The smallest effect for which the plan gives this experiment 80% power."""
+    return planning.plan(
+        counts, sums, row_us, _question(experiment, duration_us=experiment.end_us)
+    ).detectable
+
+
+def _question(
+    experiment: Experiment, effect: float | None = None, duration_us: int | None = None
+) -> planning.Question:
+    return planning.Question(
         block_us=experiment.block_us,
         washout_us=experiment.washout_us,
+        effect=effect,
+        duration_us=duration_us,
         coin=experiment.coin,
         settles_within_us=experiment.settles_within_us,
     )
-    return planning.plan(counts.astype(np.float64), sums, row_us, question).pairs
 
 
 def _table(run: Run) -> Table:

@@ -13,8 +13,24 @@ from calibration.suites import (
     pool,
     power,
     rare_loss,
+    recorded,
     speed,
 )
 
-SUITES = (launch, halting, coverage, looks, power, peak, caches, loss, rare_loss, mishaps, pool, peer, speed)
+SUITES = (
+    launch,
+    halting,
+    coverage,
+    looks,
+    power,
+    peak,
+    caches,
+    loss,
+    rare_loss,
+    mishaps,
+    pool,
+    recorded,
+    peer,
+    speed,
+)
 CASES = [case for suite in SUITES for case in suite.CASES]
