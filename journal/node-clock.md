@@ -39,5 +39,8 @@ Pings for 2,400 batches, from one node on virtual time. The second row is the sa
 A backlog that is delivered after a reboot, or from a copy on another machine, cannot be checked. It is stored and counted, but excluded.
 A batch that meets its deadline is in the right block, but a freeze of under ten seconds can leave its times early by that much.
 Seed 1185 slewed a node by 54 ms and kept it from the servers for 28 s, by when the allowed drift had hidden the error. Three rows went
-into the first 55 ms of the next block, which had no washout. No round trip can find that, so the checker now allows for it.
+into the first 55 ms of the next block, which had no washout. We wrongly concluded that no round trip can find that, and widened the checker.
+The independent check showed that the next round trip measures the whole change, and that only our allowance for drift forgave it. With a freeze of 1.7 s
+and a cut of an hour, it had 57 rows included up to 697 ms after their block had ended. Drift now excuses no more than the batch's distance from an edge.
+That run then includes none of them, and doubts 250 rows of 35,850. The checker is as strict again as it first was.
 In the first seconds of a slew, rows can be dated half a second wrong, which may carry them over the end of the washout.

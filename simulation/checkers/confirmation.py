@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from simulation.evidence import Evidence, Served
 from simulation.rawlog import Stored
 from simulation.story import seconds
-from switchback.clock import Interval, drift_us
+from switchback.clock import Interval
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Stamp, Status, stamp_for
 
@@ -53,9 +53,6 @@ def _included_in_time(evidence: Evidence, stored: Stored) -> Iterator[str]:
                 ):
                     low_us, high_us = evidence.fleet_time(served.finished_us or 0)
                     error_us = served.client.clock_error_us or 0
-                    if served.client.clock_lied:  # A lie can hide in the errors of two fixes.
-                        waited_us = log.records[row.position].at_us - row.time_us
-                        error_us = 2 * (error_us + drift_us(waited_us))
                     if high_us + error_us < plan.start_us or low_us - error_us >= plan.end_us:
                         yield f"measurement {row.n} finished at {seconds(served.finished_us)}, not in {stamp}"
 

@@ -17,13 +17,14 @@ import msgspec
 from switchback.clock import DRIFT_PPM, SECOND_US, SLEW_PPM, Fix, Interval, drift_us, observe
 from switchback.node.stamper import to_next_edge_us
 from switchback.wire.batch import Batch
+from switchback.wire.limits import MAX_GUARD_US, guard_us_of
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Status
 
 TOLERANCE_US = 20_000
 """A smaller contradiction matters only near a block's edge. A new keeper of fleet time can cause one."""
-EDGE_US = SECOND_US
-"""What counts as near an edge: the longest guard window."""
+EDGE_US = MAX_GUARD_US
+"""What counts as near an edge."""
 ARRIVES_WITHIN_US = 10 * SECOND_US
 STEADY_AFTER_US = 4 * SECOND_US
 """A clock that has kept time for this long is no longer taken to be slewing."""
@@ -34,9 +35,13 @@ class Dating(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The oldest that the batch's stamps and times rest on."""
     deadline_us: int
     """Until when it may arrive unchecked. 0 if it is too near an edge for that."""
+    margin_us: int = 0
+    """How far its times can be off before an included measurement could be another block's."""
 
     def contradicted_by(self, later: Fix) -> bool:
-        return _gap_us(self.fix, later) > (TOLERANCE_US if self.deadline_us else 0)
+        """After a long wait the allowed drift could hide a freeze, so it excuses only the margin."""
+        beyond_drift = _gap_us(self.fix, later) > (TOLERANCE_US if self.deadline_us else 0)
+        return beyond_drift or _gap_us(self.fix, later, drift_ppm=0) > self.margin_us
 
 
 def dating_of(batch: Batch, fix: Fix, grants: Iterable[ExperimentGrant]) -> Dating | None:
@@ -53,7 +58,16 @@ def dating_of(batch: Batch, fix: Fix, grants: Iterable[ExperimentGrant]) -> Dati
     deadlines_us = [
         _deadline_us(by_name.get(name), first_us, last_us, fix) for name, first_us, last_us in claims
     ]
-    return Dating(fix, min(deadlines_us)) if deadlines_us else None
+    margins_us = [_margin_us(by_name.get(name), first_us, last_us) for name, first_us, last_us in claims]
+    return Dating(fix, min(deadlines_us), min(margins_us)) if claims else None
+
+
+def _margin_us(grant: ExperimentGrant | None, first_us: int, last_us: int) -> int:
+    if grant is None:
+        return 0
+    left_us = to_next_edge_us(grant, first_us)
+    from_start_us, to_end_us = grant.block_us - left_us, first_us + left_us - last_us
+    return min(max(from_start_us, TOLERANCE_US), max(to_end_us, guard_us_of(grant.block_us)))
 
 
 def _deadline_us(grant: ExperimentGrant | None, first_us: int, last_us: int, fix: Fix) -> int:
@@ -87,7 +101,7 @@ class FixKeeper:
         return fix
 
 
-def _gap_us(earlier: Fix, later: Fix) -> int:
+def _gap_us(earlier: Fix, later: Fix, drift_ppm: int = DRIFT_PPM) -> int:
     """How far apart they are, if the clock ran steadily between them. 0 if they agree."""
-    low_us, high_us = earlier._replace(drift_ppm=DRIFT_PPM).at(later.monotonic_us)
+    low_us, high_us = earlier._replace(drift_ppm=drift_ppm).at(later.monotonic_us)
     return max(0, low_us - later.then.high_us, later.then.low_us - high_us)

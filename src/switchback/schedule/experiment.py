@@ -14,6 +14,7 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.schedule.assignment import Coin, Design
 from switchback.schedule.plan import slice_edges_us
+from switchback.wire.limits import guard_us_of
 
 MINUTE_US = 60 * SECOND_US
 DEFAULT_LEASE_US = 15 * MINUTE_US
@@ -112,8 +113,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     @property
     def guard_us(self) -> int:
-        """The end of every block, where clock error may hide a flip. It is tallied as washout."""
-        return min(SECOND_US, self.block_us // 20)
+        return guard_us_of(self.block_us)
 
     @property
     def edges_us(self) -> list[int]:

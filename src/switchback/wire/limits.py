@@ -27,6 +27,7 @@ BATCH_INTERVAL_US = 1_000_000
 """A connected node sends a batch this often, with or without measurements."""
 RECONNECT_GRACE_US = 3_000_000
 """Once the network heals, a node must have said hello within this time: sealing waits no longer for it."""
+MAX_GUARD_US = 1_000_000
 
 NAME_PATTERN = r"\A[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}\Z"
 Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
@@ -38,6 +39,11 @@ StreamId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 Count = Annotated[int, Meta(ge=0, lt=1 << 53)]
 Instant = Annotated[int, Meta(ge=0, lt=1 << 53)]
 """Microseconds since 1970 UTC."""
+
+
+def guard_us_of(block_us: int) -> int:
+    """The end of every block, where clock error may hide a flip. It is tallied as washout."""
+    return min(MAX_GUARD_US, block_us // 20)
 
 
 def check_cluster_name(cluster: object) -> None:
