@@ -24,14 +24,14 @@ import switchback
 from switchback.deploy.install import Install
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Join, Open, Sealed, Step
+from switchback.log.chain import LogWriter
+from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.grants import Schedule
 from switchback.schedule.versions import History
-from switchback.server.catalog import CATALOG, EXPERIMENTS
-from switchback.storage.disks import DiskSegments
-from switchback.storage.folder import FolderDisk
-from switchback.storage.log import LogWriter
-from switchback.storage.sqlite import SqliteMeta
+from switchback.segments.replicated.disks import DiskSegments
+from switchback.segments.replicated.folder import FolderDisk
+from switchback.server.catalog.catalog import CATALOG, EXPERIMENTS
 from switchback.wire.batch import Rows, decode_batch, encode_batch
 from switchback.wire.stamp import Stamp, Status
 

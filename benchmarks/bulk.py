@@ -37,7 +37,7 @@ from main_job import COMMAND, EXPERIMENT
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.config import ClientConfig, load_config
-from switchback.node.tls import TlsConnection, open_tls
+from switchback.node.link.tls import TlsConnection, open_tls
 from switchback.wire.stamp import Status
 
 HOT_EVERY, HOT_TIMES = 500, 30

@@ -16,9 +16,9 @@ import msgspec
 import numpy as np
 
 from switchback.clock import SECOND_US, Fix, SystemClock
-from switchback.node.dialer import Opener
+from switchback.node.link.config import Surroundings
+from switchback.node.link.dialer import Opener
 from switchback.node.stamper import Knowledge, decide
-from switchback.node.surroundings import Surroundings
 from switchback.wire.batch import Batch, Group, pack_payload
 from switchback.wire.messages import Ack, Grant
 from switchback.wire.stamp import Stamp

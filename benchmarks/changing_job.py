@@ -24,7 +24,7 @@ from switchback.fleet.report import FleetReport, LostNode, Row, rows
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.supervisor import Fleet, Progress
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.server.reports.views import SealedBlock
+from switchback.server.results.views import SealedBlock
 
 NAME = "eviction"
 CONTROL = {"policy": "lru", "query_cost": 1.0, "fail_share": 0.0, "crashes_per_hour": 0.0}

@@ -21,12 +21,12 @@ from chdb.session import Session
 from switchback.deploy.install import Install
 from switchback.ledger.columns import runs_of, times_of, values_of
 from switchback.ledger.records import Deliver
-from switchback.storage.disks import DiskSegments
-from switchback.storage.etcd import EtcdMeta
-from switchback.storage.folder import FolderDisk
-from switchback.storage.https import HttpsTransport
-from switchback.storage.log import read_heads, read_since
-from switchback.storage.segments import Peer
+from switchback.log.chain import read_heads, read_since
+from switchback.metadata.etcd import EtcdMeta
+from switchback.segments.replicated.disks import DiskSegments
+from switchback.segments.replicated.folder import FolderDisk
+from switchback.segments.replicated.https import HttpsTransport
+from switchback.segments.store import Peer
 from switchback.wire.batch import decode_batch, unpack_payload
 
 BATCHES_AN_INSERT = 450

@@ -20,7 +20,7 @@ import psutil
 
 from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
-from switchback.storage.etcd import EtcdMeta
+from switchback.metadata.etcd import EtcdMeta
 from tests.deploy.etcd_tools import BareEtcd, call, encoded, write
 
 NAMES = ("s1", "s2", "s3")

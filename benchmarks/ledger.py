@@ -10,7 +10,7 @@ from blake3 import blake3
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Join, Open, Record
 from switchback.schedule.plan import BlockPlan
-from switchback.storage.heap import keep_freed_buffers
+from switchback.segments.replicated.heap import keep_freed_buffers
 from switchback.wire.batch import Rows, encode_batch
 from switchback.wire.stamp import Arm, Stamp, Status
 

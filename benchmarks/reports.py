@@ -28,16 +28,16 @@ from switchback.ledger.columns import Run
 from switchback.ledger.fold import Fold
 from switchback.ledger.seal import Member, Seal
 from switchback.ledger.tally import MetricTally
+from switchback.log.chain import HEADS, Head, Reports
+from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History
-from switchback.server.reports.blocks import block_page, sealed_story
-from switchback.server.reports.model import ReadModel
-from switchback.server.reports.panels import Panels
-from switchback.storage.log import HEADS, Head, Reports
-from switchback.storage.segments import Ref
-from switchback.storage.sqlite import SqliteMeta
+from switchback.segments.store import Ref
+from switchback.server.results.blocks import block_page, sealed_story
+from switchback.server.results.model import ReadModel
+from switchback.server.results.panels import Panels
 from switchback.wire.batch import TIME_BYTES, Group
 
 MINUTE_US = 60_000_000

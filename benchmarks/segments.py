@@ -21,14 +21,14 @@ import uvloop
 from aiohttp import web
 
 from switchback.deploy.certificates import issue, new_authority
-from switchback.server.api import base, peer
-from switchback.server.catalog import Catalog
+from switchback.segments.replicated.disks import DiskSegments
+from switchback.segments.replicated.folder import FolderDisk
+from switchback.segments.replicated.heap import keep_freed_buffers
+from switchback.segments.replicated.https import HttpsTransport
+from switchback.segments.store import Peer
+from switchback.server.catalog.catalog import Catalog
+from switchback.server.http import base, peer
 from switchback.server.settings import ServerSettings
-from switchback.storage.disks import DiskSegments
-from switchback.storage.folder import FolderDisk
-from switchback.storage.heap import keep_freed_buffers
-from switchback.storage.https import HttpsTransport
-from switchback.storage.segments import Peer
 
 PUTS_PER_S = 4
 SEGMENTS_PER_PUT = 13

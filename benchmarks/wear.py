@@ -27,15 +27,15 @@ from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Join, Leave, Open, Sealed, Step
+from switchback.log.chain import LogWriter, read_heads
+from switchback.metadata.etcd import EtcdMeta
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.grants import Schedule
 from switchback.schedule.versions import History
+from switchback.segments.replicated.https import HttpsTransport
+from switchback.segments.replicated.remote import RemoteSegments
+from switchback.segments.store import Peer
 from switchback.server.settings import ServerSettings
-from switchback.storage.etcd import EtcdMeta
-from switchback.storage.https import HttpsTransport
-from switchback.storage.log import LogWriter, read_heads
-from switchback.storage.remote import RemoteSegments
-from switchback.storage.segments import Peer
 from switchback.wire.batch import Rows, encode_batch
 from switchback.wire.stamp import Stamp, Status
 

@@ -26,7 +26,7 @@ esac
 works() {
     version=$("$1" $ask_version 2>/dev/null) || return 1
     case $version in *" v="[1-6].* | v[0-9].* | v1[0-9].*) return 1 ;; esac
-    # The releases that the launcher accepts: LEAST_PATCH in deploy/etcd.py.
+    # The releases that the launcher accepts: LEAST_PATCH in deploy/etcd/program.py.
     [ "$name" != etcd ] || echo "$version" |
         grep -Eq '^etcd Version: 3\.(4\.(2[2-9]|[3-9][0-9])|5\.([6-9]|[1-9][0-9])|[67]\.)' || return 1
     [ "$name" != node ] || [ -e "$(dirname "$(realpath "$1")")/npm" ] || command -v npm >/dev/null

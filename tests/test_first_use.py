@@ -8,10 +8,10 @@ import pytest
 from click.testing import CliRunner
 
 import switchback
-from simulation.loop import simulated
 from switchback.cli.main import main
 from switchback.config import CONFIG_VARIABLE
 from tests.node.world import World
+from verification.simulation.loop import simulated
 
 EVICTION = Path(__file__).parent / "schedule/eviction.toml"
 

@@ -14,15 +14,15 @@ from msgspec.structs import replace
 from switchback.ledger.caches import MAX_CACHES, OTHERS, Caches
 from switchback.ledger.records import Join, Leave, Open, Sealed, Step, Withdraw
 from switchback.ledger.seal import Doubt
+from switchback.log.chain import LogWriter
+from switchback.log.expiry import Expiry
+from switchback.log.retention import RETENTION, Era, Policy
+from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.grants import Schedule
-from switchback.server.refolder import Refolder
+from switchback.server.ingest.refolder import Refolder
 from switchback.server.scans.audit import audit
 from switchback.server.scans.events import Chunk
 from switchback.server.scans.export import export
-from switchback.storage.expiry import Expiry
-from switchback.storage.log import LogWriter
-from switchback.storage.retention import RETENTION, Era, Policy
-from switchback.storage.sqlite import SqliteMeta
 from switchback.wire.batch import decode_batch
 from switchback.wire.stamp import Arm
 from switchback.wire.vouch import CacheReport, CacheState, Vouch
@@ -126,7 +126,7 @@ async def test_a_silent_agent_leaves_the_rest_of_the_block_in_doubt(new_owner):
 
 
 async def test_a_block_in_doubt_whose_raw_data_has_expired_is_excluded_whole(new_owner, monkeypatch):
-    monkeypatch.setattr("switchback.server.refolder._RETRY_S", 0)
+    monkeypatch.setattr("switchback.server.ingest.refolder._RETRY_S", 0)
     owner = await new_owner()
     await owner.tick(12, agent("g"), owner.report("g", 12, (0, 12)))
     await owner.tick(20, *owner.apps(0))
@@ -218,7 +218,7 @@ def test_an_older_report_does_not_replace_what_a_cache_is_owed():
 
 
 async def test_a_block_waits_for_raw_data_that_cannot_be_read(new_owner, monkeypatch):
-    monkeypatch.setattr("switchback.server.refolder._RETRY_S", 0)
+    monkeypatch.setattr("switchback.server.ingest.refolder._RETRY_S", 0)
     owner = await new_owner()
     await owner.tick(20, agent("g"), *owner.apps(0), owner.report("g", 20, (3, 20)))
     owner.store.hidden = {owner.log.head.tail}

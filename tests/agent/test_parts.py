@@ -14,8 +14,8 @@ from switchback.agent.stream import AgentSpool
 from switchback.agent.tickets import Notary, Ticket
 from switchback.agent.witness import IN_FLIGHT_US, MAX_WAITING_LOOKUPS, Look, Witness
 from switchback.errors import InputError
-from switchback.node.cutlog import Origin
-from switchback.node.folder import DiskFolder
+from switchback.node.spool.folder import DiskFolder
+from switchback.node.spool.records import Origin
 from switchback.node.stamper import Choice, Decision
 from switchback.wire.stamp import Arm, Stamp, Status
 

@@ -3,12 +3,12 @@
 from msgspec.structs import replace
 
 from switchback.clock import Interval
+from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.changes import end_by_restore, halt
 from switchback.schedule.grants import Schedule
 from switchback.schedule.versions import decode_history
-from switchback.server.catalog import Catalog, restoration_puts
-from switchback.server.restoration import Restoration
-from switchback.storage.sqlite import SqliteMeta
+from switchback.server.catalog.catalog import Catalog, restoration_puts
+from switchback.server.catalog.restore_state import Restoration
 from tests.reports.logs import BLOCK_S, T0, S, history
 
 BLOCK_US = BLOCK_S * S

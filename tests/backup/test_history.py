@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from switchback.cli.client import Client
 from switchback.deploy.remote import fetch
-from switchback.storage import acts
-from switchback.storage.sqlite import SqliteMeta
+from switchback.metadata import audit_trail
+from switchback.metadata.sqlite import SqliteMeta
 from tests.fleet.test_live import create
 
 CRASH = """
@@ -71,14 +71,14 @@ def test_every_act_is_recorded_once_with_its_author(one_server, cli, tmp_path, m
 
 async def test_a_storm_of_marks_is_bounded_and_pushes_out_nothing_else(tmp_path):
     meta = SqliteMeta(tmp_path / "meta")
-    rare = acts.Act(1, "me", "retention", "", "off")
-    await meta.transact(put=acts.puts("install", [rare]))
-    marks = [acts.marking(at_us, "me", "cache-01", ["web"] * 5000, True) for at_us in range(2, 1302)]
+    rare = audit_trail.Act(1, "me", "retention", "", "off")
+    await meta.transact(put=audit_trail.puts("install", [rare]))
+    marks = [audit_trail.marking(at_us, "me", "cache-01", ["web"] * 5000, True) for at_us in range(2, 1302)]
     for at in range(0, len(marks), 100):
         await meta.transact(
-            put={k: v for m in marks[at : at + 100] for k, v in acts.puts("marks", [m]).items()}
+            put={k: v for m in marks[at : at + 100] for k, v in audit_trail.puts("marks", [m]).items()}
         )
-    await acts.trim(meta)
-    assert await acts.read_acts(meta) == [rare, *marks[-acts.KEPT_KEYS :]]
+    await audit_trail.trim(meta)
+    assert await audit_trail.read_acts(meta) == [rare, *marks[-audit_trail.KEPT_KEYS :]]
     assert marks[0].detail == "gone: web, web, web and 4,997 more"
     await meta.close()

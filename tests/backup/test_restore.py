@@ -17,7 +17,7 @@ from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.deploy.install import Install
 from switchback.errors import InputError, UnavailableError
-from switchback.server.reports.views import Story
+from switchback.server.results.views import Story
 from tests.fleet.test_live import create
 from tests.server.test_workers import until
 

@@ -6,7 +6,6 @@ import contextlib
 import msgspec
 import pytest
 
-from simulation.loop import simulated
 from switchback.backup.folder import BackupFolder
 from switchback.backup.restore import check
 from switchback.backup.save import save
@@ -14,10 +13,11 @@ from switchback.backup.segments import FolderSegments
 from switchback.backup.snapshots import expiry_of, heads_of
 from switchback.clock import SECOND_US
 from switchback.errors import FormatError, InputError, UnavailableError
+from switchback.log.chain import read_ledger, read_since
+from switchback.log.expiry import whole_since_us
 from switchback.server.backup_views import Snapshot
-from switchback.storage.expiry import whole_since_us
-from switchback.storage.log import read_ledger, read_since
 from tests.storage.test_retention import packs_on, retaining
+from verification.simulation.loop import simulated
 
 
 class Moment:
@@ -51,7 +51,7 @@ def moments():
             found.append(Moment(world, number))
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("switchback.storage.log.CHAPTER_SEGMENTS", 6)
+        patch.setattr("switchback.log.chain.CHAPTER_SEGMENTS", 6)
         live()
     return found
 

@@ -10,13 +10,13 @@ import msgspec
 import numpy as np
 import pytest
 
-import calibration
-from calibration import estimator, latency, layout, library
-from calibration.scoring import Answer, misleading, sound
-from calibration.seals import seals
-from calibration.suites import loss, peer
-from calibration.world import Run, World
 from tests.ledger.keys import bucket_keys
+from verification import calibration
+from verification.calibration import estimator, latency, layout, library
+from verification.calibration.scoring import Answer, misleading, sound
+from verification.calibration.seals import seals
+from verification.calibration.suites import loss, peer
+from verification.calibration.world import Run, World
 
 PACKAGE = Path(calibration.__file__).parent
 
@@ -119,7 +119,7 @@ def test_blocks_needed_follow_the_textbook_formula() -> None:
 def test_the_command_gives_the_same_figures_on_any_number_of_processes() -> None:
     def figures(jobs: int) -> list[dict[str, object]]:
         arguments = ["power/1c-60/30", "--seeds", "6", "--jobs", str(jobs), "--json"]
-        command = [sys.executable, "-m", "calibration", *arguments]
+        command = [sys.executable, "-m", "verification.calibration", *arguments]
         done = subprocess.run(command, cwd=PACKAGE.parent, capture_output=True, text=True)
         report = json.loads(done.stdout)
         assert done.returncode == bool(report["missed"])

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from calibration.harness import Case
-from calibration.library import Library
-from calibration.suites import caches, coverage, launch, looks, loss, peak, pool, power
+from verification.calibration.harness import Case
+from verification.calibration.library import Library
+from verification.calibration.suites import caches, coverage, launch, looks, loss, peak, pool, power
 
 STANDARD_ERRORS = 2.5
 

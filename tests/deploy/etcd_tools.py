@@ -11,7 +11,7 @@ from typing import Any
 
 from switchback.deploy import processes
 from switchback.deploy.bundle import Server
-from switchback.deploy.etcd import environment, find_etcd
+from switchback.deploy.etcd.program import environment, find_etcd
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.ports import free_ports

@@ -11,8 +11,8 @@ from switchback.deploy.bundle import Bundle
 from switchback.deploy.install import Install
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
-from switchback.server.membership import SERVERS
-from switchback.storage.etcd import EtcdMeta
+from switchback.metadata.etcd import EtcdMeta
+from switchback.server.placement.membership import SERVERS
 from tests.deploy.etcd_tools import call, read, write
 
 Cli = Callable[..., subprocess.CompletedProcess[str]]

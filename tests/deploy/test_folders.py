@@ -9,7 +9,7 @@ from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.launcher import MAX_LOG_BYTES, trim_log
 from switchback.errors import UnavailableError
-from switchback.storage.folder import FolderDisk
+from switchback.segments.replicated.folder import FolderDisk
 from tests.deploy.etcd_tools import waiting
 from tests.waiting import until
 

@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 
 from switchback.deploy import processes
+from switchback.deploy.etcd.wal import read_disk
 from switchback.deploy.install import Install
-from switchback.deploy.wal import read_disk
 from switchback.errors import UnavailableError
 from tests.deploy.etcd_tools import (
     BareEtcd,

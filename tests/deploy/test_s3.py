@@ -13,7 +13,7 @@ import switchback
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.deploy.install import Install
-from switchback.server import crew
+from switchback.server.placement import crew
 from tests.fleet.test_live import create, open_fleet
 from tests.server.test_workers import processes_of, serves_nodes, until
 from tests.storage.seaweed import SECRET, running

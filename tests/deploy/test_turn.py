@@ -5,9 +5,9 @@ from collections.abc import Iterator
 
 import pytest
 
-from switchback.deploy.turn import Report, obstacle
-from switchback.deploy.turn import Testimony as Said
-from switchback.deploy.wal import Disk
+from switchback.deploy.etcd.start_order import Report, obstacle
+from switchback.deploy.etcd.start_order import Testimony as Said
+from switchback.deploy.etcd.wal import Disk
 
 EMPTY, OLD, BEHIND, COMMITTED, AHEAD = None, (2, 5), (3, 8), (3, 9), (3, 10)
 Logs = dict[str, tuple[int, int] | None]

@@ -5,10 +5,10 @@ import aiohttp
 import pytest
 
 from switchback.deploy.bundle import Server
-from switchback.deploy.etcd import ETCD_VARIABLE, find_etcd
-from switchback.deploy.etcd_admin import EtcdAdmin
+from switchback.deploy.etcd.admin import EtcdAdmin
+from switchback.deploy.etcd.maintenance import Upkeep, differs
+from switchback.deploy.etcd.program import ETCD_VARIABLE, find_etcd
 from switchback.deploy.install import Install
-from switchback.deploy.upkeep import Upkeep, differs
 from switchback.errors import InputError, UnavailableError
 from tests.deploy.etcd_tools import BareEtcd, call, encoded, member_id, read, swap, write
 from tests.waiting import until

@@ -2,8 +2,8 @@
 
 import pytest
 
-from switchback.deploy.etcd import Etcd, find_etcd
-from switchback.deploy.wal import read_disk
+from switchback.deploy.etcd.program import Etcd, find_etcd
+from switchback.deploy.etcd.wal import read_disk
 from tests.deploy.etcd_tools import member_id, read, write
 from tests.waiting import until
 

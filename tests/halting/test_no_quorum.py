@@ -10,11 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 import switchback
-from simulation.loop import simulated
 from switchback.errors import NotFoundError, UnavailableError
-from switchback.server.crew import LEAST_VARIABLE
-from switchback.server.halt_disk import HaltDisk
-from switchback.server.halts import AskedHalt, Halts
+from switchback.server.halting.halt_store import HaltDisk
+from switchback.server.halting.halts import AskedHalt, Halts
+from switchback.server.placement.crew import LEAST_VARIABLE
 from switchback.server.settings import HALTS_FILE
 from switchback.wire.messages import Refuse
 from switchback.wire.stamp import Status
@@ -22,6 +21,7 @@ from tests.node.world import World as NodeWorld
 from tests.schedule.served import FIRST_TOKENS, TOKENS
 from tests.schedule.world import T0, S, World, experiment
 from tests.waiting import until
+from verification.simulation.loop import simulated
 
 CLUSTERS = [f"cache-{number}" for number in range(6)]
 FILE = """

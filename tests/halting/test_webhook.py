@@ -5,8 +5,8 @@ import pytest
 
 from switchback.errors import UnavailableError
 from switchback.schedule.versions import Trip
-from switchback.server import webhook
-from switchback.server.announcements import MAX_UNDELIVERED, Announced, Announcements
+from switchback.server.halting import webhook
+from switchback.server.halting.announcements import MAX_UNDELIVERED, Announced, Announcements
 from tests.halting.listener import listening
 from tests.schedule.world import T0, S, World, experiment
 

@@ -14,7 +14,7 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.config import CONFIG_VARIABLE, ClientConfig
 from switchback.deploy.certificates import issue, new_authority
-from switchback.node.nursery import SPOOL_VARIABLE
+from switchback.node.spool.orphans import SPOOL_VARIABLE
 from tests.node.servers import Platform, Session
 
 

@@ -9,8 +9,8 @@ import subprocess
 import pytest
 
 import switchback
-from switchback.node.page import Shape, Table, definition
-from switchback.node.slots import SLOT_BYTES, Slots, new_owner
+from switchback.node.spool.page import Shape, Table, definition
+from switchback.node.spool.slots import SLOT_BYTES, Slots, new_owner
 from switchback.wire.messages import Close
 from switchback.wire.stamp import Arm, Status
 from tests.node.processes import python, run

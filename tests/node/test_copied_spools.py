@@ -13,11 +13,11 @@ import msgspec
 import pytest
 
 import switchback
-from switchback.node import folder as folders
-from switchback.node import nursery, proof
-from switchback.node.cutlog import read_cuts
-from switchback.node.folder import DiskFolder
-from switchback.node.usage import Usage
+from switchback.node.spool import folder as folders
+from switchback.node.spool import orphans, proof
+from switchback.node.spool.folder import DiskFolder
+from switchback.node.spool.records import read_cuts
+from switchback.node.spool.usage import Usage
 from switchback.wire.messages import Close
 from tests.node.processes import run
 from tests.waiting import until
@@ -71,7 +71,7 @@ def test_a_spool_that_another_machine_may_be_using_is_only_read(platform, orphan
     stream.next_seq, stream.watermark_us, stream.rows = 0, 0, []
     pretend_another_boot(path, "other")
     monkeypatch.setattr(proof, "_LOCAL_FILE_SYSTEMS", set())
-    monkeypatch.setattr(nursery, "IN_USE_S", 1)
+    monkeypatch.setattr(orphans, "IN_USE_S", 1)
     before = files_of(path)
     with switchback.connect("cache-01"):
         until(lambda: len(platform.values()) == 10)
@@ -106,13 +106,13 @@ def test_a_spool_of_version_1_is_finished_in_the_boot_that_wrote_it(platform, or
 
 def test_a_spool_that_cannot_be_read_holds_up_no_other(platform, orphan, monkeypatch):
     stream, _ = orphan
-    real, calls = nursery.Orphan, []
+    real, calls = orphans.Orphan, []
 
     def fails_once(*arguments):
         calls.append(arguments)
         return real(*arguments) if len(calls) > 1 else [].pop()
 
-    monkeypatch.setattr(nursery, "Orphan", fails_once)
+    monkeypatch.setattr(orphans, "Orphan", fails_once)
     with switchback.connect("cache-01"):
         assert until(lambda: stream.close) == Close()
 
@@ -166,11 +166,11 @@ def test_all_the_spools_of_a_machine_share_one_bound(platform, spools):
 
 def test_a_recount_mends_the_usage_and_clears_folders_that_hold_nothing(tmp_path):
     root = tmp_path / "root"
-    kept, emptied = (nursery.new_folder(root / "a", digit * 32) for digit in "01")
+    kept, emptied = (orphans.new_folder(root / "a", digit * 32) for digit in "01")
     kept.append("cuts-0000000000", bytes(10_000))
     for folder in (kept, emptied):
         folder.release()
         os.utime(folder.path, (0, 0))
     Usage(root).add(1 << 30)
-    asyncio.run(nursery._recount(root))
+    asyncio.run(orphans._recount(root))
     assert (Usage(root).read_bytes(), list(root.glob("a/*"))) == (4 * 4096, [kept.path])

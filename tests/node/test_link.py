@@ -5,12 +5,12 @@ from collections import Counter
 
 import pytest
 
-from simulation.clocks import SimulatedClock
-from simulation.loop import simulated
 from switchback.clock import SECOND_US
 from switchback.wire import messages as wire
 from switchback.wire.limits import RECONNECT_GRACE_US
 from tests.node.world import World
+from verification.simulation.clocks import SimulatedClock
+from verification.simulation.loop import simulated
 
 
 @simulated

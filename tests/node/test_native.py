@@ -18,10 +18,10 @@ from hypothesis import strategies as st
 from switchback.clock import SystemClock
 from switchback.ledger.columns import runs_of, times_of, values_of
 from switchback.node._request import Appender, PinBase, Request
-from switchback.node.cutter import to_columns
-from switchback.node.page import Page, anonymous_memory
-from switchback.node.recorder import Recorder
 from switchback.node.request import Gate, Pin
+from switchback.node.spool.batching import to_columns
+from switchback.node.spool.page import Page, anonymous_memory
+from switchback.node.spool.recorder import Recorder
 from switchback.wire import _columns
 from switchback.wire.batch import Rows, decode_batch, encode_batch, unpack_payload
 from switchback.wire.stamp import Arm, Stamp, Status

@@ -117,7 +117,7 @@ def set_clock(install, tmp_path, monkeypatch):
     offset = tmp_path / "offset"
     offset.write_bytes(bytes(8))
     monkeypatch.setenv("SCENARIO_CLOCK_FILE", str(offset))
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2] / "scenarios" / "clock_shim"))
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2] / "verification/scenarios/clock_shim"))
     install.up(1)
 
     def set_clock(ahead_s):

@@ -15,7 +15,7 @@ import switchback
 from switchback.config import load_config
 from switchback.deploy.certificates import new_authority
 from switchback.errors import InputError
-from switchback.node.nursery import nursery_path
+from switchback.node.spool.orphans import nursery_path
 from tests.node.processes import run
 from tests.node.servers import TREATMENT
 from tests.waiting import until
@@ -192,7 +192,7 @@ def test_what_is_not_kept_is_logged_once(platform, caplog):
 
 
 def test_no_file_is_mapped_where_a_full_disk_would_kill_the_process(platform, spools, monkeypatch):
-    monkeypatch.setattr("switchback.node.folder.copies_on_write", lambda _: True)
+    monkeypatch.setattr("switchback.node.spool.folder.copies_on_write", lambda _: True)
     with switchback.connect("cache-01") as node:
         node.begin().record(n=1)
         assert node.flush(90)

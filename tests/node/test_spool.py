@@ -12,16 +12,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from simulation.loop import simulate, simulated
 from switchback.clock import SECOND_US
-from switchback.node import recorder
-from switchback.node.cutlog import NewerFormatError, read_cuts
-from switchback.node.folder import MemoryFolder
-from switchback.node.page import HEADER_BYTES, MAGIC, Page, Shape, Table, anonymous_memory, recover_page
+from switchback.node.spool import recorder
+from switchback.node.spool.folder import MemoryFolder
+from switchback.node.spool.page import HEADER_BYTES, MAGIC, Page, Shape, Table, anonymous_memory, recover_page
+from switchback.node.spool.records import NewerFormatError, read_cuts
 from switchback.wire import _columns
 from switchback.wire.limits import MAX_FRAME_BYTES, MAX_METRICS
 from switchback.wire.messages import Close, Send
 from tests.node.world import World
+from verification.simulation.loop import simulate, simulated
 
 
 class FaultyFolder(MemoryFolder):

@@ -7,14 +7,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from simulation.clocks import SimulatedClock
-from simulation.loop import simulated
 from switchback.clock import SECOND_US, Fix, Interval
 from switchback.node.stamper import Knowledge, decide
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.stamp import Arm, Stamp, Status
 from tests.node.servers import CONTROL, TREATMENT
 from tests.node.world import World
+from verification.simulation.clocks import SimulatedClock
+from verification.simulation.loop import simulated
 
 BLOCK_US = 10_000
 RUN = GrantedRun(1, 0, b"\1\1\0\1", (CONTROL, TREATMENT))

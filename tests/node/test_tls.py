@@ -8,7 +8,7 @@ import pytest
 from switchback.deploy.bundle import Server
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
-from switchback.node.tls import open_tls
+from switchback.node.link.tls import open_tls
 
 
 @pytest.mark.parametrize("ending", ["read", "abort"])

@@ -4,16 +4,16 @@ import asyncio
 from collections import deque
 from random import Random
 
-from simulation.clocks import SimulatedClock, true_us
-from switchback.node.adoption import Orphan
-from switchback.node.cutlog import Origin
-from switchback.node.folder import MemoryFolder
-from switchback.node.proof import Proof
+from switchback.node.link.config import Surroundings
 from switchback.node.request import Gate
-from switchback.node.spool import DEFAULT_SPOOL_BYTES, Spool
+from switchback.node.spool.adoption import Orphan
+from switchback.node.spool.folder import MemoryFolder
+from switchback.node.spool.proof import Proof
+from switchback.node.spool.records import Origin
+from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, Spool
 from switchback.node.stream import Stream
-from switchback.node.surroundings import Surroundings
 from tests.node.servers import Platform, Received, Session
+from verification.simulation.clocks import SimulatedClock, true_us
 
 ADDRESSES = ("a:1", "b:1", "c:1")
 

@@ -10,9 +10,9 @@ from pathlib import Path
 import msgspec
 
 import switchback
-import switchback.server.api
-from switchback.server.access import token_hash
-from switchback.storage.log import HEADS, decode_head
+import switchback.server.http
+from switchback.log.chain import HEADS, decode_head
+from switchback.server.catalog.credentials import token_hash
 from tests.agent.rig import Agent
 from tests.observe.asking import DescribedApi
 from tests.waiting import until
@@ -79,7 +79,7 @@ def test_the_server(one_server, tmp_path):
 def test_no_route_of_the_api_goes_undescribed():
     plain = [
         ast.unparse(node.args[0])
-        for file in Path(switchback.server.api.__file__).parent.glob("*.py")
+        for file in Path(switchback.server.http.__file__).parent.glob("*.py")
         for node in ast.walk(ast.parse(file.read_text()))
         if isinstance(node, ast.Call) and re.fullmatch(r"web\.(get|post|put|delete)", ast.unparse(node.func))
     ]

@@ -1,6 +1,6 @@
 import pytest
 
-from switchback.storage.sqlite import SqliteMeta
+from switchback.metadata.sqlite import SqliteMeta
 from tests.reports.logs import MemoryStore, Owner, following, history
 
 

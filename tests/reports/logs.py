@@ -11,14 +11,14 @@ from switchback.errors import UnavailableError
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Join, Open, Sealed, Step
 from switchback.ledger.seal import Seal
+from switchback.log.chain import LogWriter
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.grants import Schedule
 from switchback.schedule.versions import History
-from switchback.server.reports.blocks import block_page
-from switchback.server.reports.model import ReadModel
+from switchback.segments.store import Ref
+from switchback.server.results.blocks import block_page
+from switchback.server.results.model import ReadModel
 from switchback.server.scans.scan import Scan
-from switchback.storage.log import LogWriter
-from switchback.storage.segments import Ref
 from switchback.wire.batch import Rows, encode_batch
 from switchback.wire.stamp import Stamp, Status
 

@@ -19,8 +19,8 @@ import pytest
 import switchback
 from switchback.cli.client import Client
 from switchback.errors import InputError, NotFoundError
+from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.storage.sqlite import SqliteMeta
 from tests.reports.test_export import documented_check
 
 CLUSTERS = ["a", "b", "c"]

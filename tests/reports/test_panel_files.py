@@ -12,9 +12,9 @@ from switchback.analysis import panel as panel_module
 from switchback.analysis.panel import Panel
 from switchback.analysis.results import results
 from switchback.ledger.seal import Missing
-from switchback.server.reports import panels as reports_panels
-from switchback.server.reports.panels import Panels
-from switchback.storage.sqlite import SqliteMeta
+from switchback.metadata.sqlite import SqliteMeta
+from switchback.server.results import panels as reports_panels
+from switchback.server.results.panels import Panels
 from tests.reports.logs import Owner, following, history
 
 ADD = Panel.add

@@ -13,11 +13,11 @@ from switchback.analysis.panel import Panel
 from switchback.analysis.results import results
 from switchback.clock import Interval
 from switchback.errors import UnavailableError
-from switchback.server.reports import blocks as reports_blocks
-from switchback.server.reports import panels as reports_panels
-from switchback.server.reports.blocks import sealed_story
-from switchback.server.reports.panels import Panels
-from switchback.storage.sqlite import SqliteMeta
+from switchback.metadata.sqlite import SqliteMeta
+from switchback.server.results import blocks as reports_blocks
+from switchback.server.results import panels as reports_panels
+from switchback.server.results.blocks import sealed_story
+from switchback.server.results.panels import Panels
 from tests.reports.logs import T0, Owner, following, history, listed
 
 

@@ -8,15 +8,15 @@ from pathlib import Path
 
 import pytest
 
-from scenarios.large import reference
-from scenarios.large.plan import Plan
 from switchback.clock import Interval, observe
 from switchback.deploy.ports import free_ports
 from switchback.errors import InputError
 from switchback.fleet import layout
 from switchback.fleet.spec import expand_addresses
+from verification.scenarios.large import reference
+from verification.scenarios.large.plan import Plan
 
-COMMAND = [sys.executable, "-m", "scenarios.large"]
+COMMAND = [sys.executable, "-m", "verification.scenarios.large"]
 ROOT = Path(__file__).parents[2]
 
 

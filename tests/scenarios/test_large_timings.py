@@ -1,8 +1,8 @@
 """How the large run's report sorts what the machines saw."""
 
-from scenarios.large import records, timings
-from scenarios.large.gathered import Gathered
-from scenarios.large.plan import Plan
+from verification.scenarios.large import records, timings
+from verification.scenarios.large.gathered import Gathered
+from verification.scenarios.large.plan import Plan
 
 PLAN = Plan(
     start_us=10**15,

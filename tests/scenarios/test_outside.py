@@ -7,7 +7,7 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 
-COMMAND = [sys.executable, "-m", "scenarios"]
+COMMAND = [sys.executable, "-m", "verification.scenarios"]
 ROOT = Path(__file__).parents[2]
 EXPERIMENT = """
 name = "eviction"

@@ -2,8 +2,8 @@
 
 import pytest
 
-from scenarios import sandbox
-from scenarios.play import SCENARIOS
+from verification.scenarios import sandbox
+from verification.scenarios.play import SCENARIOS
 
 
 @pytest.mark.parametrize("name", SCENARIOS)

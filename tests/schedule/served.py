@@ -11,10 +11,10 @@ from aiohttp import web
 
 from switchback.config import ClientConfig
 from switchback.deploy import certificates
-from switchback.server.access import token_hash
-from switchback.server.api import base, credentials, experiments
-from switchback.server.halt_disk import HaltDisk
-from switchback.server.halts import Halts
+from switchback.server.catalog.credentials import token_hash
+from switchback.server.halting.halt_store import HaltDisk
+from switchback.server.halting.halts import Halts
+from switchback.server.http import base, credentials, experiments
 from tests.schedule.world import World
 
 TOKENS = {role: f"first-{role}" for role in ("node", "reader", "admin")}

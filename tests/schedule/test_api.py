@@ -7,8 +7,8 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
-from switchback.server.access import token_hash
-from switchback.server.api import base
+from switchback.server.catalog.credentials import token_hash
+from switchback.server.http import base
 from tests.schedule.served import FIRST_TOKENS, SERVER_TOKEN, TOKENS, application
 from tests.schedule.world import S, experiment
 

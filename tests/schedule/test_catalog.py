@@ -8,13 +8,13 @@ import msgspec
 import pytest
 
 from switchback.errors import FormatError, InputError, NotFoundError, UnavailableError
+from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.assignment import arms
 from switchback.schedule.changes import MAX_VERSIONS
 from switchback.schedule.experiment import Metric
 from switchback.schedule.grants import MAX_GRANT_BLOCKS
 from switchback.schedule.versions import History, decode_history
-from switchback.server.catalog import Catalog
-from switchback.storage.sqlite import SqliteMeta
+from switchback.server.catalog.catalog import Catalog
 from switchback.wire.limits import MAX_EXPERIMENTS
 from tests.schedule.world import T0, S, World, experiment
 

@@ -9,10 +9,10 @@ import msgspec
 
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import UnavailableError
+from switchback.metadata.store import Entry, Outcome
+from switchback.metadata.transaction import checked
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.server.catalog import Catalog
-from switchback.storage.meta import Entry, Outcome
-from switchback.storage.transaction import checked
+from switchback.server.catalog.catalog import Catalog
 
 S = SECOND_US
 T0 = 1_801_440_000 * S

@@ -6,13 +6,13 @@ from collections import deque
 
 import msgspec
 
-from simulation.clocks import true_us
-from simulation.loop import Process
-from simulation.servers import TOKEN
-from simulation.world import World
 from switchback.wire.batch import Rows, encode_batch
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 from switchback.wire.messages import PROTOCOL, Ack, Grant, Hello, Send
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import Process
+from verification.simulation.servers import TOKEN
+from verification.simulation.world import World
 
 CLUSTER = "cache-01"
 

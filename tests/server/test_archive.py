@@ -5,22 +5,22 @@ import struct
 
 import msgspec
 
-from simulation.loop import simulated
 from switchback.backup.reach import leaves
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Step
-from switchback.server import limits
-from switchback.storage import archive, log
-from switchback.storage.expiry import Expiry
+from switchback.log import archive, chain
+from switchback.log.expiry import Expiry
+from switchback.server.ingest import limits
 from switchback.wire.messages import Ack, Close, Closed
 from tests.server.clients import CLUSTER, RawClient, started
+from verification.simulation.loop import simulated
 
 
 @simulated
 async def test_a_stream_that_left_long_ago_resumes_at_its_mark_under_a_new_owner(monkeypatch):
     monkeypatch.setattr(limits, "ARCHIVE_MARKS", 3)
     monkeypatch.setattr(archive, "PAGE_MARKS", 2)
-    monkeypatch.setattr(log, "CHAPTER_SEGMENTS", 2)
+    monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 2)
     world = await started()
     machine = world.install.machines["s1"]
     marks = {world.random.randbytes(16).hex(): 0 for _ in range(12)}
@@ -45,7 +45,7 @@ async def test_a_stream_that_left_long_ago_resumes_at_its_mark_under_a_new_owner
 async def test_the_marks_of_a_log_of_format_1_move_to_the_archive_and_a_backup_reaches_them(monkeypatch):
     monkeypatch.setattr(limits, "ARCHIVE_MARKS", 1)
     monkeypatch.setattr(archive, "PAGE_MARKS", 2)
-    monkeypatch.setattr(log, "CHAPTER_SEGMENTS", 2)
+    monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 2)
     world = await started()
     server = world.install.machines["s1"].server
     streams = sorted(world.random.randbytes(16).hex() for _ in range(20))
@@ -60,7 +60,7 @@ async def test_the_marks_of_a_log_of_format_1_move_to_the_archive_and_a_backup_r
     retired, tail = await put([1, older, [volume(streams[:4], 7)]], [1, CLUSTER, 1, None, Step(0, 0, [])])
     state, chapter = await put(Ledger.empty(CLUSTER).state, [1, None, [tail], 0])
     head = msgspec.msgpack.encode([1, 1, "s1", tail, [state, chapter, retired], None])
-    await server.process.spawn(server.meta.transact(put={log.HEADS + CLUSTER: head}))
+    await server.process.spawn(server.meta.transact(put={chain.HEADS + CLUSTER: head}))
     world.node(CLUSTER)
     await asyncio.sleep(10)
     writer, ledger = server.core.placement.shards[CLUSTER].held
@@ -71,7 +71,7 @@ async def test_the_marks_of_a_log_of_format_1_move_to_the_archive_and_a_backup_r
             return self.setdefault(ref, await server.store.get(ref))
 
     backup, root = Backup(), ledger.state.archived_marks
-    async for _ in leaves(backup, writer.head, log.Head(), Expiry()):
+    async for _ in leaves(backup, writer.head, chain.Head(), Expiry()):
         pass
     reached = len(backup)
     marks = await archive.find_marks(backup, root, streams)

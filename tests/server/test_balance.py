@@ -6,11 +6,11 @@ from random import Random
 
 import pytest
 
-from simulation.loop import simulated
-from switchback.server import balance
-from switchback.server.balance import heir, offers
-from switchback.server.membership import Beat, Holding
+from switchback.server.placement import balance
+from switchback.server.placement.balance import heir, offers
+from switchback.server.placement.membership import Beat, Holding
 from tests.server.clients import CLUSTER, started
+from verification.simulation.loop import simulated
 
 CLUSTERS = [f"cache-{n:02}" for n in range(1, 301)]
 

@@ -6,16 +6,17 @@ from zlib import crc32
 import msgspec
 import pytest
 
-from simulation.clocks import true_us
-from simulation.loop import simulated
 from switchback.clock import SECOND_US
 from switchback.ledger import roster
 from switchback.ledger.ledger import Ledger
-from switchback.server import intake, limits, shard
-from switchback.storage import log, pack
+from switchback.log import chain
+from switchback.segments import pack
+from switchback.server.ingest import limits, shard, step
 from switchback.wire.batch import Dropped, encode_batch
 from switchback.wire.messages import Ack, Close, Closed, Grant, Refuse, Send
 from tests.server.clients import CLUSTER, RawClient, seals, started
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
 
 HOUR_US = 3600 * SECOND_US
 
@@ -104,7 +105,7 @@ async def test_blocks_that_one_node_held_up_seal_in_steps_and_hold_back_the_othe
 @simulated
 async def test_a_checkpoint_and_a_seal_may_be_larger_than_a_segment(monkeypatch):
     monkeypatch.setattr(pack, "MAX_SEGMENT_BYTES", 3000)
-    monkeypatch.setattr(log, "CHAPTER_SEGMENTS", 4)
+    monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 4)
     world = await started()
     clients = [await RawClient.join(world, node="n" * 128) for _ in range(30)]
     await create(world, missing_after_us=20 * SECOND_US)
@@ -178,7 +179,7 @@ async def test_a_node_is_awaited_for_as_long_as_missing_after_says():
 
 @simulated
 async def test_a_full_roster_counts_the_streams_that_closed_in_order(monkeypatch):
-    for module in intake, shard:
+    for module in step, shard:
         monkeypatch.setattr(module, "MAX_STREAMS", 5)
     world = await started()
     await create(world, block_us=60 * SECOND_US, blocks=2)

@@ -3,7 +3,7 @@
 import pytest
 
 from switchback.clock import SECOND_US
-from switchback.server.demand import SAMPLE_EVERY_US, Demand
+from switchback.server.placement.demand import SAMPLE_EVERY_US, Demand
 
 STREAM_BYTES_PER_S = 50_000
 

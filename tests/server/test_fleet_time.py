@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from simulation.clocks import true_us
-from simulation.loop import simulated
-from simulation.world import World
 from switchback.clock import SECOND_US
 from tests.server.clients import started
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
+from verification.simulation.world import World
 
 NAMES = ("s1", "s2", "s3")
 

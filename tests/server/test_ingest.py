@@ -6,14 +6,12 @@ import msgspec
 import pytest
 import zstandard
 
-from simulation.clocks import true_us
-from simulation.loop import simulated
-from simulation.world import World
 from switchback.clock import SECOND_US
-from switchback.server import door, intake, placement
-from switchback.server.access import Credential, token_hash
-from switchback.server.shard import Shard
-from switchback.storage.log import LogWriter
+from switchback.log.chain import LogWriter
+from switchback.server.catalog.credentials import Credential, token_hash
+from switchback.server.ingest import admission, step
+from switchback.server.ingest.shard import Shard
+from switchback.server.placement import placement
 from switchback.wire import limits
 from switchback.wire.batch import Batch, Group
 from switchback.wire.messages import (
@@ -31,6 +29,9 @@ from switchback.wire.messages import (
 )
 from switchback.wire.stamp import Arm, Stamp, Status
 from tests.server.clients import CLUSTER, RawClient, seals, started
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
+from verification.simulation.world import World
 
 
 async def refusal(client, code):
@@ -256,7 +257,7 @@ async def test_silent_connections_are_closed():
 
 @simulated
 async def test_streams_clusters_and_strangers_are_limited(monkeypatch):
-    for module, name in (intake, "MAX_STREAMS"), (placement, "MAX_SHARDS"), (door, "MAX_STRANGERS"):
+    for module, name in (step, "MAX_STREAMS"), (placement, "MAX_SHARDS"), (admission, "MAX_STRANGERS"):
         monkeypatch.setattr(module, name, 2)
     world = await started()
     first, _, _ = [await RawClient.join(world, cluster=name) for name in (CLUSTER, CLUSTER, "cache-02")]

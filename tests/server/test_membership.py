@@ -2,9 +2,9 @@
 
 import asyncio
 
-from simulation import meta
-from simulation.loop import simulated
 from tests.server.clients import started
+from verification.simulation import meta
+from verification.simulation.loop import simulated
 
 
 @simulated

@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from simulation.clocks import true_us
-from simulation.loop import simulated
 from switchback.clock import SECOND_US
-from switchback.server import balance
+from switchback.server.placement import balance
 from tests.server.clients import seals, started
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
 
 CLUSTERS = [f"cache-{n:02}" for n in range(1, 10)]
 

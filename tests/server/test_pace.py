@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from switchback.ledger.ledger import LAPSE_US, LULL_US
-from switchback.server.pace import CROWD, cycle_us
+from switchback.server.ingest.pace import CROWD, cycle_us
 
 SENDERS = st.sampled_from([0, CROWD])
 

@@ -2,10 +2,10 @@
 
 import asyncio
 
-from simulation.loop import simulated
-from switchback.server.relay import LASTS_S
+from switchback.server.placement.relay import LASTS_S
 from switchback.wire.messages import Ack, Ping, Pong, Redirect, Refuse, Welcome
 from tests.server.clients import CLUSTER, RawClient, started
+from verification.simulation.loop import simulated
 
 
 async def owner_and_others():

@@ -9,16 +9,16 @@ import msgspec
 import pytest
 import zstandard
 
-from simulation.clocks import true_us
-from simulation.loop import simulated
 from switchback.clock import SECOND_US
-from switchback.server import limits, pace
-from switchback.server.credit import BASE_BYTES, MOST_BYTES, POOL_BYTES, Credit
+from switchback.server.ingest import limits, pace
+from switchback.server.ingest.flow_control import BASE_BYTES, MOST_BYTES, POOL_BYTES, Credit
 from switchback.wire.batch import Batch, Dropped, Group
 from switchback.wire.frames import encode_frame
 from switchback.wire.messages import Ack, Close, Ping, Send
 from switchback.wire.stamp import Arm, Stamp, Status
 from tests.server.clients import CLUSTER, RawClient, seals, started
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
 
 
 def test_credit_doubles_up_to_an_equal_share_of_the_pool():

@@ -13,8 +13,8 @@ from switchback.config import TLS_NAME
 from switchback.deploy.bundle import Server
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
-from switchback.server import switchboard
-from switchback.server.switchboard import Switchboard
+from switchback.server.ingest import listener
+from switchback.server.ingest.listener import Switchboard
 
 
 class Echo(asyncio.Protocol):
@@ -118,10 +118,8 @@ async def test_callers_who_gave_up_in_the_queue_cost_no_handshake(dial):
 
 async def test_the_loop_turns_between_slices_of_a_stampede(dial, monkeypatch):
     ticks = iter(range(10**9))  # Each look at the clock takes a fifth of a slice.
-    clock = SimpleNamespace(
-        perf_counter=lambda: next(ticks) * switchboard._HANDSHAKES_S / 5, thread_time=float
-    )
-    monkeypatch.setattr(switchboard, "time", clock)
+    clock = SimpleNamespace(perf_counter=lambda: next(ticks) * listener._HANDSHAKES_S / 5, thread_time=float)
+    monkeypatch.setattr(listener, "time", clock)
     callers = [socket.create_connection(("127.0.0.1", dial.port)) for _ in range(100)]
     turns = 0
     while dial.made.qsize() < len(callers):
@@ -135,7 +133,7 @@ async def test_the_loop_turns_between_slices_of_a_stampede(dial, monkeypatch):
 
 
 async def test_a_caller_that_vanishes_as_it_is_accepted_does_not_close_the_port(dial, monkeypatch):
-    caller, has_hung_up = socket.create_connection(("127.0.0.1", dial.port)), switchboard._has_hung_up
+    caller, has_hung_up = socket.create_connection(("127.0.0.1", dial.port)), listener._has_hung_up
 
     def just_after_the_check(plain):
         monkeypatch.undo()
@@ -146,7 +144,7 @@ async def test_a_caller_that_vanishes_as_it_is_accepted_does_not_close_the_port(
         time.sleep(0.05)
         return answer
 
-    monkeypatch.setattr(switchboard, "_has_hung_up", just_after_the_check)
+    monkeypatch.setattr(listener, "_has_hung_up", just_after_the_check)
     while caller.fileno() >= 0:
         await asyncio.sleep(0.01)
     reader, writer, _ = await dial()

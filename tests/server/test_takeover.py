@@ -5,11 +5,11 @@ from collections import Counter
 
 import pytest
 
-from simulation import meta
-from simulation.loop import simulated
-from switchback.storage import log
+from switchback.log import chain
 from switchback.wire.messages import Ack, Ping, Pong, Redirect, Refuse, Welcome
 from tests.server.clients import CLUSTER, RawClient, started
+from verification.simulation import meta
+from verification.simulation.loop import simulated
 
 
 async def joined(seed=1):
@@ -81,7 +81,7 @@ async def test_after_a_restart_of_all_the_first_to_be_ready_leaves_shards_for_th
 
 @simulated
 async def test_a_tail_is_read_whole_and_in_order_in_few_round_trips(monkeypatch):
-    monkeypatch.setattr(log, "CHAPTER_SEGMENTS", 50)
+    monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 50)
     world = await started()
     server = world.install.machines["s1"].server
     client = await RawClient.join(world)
@@ -100,8 +100,8 @@ async def test_a_tail_is_read_whole_and_in_order_in_few_round_trips(monkeypatch)
     loop = asyncio.get_running_loop()
     for head in heads:
         began_s = loop.time()
-        refs = [ref for ref, _ in await log.read_tail(SlowStore(), head)]
-        assert loop.time() - began_s < 2 * log.STRETCH_SEGMENTS + 2
-        stop = head.checkpoint and (await log.read_chapter(server.store, head.checkpoint)).segments[-1]
-        before = [(await log.read_segment(server.store, ref)).previous for ref in refs]
+        refs = [ref for ref, _ in await chain.read_tail(SlowStore(), head)]
+        assert loop.time() - began_s < 2 * chain.STRETCH_SEGMENTS + 2
+        stop = head.checkpoint and (await chain.read_chapter(server.store, head.checkpoint)).segments[-1]
+        before = [(await chain.read_segment(server.store, ref)).previous for ref in refs]
         assert [*before, head.tail] == [stop, *refs]

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 import switchback
 from switchback.cli.client import Client
-from switchback.server import crew
-from switchback.server.crew import GROW_AFTER_S, SHRINK_AFTER_S, UNEXPLAINED_AFTER_S, Sizer
+from switchback.server.placement import crew
+from switchback.server.placement.crew import GROW_AFTER_S, SHRINK_AFTER_S, UNEXPLAINED_AFTER_S, Sizer
 
 
 def settled(sizer, processes, busy_cores, seconds, demand_cores=0.0):

@@ -2,10 +2,10 @@
 
 import pytest
 
-from simulation import scenario
-from simulation.long_storm import SMALL_LIMITS
-from simulation.scenario import run_seed
-from switchback.server import limits
+from switchback.server.ingest import limits
+from verification.simulation import scenario
+from verification.simulation.long_storm import SMALL_LIMITS
+from verification.simulation.scenario import run_seed
 
 
 @pytest.mark.parametrize("seed", range(1, 13))

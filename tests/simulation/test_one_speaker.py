@@ -4,15 +4,15 @@ import asyncio
 
 import pytest
 
-from simulation import checkers
-from simulation.clocks import true_us
-from simulation.loop import simulated
-from simulation.rawlog import Stored
 from switchback.clock import SECOND_US
 from switchback.wire.messages import Ping, Send
 from switchback.wire.stamp import Status
 from tests.node.world import World as StandInWorld
 from tests.server.clients import started
+from verification.simulation import checkers
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
+from verification.simulation.rawlog import Stored
 
 
 async def running(block_s, blocks=4, **options):

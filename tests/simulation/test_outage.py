@@ -2,11 +2,11 @@
 
 import pytest
 
-from simulation.loop import simulate
-from simulation.outage import CUT_OFF, KINDS, SPARED, outage
 from switchback.clock import SECOND_US
 from switchback.ledger import ledger
 from switchback.wire.limits import RECONNECT_GRACE_US
+from verification.simulation.loop import simulate
+from verification.simulation.outage import CUT_OFF, KINDS, SPARED, outage
 
 SHORT = [(159, 0.7, 5), (125, 1.2, 3), (62, 1.7, 1), (128, 1.7, 3), (113, 2.3, 3)]
 """Outages too short to be noticed used to get no grace, and these left a node out."""

@@ -3,20 +3,22 @@
 import msgspec
 import pytest
 
-from simulation.scenario import run_seed
 from switchback.ledger import ledger, roster
-from switchback.node import adoption, cutter, dating, link, spool, stamper, stream
+from switchback.node import dating, stamper, stream
+from switchback.node.link import session
+from switchback.node.spool import adoption, batching, spool
 from switchback.schedule import changes
-from switchback.server import committer, intake
-from switchback.storage import repair, writer
+from switchback.segments.replicated import repair, writer
+from switchback.server.ingest import commit_loop, step
 from switchback.wire.stamp import Status
+from verification.simulation.scenario import run_seed
 
 replace = msgspec.structs.replace
 
 
 def a_cut_uses_its_latest_stamps(patch):
     def to_columns(*arguments):
-        groups = cutter.to_columns(*arguments)
+        groups = batching.to_columns(*arguments)
         return [rows._replace(stamps=groups[-1].stamps) for rows in groups]
 
     patch(spool, "to_columns", to_columns)
@@ -32,13 +34,13 @@ def a_lease_never_ends(patch):
 
 
 def a_stale_grant_is_believed(patch):
-    on_grant = link._Session._on_grant
+    on_grant = session._Session._on_grant
 
     def forgetful(self, grant, now_us):
         self._link.grant = None
         on_grant(self, grant, now_us)
 
-    patch(link._Session, "_on_grant", forgetful)
+    patch(session._Session, "_on_grant", forgetful)
 
 
 def a_node_guesses_within_its_clock_error(patch):
@@ -54,22 +56,22 @@ def a_node_guesses_within_its_clock_error(patch):
 
 
 def a_duplicate_is_taken(patch):
-    deliver = intake.Intake._deliver
+    deliver = step.Intake._deliver
 
     def forgetful(self, connection, send, owed):
         progress = owed.mark
         next_seq, checksum = progress.next_seq, progress.checksum
-        progress.next_seq = min(next_seq, intake.decode_batch(send.batch).seq)
+        progress.next_seq = min(next_seq, step.decode_batch(send.batch).seq)
         cost_bytes = deliver(self, connection, replace(send, follows=None), owed)
         if progress.next_seq <= next_seq:
             progress.next_seq, progress.checksum = next_seq, checksum
         return cost_bytes
 
-    patch(intake.Intake, "_deliver", forgetful)
+    patch(step.Intake, "_deliver", forgetful)
 
 
 def nodes_are_answered_before_the_commit(patch):
-    store = committer.Committer._store
+    store = commit_loop.Committer._store
 
     async def hasty(self, writes, era):
         for proposal, _ in writes:
@@ -78,7 +80,7 @@ def nodes_are_answered_before_the_commit(patch):
             )
         return await store(self, writes, era)
 
-    patch(committer.Committer, "_store", hasty)
+    patch(commit_loop.Committer, "_store", hasty)
 
 
 def one_sync_is_enough(patch):
@@ -87,7 +89,7 @@ def one_sync_is_enough(patch):
 
 
 def a_former_owner_is_not_fenced(patch):
-    move = committer.Committer._move_heads
+    move = commit_loop.Committer._move_heads
 
     async def unfenced(self, heads, *guards):
         outcome = await self._insist(lambda: self._meta.transact(read=[p.log.key for p in heads]))
@@ -95,7 +97,7 @@ def a_former_owner_is_not_fenced(patch):
             proposal.log.revision = outcome.revision_of(proposal.log.key)
         await move(self, heads, *guards)
 
-    patch(committer.Committer, "_move_heads", unfenced)
+    patch(commit_loop.Committer, "_move_heads", unfenced)
 
 
 def an_edit_reaches_granted_blocks(patch):

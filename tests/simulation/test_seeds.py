@@ -8,15 +8,15 @@ from pathlib import Path
 
 import pytest
 
-from simulation.scenario import run_seed
-from simulation.servers import STEPS
+from verification.simulation.scenario import run_seed
+from verification.simulation.servers import STEPS
 
 SEEDS, GROUP = 400, 10
 
 
 def command(*arguments, **environment):
     return subprocess.run(
-        [sys.executable, "-m", "simulation", *arguments],
+        [sys.executable, "-m", "verification.simulation", *arguments],
         cwd=Path(__file__).parents[2],
         env={**os.environ, **environment},
         capture_output=True,
@@ -37,7 +37,9 @@ def test_a_crash_at_every_step(step):
     crashes = 0
     for seed in range(1, 30):
         result = run_seed(seed, crash_at=step)
-        assert result.failures == {}, f"python -m simulation --seeds {seed} --crash-at {step} --trace"
+        assert result.failures == {}, (
+            f"python -m verification.simulation --seeds {seed} --crash-at {step} --trace"
+        )
         if (crashes := crashes + result.counts[f"crash@{step}"] + result.counts[f"power_loss@{step}"]) >= 4:
             return
     pytest.fail(f"only {crashes} crashes at {step}")

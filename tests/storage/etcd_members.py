@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from switchback.deploy.etcd import environment, find_etcd
+from switchback.deploy.etcd.program import environment, find_etcd
 from switchback.deploy.ports import free_ports
 from tests.storage.tls import Tls
 

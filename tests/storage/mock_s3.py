@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from aiohttp import web
 
-from switchback.storage.bucket import Bucket, parse_bucket
+from switchback.segments.bucket import Bucket, parse_bucket
 
 KEYS = {"AWS_ACCESS_KEY_ID": "made-up-id", "AWS_SECRET_ACCESS_KEY": "made-up-secret"}
 PAGE = 1000

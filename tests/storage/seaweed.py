@@ -15,8 +15,8 @@ from obstore.store import S3Store
 from switchback.deploy.certificates import issue, new_authority
 from switchback.deploy.ports import free_ports
 from switchback.errors import InputError
-from switchback.storage.bucket import Bucket, parse_bucket
-from switchback.storage.s3 import check_bucket
+from switchback.segments.bucket import Bucket, parse_bucket
+from switchback.segments.s3 import check_bucket
 
 BUCKET = "segments"
 KEY_ID, SECRET = "made-up-id", "made-up-secret"

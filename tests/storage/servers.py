@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 from pathlib import Path
 
-from switchback.server.api import base, peer
+from switchback.segments.replicated.disks import DiskSegments
+from switchback.segments.replicated.folder import FolderDisk
+from switchback.segments.replicated.https import HttpsTransport
+from switchback.segments.store import Peer
+from switchback.server.http import base, peer
 from switchback.service import listener
-from switchback.storage.disks import DiskSegments
-from switchback.storage.folder import FolderDisk
-from switchback.storage.https import HttpsTransport
-from switchback.storage.segments import Peer
 from tests.schedule.world import World
 from tests.storage.tls import Tls
 

@@ -6,10 +6,10 @@ from collections import Counter
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
-from simulation.disk import SimulatedDisk
 from switchback.errors import UnavailableError
-from switchback.storage.disks import DiskSegments
-from switchback.storage.segments import Peer, Ref
+from switchback.segments.replicated.disks import DiskSegments
+from switchback.segments.store import Peer, Ref
+from verification.simulation.disk import SimulatedDisk
 
 T = TypeVar("T")
 

@@ -3,8 +3,8 @@ import asyncio
 import pytest
 
 from switchback.errors import UnavailableError
-from switchback.storage.carpool import Carpool
-from switchback.storage.sqlite import SqliteMeta
+from switchback.metadata.coalescer import Carpool
+from switchback.metadata.sqlite import SqliteMeta
 
 
 class Counting(SqliteMeta):

@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from simulation.loop import simulated
 from switchback.errors import UnavailableError
-from switchback.storage.errands import LINGER_S, Errands
+from switchback.segments.replicated.detached_calls import LINGER_S, Errands
+from verification.simulation.loop import simulated
 
 
 class Calls:

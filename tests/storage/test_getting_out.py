@@ -4,13 +4,13 @@ import asyncio
 
 import pytest
 
-from simulation.clocks import true_us
-from simulation.loop import simulated
 from switchback.clock import SECOND_US, Interval
-from switchback.storage import retention
-from switchback.storage.retention import Era, Policy, Retention
+from switchback.log import retention
+from switchback.log.retention import Era, Policy, Retention
 from tests.server.clients import CLUSTER, RawClient, seals, started
 from tests.storage.test_retention import KEEP_US, keep_house, keeper_of, policy_of, replay, retaining
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
 
 HOUR_US = 3600 * SECOND_US
 
@@ -111,7 +111,7 @@ async def test_on_a_full_disk_a_node_on_the_roster_gets_its_grant_and_no_acknowl
 
 @simulated
 async def test_a_block_that_waits_for_a_dead_node_holds_back_nothing(monkeypatch):
-    monkeypatch.setattr("switchback.storage.log.CHAPTER_SEGMENTS", 6)
+    monkeypatch.setattr("switchback.log.chain.CHAPTER_SEGMENTS", 6)
     world = await retaining()
     world.node("other"), world.node(CLUSTER)
     await world.until("an owner", lambda: world.install.owner(CLUSTER), 10)

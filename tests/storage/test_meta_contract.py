@@ -6,9 +6,9 @@ import uuid
 
 import pytest
 
-from switchback.storage import etcd, sqlite
-from switchback.storage.meta import MAX_OPERATIONS, Entry
-from switchback.storage.transaction import MAX_TRANSACTION_BYTES
+from switchback.metadata import etcd, sqlite
+from switchback.metadata.store import MAX_OPERATIONS, Entry
+from switchback.metadata.transaction import MAX_TRANSACTION_BYTES
 from tests.storage.etcd_members import Members
 from tests.storage.waiting import once_available
 

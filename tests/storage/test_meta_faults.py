@@ -14,9 +14,9 @@ import pytest
 from aiohttp import web
 
 from switchback.errors import InputError, UnavailableError
-from switchback.storage import etcd
-from switchback.storage.etcd import EtcdMeta
-from switchback.storage.sqlite import SqliteMeta
+from switchback.metadata import etcd
+from switchback.metadata.etcd import EtcdMeta
+from switchback.metadata.sqlite import SqliteMeta
 from tests.storage.etcd_members import Members
 from tests.storage.tls import Tls
 from tests.storage.waiting import once_available
@@ -24,7 +24,7 @@ from tests.waiting import strike
 
 COUNT_FOR_EVER = """
 import asyncio, itertools, sys
-from switchback.storage.sqlite import SqliteMeta
+from switchback.metadata.sqlite import SqliteMeta
 
 async def main():
     meta = SqliteMeta(sys.argv[1])

@@ -8,12 +8,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from simulation.disk import SimulatedDisk
-from simulation.loop import simulate, simulated
 from switchback import spans
 from switchback.errors import FormatError
-from switchback.storage import index, pack
-from switchback.storage.transport import Copy
+from switchback.segments import pack
+from switchback.segments.replicated import index
+from switchback.segments.replicated.transport import Copy
+from verification.simulation.disk import SimulatedDisk
+from verification.simulation.loop import simulate, simulated
 
 PACK = "raw-" + "0" * 32
 OTHER_FRAME = pack.encode(PACK, 1 << 20, [b"made for another place"])[0]

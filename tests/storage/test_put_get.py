@@ -4,11 +4,12 @@ import asyncio
 
 import pytest
 
-from simulation.loop import simulated
 from switchback.errors import FormatError, UnavailableError
-from switchback.storage import pack, writer
-from switchback.storage.segments import Ref
+from switchback.segments import pack
+from switchback.segments.replicated import writer
+from switchback.segments.store import Ref
 from tests.storage.simulated import Install
+from verification.simulation.loop import simulated
 
 
 async def seconds(work) -> float:

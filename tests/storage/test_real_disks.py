@@ -13,11 +13,12 @@ import pytest
 
 from switchback.config import TLS_NAME
 from switchback.errors import UnavailableError
-from switchback.server.api import peer
+from switchback.segments import pack
+from switchback.segments.replicated import repair
+from switchback.segments.replicated.folder import FolderDisk
+from switchback.segments.replicated.https import CHANNEL_FROM_BYTES, ROOT, HttpsTransport
+from switchback.server.http import peer
 from switchback.service import listener
-from switchback.storage import pack, repair
-from switchback.storage.folder import FolderDisk
-from switchback.storage.https import CHANNEL_FROM_BYTES, ROOT, HttpsTransport
 from tests.storage.servers import TOKEN, Servers
 from tests.storage.waiting import once_available, until
 

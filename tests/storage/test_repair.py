@@ -4,10 +4,11 @@ import asyncio
 
 import pytest
 
-from simulation.loop import simulated
 from switchback.errors import UnavailableError
-from switchback.storage import index, local, pack, repair, survey, writer
+from switchback.segments import pack
+from switchback.segments.replicated import index, inventory, local, repair, writer
 from tests.storage.simulated import Install
+from verification.simulation.loop import simulated
 
 
 @pytest.fixture(autouse=True)
@@ -113,7 +114,7 @@ async def test_a_removed_servers_share_moves_to_the_rest_and_a_restart_moves_not
     install = Install("abcde")
     await fill(install, "abcde", 30)
     install.kill("e")
-    await asyncio.sleep(survey.ABSENCE_S - 10)
+    await asyncio.sleep(inventory.ABSENCE_S - 10)
     install.start("e")
     await asyncio.sleep(30)
     install.remove("a")
@@ -128,7 +129,7 @@ async def test_a_long_absence_is_made_up_for_by_servers_that_have_room():
     await fill(install, "abcde", 30)
     install.kill("e")
     install.disks["d"].others_bytes = 1 << 30
-    await asyncio.sleep(survey.ABSENCE_S + 20)
+    await asyncio.sleep(inventory.ABSENCE_S + 20)
     assert all(len(install.holders(ref).replace("e", "")) >= 3 for ref, _ in install.acknowledged)
     assert install.reports_whole()
 

@@ -6,17 +6,18 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from simulation.clocks import true_us
-from simulation.loop import simulated
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import UnavailableError
-from switchback.storage import pack, retention
-from switchback.storage.expiry import Expiry
-from switchback.storage.log import HEADS, LogWriter, decode_head, read_heads, read_since
-from switchback.storage.retention import RETENTION, Era, Policy, Retention
-from switchback.storage.transaction import checked
+from switchback.log import retention
+from switchback.log.chain import HEADS, LogWriter, decode_head, read_heads, read_since
+from switchback.log.expiry import Expiry
+from switchback.log.retention import RETENTION, Era, Policy, Retention
+from switchback.metadata.transaction import checked
+from switchback.segments import pack
 from tests.server.clients import seals, started
 from tests.storage.simulated import Install
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
 
 KEEP_US = 16 * SECOND_US
 
@@ -72,7 +73,7 @@ async def test_with_retention_off_nothing_is_written_or_deleted():
 @simulated
 async def test_through_crashes_and_pauses_a_shard_keeps_what_it_needs(seed, monkeypatch):
     """Cluster `idle` stops early, and `slow` has blocks that are far longer than the retention."""
-    monkeypatch.setattr("switchback.storage.log.CHAPTER_SEGMENTS", 6)
+    monkeypatch.setattr("switchback.log.chain.CHAPTER_SEGMENTS", 6)
     world = await retaining(seed)
     machines, random = list(world.install.machines.values()), world.random
     shapes = {"idle": (2, 2), "busy": (2, 80), "slow": (40, 2)}
@@ -113,7 +114,7 @@ async def test_through_crashes_and_pauses_a_shard_keeps_what_it_needs(seed, monk
 
 @simulated
 async def test_a_block_after_a_long_idleness_can_be_replayed_for_the_whole_retention(monkeypatch):
-    monkeypatch.setattr("switchback.storage.log.CHAPTER_SEGMENTS", 3)
+    monkeypatch.setattr("switchback.log.chain.CHAPTER_SEGMENTS", 3)
     world = await retaining()
     assert await world.users.write("create", world.experiment("first", ["a"], blocks=2))
     await asyncio.sleep(60)

@@ -6,10 +6,10 @@ import pytest
 from aiohttp import web
 
 from switchback.errors import InputError, UnavailableError
-from switchback.storage import s3
-from switchback.storage.bucket import parse_bucket
-from switchback.storage.expiry import Expiry
-from switchback.storage.s3 import S3Segments, check_bucket
+from switchback.log.expiry import Expiry
+from switchback.segments import s3
+from switchback.segments.bucket import parse_bucket
+from switchback.segments.s3 import S3Segments, check_bucket
 from tests.storage.mock_s3 import KEYS, MockS3, error
 from tests.storage.waiting import until
 

@@ -10,10 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.errors import FormatError, InputError, UnavailableError
-from switchback.storage import pack, s3
-from switchback.storage.bucket import parse_bucket
-from switchback.storage.expiry import Expiry
-from switchback.storage.s3 import S3Segments, check_bucket, key_of
+from switchback.log.expiry import Expiry
+from switchback.segments import pack, s3
+from switchback.segments.bucket import parse_bucket
+from switchback.segments.s3 import S3Segments, check_bucket, key_of
 from tests.storage.seaweed import SECRET, running
 from tests.storage.servers import Servers
 from tests.waiting import strike

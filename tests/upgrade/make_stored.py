@@ -17,7 +17,7 @@ import switchback
 from switchback.cli.client import Client
 from switchback.deploy.install import Install
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.server.access import token_hash
+from switchback.server.catalog.credentials import token_hash
 
 TOKEN = "not-a-secret"
 SECOND_US = 1_000_000

@@ -13,7 +13,7 @@ from switchback.cli.client import Client
 from switchback.deploy.bundle import Server
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.ports import free_ports
-from switchback.server.reports.views import Story
+from switchback.server.results.views import Story
 from tests.server.test_workers import until
 from tests.upgrade.make_stored import TOKEN
 

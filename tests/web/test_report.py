@@ -11,10 +11,10 @@ from switchback.ledger.seal import Doubt, Missing
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History
-from switchback.server.reports.blocks import detail, summarize
-from switchback.server.reports.fleet import fleet_view
-from switchback.server.reports.owners import SelfReport
-from switchback.server.reports.views import LateStream, ServerStatus, Story
+from switchback.server.results.blocks import detail, summarize
+from switchback.server.results.fleet import fleet_view
+from switchback.server.results.owners import SelfReport
+from switchback.server.results.views import LateStream, ServerStatus, Story
 from switchback.web import render
 from switchback.web.overview import Cell, findings, overview
 from switchback.web.views import Overview

@@ -12,7 +12,7 @@ import msgspec
 from switchback.agent.debt import Debt
 from switchback.durable import write_secret
 from switchback.errors import InputError
-from switchback.node.folder import make_private
+from switchback.node.spool.folder import make_private
 
 _KEY_BYTES = 32
 

@@ -11,7 +11,7 @@ from switchback.agent.stream import open_stream, surroundings_of
 from switchback.agent.witness import Testimony
 from switchback.config import ClientConfig
 from switchback.errors import NotFoundError, UnavailableError
-from switchback.node.folder import MemoryFolder
+from switchback.node.spool.folder import MemoryFolder
 from switchback.wire.vouch import CacheReport, CacheState
 
 TIMEOUT_S = 10.0

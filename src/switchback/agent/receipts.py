@@ -14,7 +14,7 @@ from typing import Literal
 
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
-from switchback.node.cutlog import read_cuts
+from switchback.node.spool.records import read_cuts
 
 KEPT_US = 2 * 3600 * SECOND_US
 _FORMAT = 1

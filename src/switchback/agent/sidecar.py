@@ -31,9 +31,9 @@ from switchback.agent.witness import Witness
 from switchback.clock import SECOND_US
 from switchback.config import ClientConfig
 from switchback.errors import InputError, UnavailableError
-from switchback.node.folder import DiskFolder
 from switchback.node.halt_file import HaltFile
-from switchback.node.nursery import adopt_orphans, boot_id, new_folder, nursery_path
+from switchback.node.spool.folder import DiskFolder
+from switchback.node.spool.orphans import adopt_orphans, boot_id, new_folder, nursery_path
 from switchback.service.listener import MAX_CONNECTIONS, bind, serving
 from switchback.wire.addresses import address_of
 

@@ -13,15 +13,15 @@ from switchback.agent.witness import Testimony
 from switchback.clock import Fix, Interval, SystemClock
 from switchback.config import ClientConfig
 from switchback.errors import InputError
-from switchback.node import tls
-from switchback.node.cutlog import Origin, SpooledBatch
-from switchback.node.cutter import split
-from switchback.node.folder import Folder
 from switchback.node.halt_file import halted
-from switchback.node.nursery import boot_id
-from switchback.node.spool import BATCH_BYTES, Spool
+from switchback.node.link import tls
+from switchback.node.link.config import Surroundings
+from switchback.node.spool.batching import split
+from switchback.node.spool.folder import Folder
+from switchback.node.spool.orphans import boot_id
+from switchback.node.spool.records import Origin, SpooledBatch
+from switchback.node.spool.spool import BATCH_BYTES, Spool
 from switchback.node.stamper import Knowledge
-from switchback.node.surroundings import Surroundings
 from switchback.wire.batch import Rows, decode_batch, encode_batch
 from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.vouch import CacheState

@@ -19,10 +19,10 @@ from blake3 import blake3
 
 from switchback.durable import make_folder, sync, write_secret
 from switchback.errors import FormatError, InputError
+from switchback.segments import pack as packs
+from switchback.segments.replicated.transport import PackName
+from switchback.segments.store import Ref
 from switchback.server.backup_views import Snapshot
-from switchback.storage import pack as packs
-from switchback.storage.segments import Ref
-from switchback.storage.transport import PackName
 
 FORMAT = 1
 MANIFEST = "backup.json"

@@ -3,9 +3,8 @@
 from collections.abc import AsyncIterator
 
 from switchback.ledger.records import AnswersArchived, MarksArchived
-from switchback.storage.archive import read_every_page
-from switchback.storage.expiry import Expiry
-from switchback.storage.log import (
+from switchback.log.archive import read_every_page
+from switchback.log.chain import (
     Head,
     read_chapter,
     read_ledger,
@@ -14,7 +13,8 @@ from switchback.storage.log import (
     retired_volumes,
     state_refs,
 )
-from switchback.storage.segments import Ref, SegmentStore
+from switchback.log.expiry import Expiry
+from switchback.segments.store import Ref, SegmentStore
 
 
 async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -> AsyncIterator[list[Ref]]:

@@ -28,18 +28,18 @@ from switchback.errors import FormatError, InputError, UnavailableError
 from switchback.ledger import lost
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Step
+from switchback.log.chain import HEADS, Head, LogWriter, decode_head
+from switchback.log.parts import put_whole
+from switchback.log.retention import RETENTION
+from switchback.metadata import audit_trail
+from switchback.metadata.store import MAX_OPERATIONS, Outcome
+from switchback.metadata.transaction import MAX_TRANSACTION_BYTES
 from switchback.schedule.changes import end_by_restore
 from switchback.schedule.durations import format_instant
 from switchback.schedule.versions import History, decode_history
-from switchback.server.catalog import CATALOG, CREDENTIALS, EXPERIMENTS, restoration_puts
-from switchback.server.restoration import RESTORE, Restoration, restoration_in
-from switchback.storage import acts
-from switchback.storage.bucket import Bucket
-from switchback.storage.log import HEADS, Head, LogWriter, decode_head
-from switchback.storage.meta import MAX_OPERATIONS, Outcome
-from switchback.storage.parts import put_whole
-from switchback.storage.retention import RETENTION
-from switchback.storage.transaction import MAX_TRANSACTION_BYTES
+from switchback.segments.bucket import Bucket
+from switchback.server.catalog.catalog import CATALOG, CREDENTIALS, EXPERIMENTS, restoration_puts
+from switchback.server.catalog.restore_state import RESTORE, Restoration, restoration_in
 
 OWNER = "(restore)"
 _NEVER = "A restore never replaces a history, so nothing was changed. Restore into a new or emptied install."
@@ -119,16 +119,20 @@ async def _restore(
             progress(f"Copying {sum(backup.packs.values()) / 1e6:,.0f} MB.")
             await target.take_packs(folder, backup.packs)
             histories, heads = await _new_epoch(target, FolderSegments(folder), backup, state.at_us)
-            put = under(snapshot, CREDENTIALS) | under(snapshot, acts.ACTS) | under(snapshot, EXPERIMENTS)
+            put = (
+                under(snapshot, CREDENTIALS)
+                | under(snapshot, audit_trail.ACTS)
+                | under(snapshot, EXPERIMENTS)
+            )
             put |= {EXPERIMENTS + history.name: history.encode() for history in histories}
             put |= {HEADS + cluster: msgspec.msgpack.encode(head) for cluster, head in heads.items()}
             _check_empty(await target.transact(read=[HEADS]))  # A node may have got in just before step 2.
             for some in _transactions(put):
                 await target.transact(expect=guard, put=some)
-            act = acts.Act(
+            act = audit_trail.Act(
                 state.at_us, by, "restore", backup.id, f"from the backup of {format_instant(snapshot.at_us)}"
             )
-            last = restoration_puts(replace(state, done=True)) | acts.puts("install", [act])
+            last = restoration_puts(replace(state, done=True)) | audit_trail.puts("install", [act])
             outcome = await target.transact(
                 expect=guard, put=last | under(snapshot, RETENTION), read=[RESTORE]
             )

@@ -16,7 +16,7 @@ from switchback.backup.snapshots import expiry_of, heads_of, under
 from switchback.errors import FormatError, InputError, UnavailableError
 from switchback.schedule.versions import decode_history
 from switchback.server.backup_views import Snapshot
-from switchback.server.catalog import EXPERIMENTS
+from switchback.server.catalog.catalog import EXPERIMENTS
 
 MAX_STARTS = 20
 

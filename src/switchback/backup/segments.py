@@ -8,9 +8,9 @@ from switchback.backup.folder import BackupFolder
 from switchback.backup.reach import leaves
 from switchback.backup.snapshots import expiry_of, heads_of
 from switchback.errors import FormatError
+from switchback.log.chain import Head
+from switchback.segments.store import Ref, Shelf
 from switchback.server.backup_views import MAX_REFS, Snapshot
-from switchback.storage.log import Head
-from switchback.storage.segments import Ref, Shelf
 
 T = TypeVar("T")
 Fetch = Callable[[Sequence[Ref]], Awaitable[bytes]]

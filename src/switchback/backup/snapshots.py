@@ -1,10 +1,10 @@
 """Reading the parts of a snapshot of the metadata."""
 
+from switchback.log.chain import HEADS, Head, decode_head
+from switchback.log.expiry import Expiry
+from switchback.log.retention import Policy, policy_in
+from switchback.metadata.store import Entry, Outcome
 from switchback.server.backup_views import Snapshot
-from switchback.storage.expiry import Expiry
-from switchback.storage.log import HEADS, Head, decode_head
-from switchback.storage.meta import Entry, Outcome
-from switchback.storage.retention import Policy, policy_in
 
 
 def under(snapshot: Snapshot, prefix: str) -> dict[str, bytes]:

@@ -10,8 +10,8 @@ import msgspec
 from switchback.backup.segments import Fetch
 from switchback.config import TLS_NAME, ClientConfig
 from switchback.errors import UnavailableError
+from switchback.segments.store import Ref
 from switchback.server.backup_views import Wanted
-from switchback.storage.segments import Ref
 
 ROUNDS = 3
 """Of all the servers, for one request."""

@@ -11,18 +11,18 @@ from switchback.backup.folder import BackupFolder
 from switchback.backup.segments import each
 from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
-from switchback.server.api.time import ask_time
+from switchback.metadata.store import Outcome
+from switchback.metadata.transaction import checked
+from switchback.segments import pack as packs
+from switchback.segments.replicated.https import HttpsTransport
+from switchback.segments.replicated.remote import RemoteSegments
+from switchback.segments.replicated.writer import COPIES, affinity
+from switchback.segments.store import Peer, Ref, Shelf
+from switchback.server.http.time import ask_time
 from switchback.server.process import open_bucket
-from switchback.storage import pack as packs
-from switchback.storage.https import HttpsTransport
-from switchback.storage.meta import Outcome
-from switchback.storage.remote import RemoteSegments
-from switchback.storage.segments import Peer, Ref, Shelf
-from switchback.storage.transaction import checked
-from switchback.storage.writer import COPIES, affinity
 
 if TYPE_CHECKING:
-    from switchback.storage.s3 import S3Segments
+    from switchback.segments.s3 import S3Segments
 
 T = TypeVar("T")
 

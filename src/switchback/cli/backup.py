@@ -19,8 +19,8 @@ from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.errors import InputError
 from switchback.schedule.durations import format_second
+from switchback.segments.bucket import Bucket
 from switchback.server.backup_views import Snapshot
-from switchback.storage.bucket import Bucket
 
 
 @click.command()

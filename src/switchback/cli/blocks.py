@@ -11,7 +11,7 @@ from switchback.clock import SECOND_US
 from switchback.errors import InputError, NotFoundError
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.views import Summary
-from switchback.server.reports.views import (
+from switchback.server.results.views import (
     BlockPage,
     Marked,
     MarkRequest,

@@ -14,7 +14,14 @@ from switchback.cli.output import json_option, note, print_json, print_table, sa
 from switchback.config import ClientConfig
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule.durations import format_duration, format_second, parse_duration_us
-from switchback.server.access import DEFAULT_GRACE_US, ID_DIGITS, CredentialView, Role, new_token, token_hash
+from switchback.server.catalog.credentials import (
+    DEFAULT_GRACE_US,
+    ID_DIGITS,
+    CredentialView,
+    Role,
+    new_token,
+    token_hash,
+)
 
 out_option = click.option(
     "--out",

@@ -15,7 +15,7 @@ from switchback.deploy.install import Install
 from switchback.deploy.machines import make_bundles, parse_server
 from switchback.deploy.processes import launcher_command
 from switchback.errors import InputError
-from switchback.storage.bucket import Bucket, parse_bucket
+from switchback.segments.bucket import Bucket, parse_bucket
 
 s3_option = click.option(
     "--s3",

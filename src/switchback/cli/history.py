@@ -4,8 +4,8 @@ import click
 
 from switchback.cli.client import Client, segment
 from switchback.cli.output import json_option, print_json, print_table, say
+from switchback.metadata.audit_trail import Event
 from switchback.schedule.durations import format_second
-from switchback.storage.acts import Event
 
 
 @click.command()

@@ -7,8 +7,9 @@ import click
 from switchback.cli.options import FOLDER, install_folder
 from switchback.cli.output import clean, note, say
 from switchback.clock import SECOND_US
-from switchback.deploy import readiness, recovery, removal, rotation
+from switchback.deploy import readiness, removal, rotation
 from switchback.deploy.bundle import Bundle
+from switchback.deploy.etcd import recovery
 from switchback.deploy.install import Install
 from switchback.schedule.durations import parse_duration_us
 

@@ -11,7 +11,7 @@ from switchback.cli.output import json_option, print_json, print_table, say
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import LocalServer, etcd_waits, local_servers
 from switchback.errors import UnavailableError
-from switchback.server.reports.views import ServerStatus, Status
+from switchback.server.results.views import ServerStatus, Status
 
 ANSWER_TIMEOUT_S = 4
 PATIENCE_S = 1

@@ -9,8 +9,8 @@ from typing import TypeVar
 import msgspec
 
 from switchback.errors import InputError
+from switchback.segments.bucket import Bucket
 from switchback.server.settings import ServerSettings
-from switchback.storage.bucket import Bucket
 from switchback.wire.addresses import address_of
 
 AWAIT_RESTORE = "await-restore"

@@ -21,12 +21,12 @@ from switchback.deploy import processes
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.claims import claim
-from switchback.deploy.etcd_admin import EtcdAdmin
-from switchback.deploy.guard import POLL_S, SETTLED_S, Guard
+from switchback.deploy.etcd.admin import EtcdAdmin
+from switchback.deploy.etcd.guard import POLL_S, SETTLED_S, Guard
+from switchback.deploy.etcd.maintenance import Upkeep
+from switchback.deploy.etcd.vacancy import Vacancies
 from switchback.deploy.ports import check_free
 from switchback.deploy.state import State
-from switchback.deploy.upkeep import Upkeep
-from switchback.deploy.vacancy import Vacancies
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
 from switchback.server.settings import HALTS_FILE, STANDBY_VARIABLE

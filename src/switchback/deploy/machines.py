@@ -8,7 +8,7 @@ from switchback.deploy.certificates import is_ip
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest, check_count
 from switchback.errors import InputError
-from switchback.storage.bucket import Bucket
+from switchback.segments.bucket import Bucket
 
 DEFAULT_PORT = 7400
 _SERVER = re.compile(

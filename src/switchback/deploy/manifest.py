@@ -13,8 +13,8 @@ from switchback.deploy.bundle import Bundle, Machine, Server
 from switchback.deploy.certificates import Identity, issue, new_authority
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError
-from switchback.server.access import new_token, token_hash
-from switchback.storage.bucket import Bucket
+from switchback.segments.bucket import Bucket
+from switchback.server.catalog.credentials import new_token, token_hash
 from switchback.wire.addresses import address_of
 
 MAX_SERVERS = 64
@@ -72,7 +72,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
                 f"This install keeps its segments {f'in {self.s3.url}' if self.s3 else 'on its disks'}, "
                 "and that cannot change. Leave out --s3, or make a new install."
             )
-        from switchback.storage.s3 import check_bucket  # needs the `s3` extra
+        from switchback.segments.s3 import check_bucket  # needs the `s3` extra
 
         check_bucket(bucket, self.id)
         return replace(self, s3=bucket)

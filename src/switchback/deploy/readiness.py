@@ -9,11 +9,11 @@ from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.install import Install
 from switchback.deploy.remote import not_ready
 from switchback.errors import UnavailableError
+from switchback.segments.replicated.https import HttpsTransport
+from switchback.segments.replicated.inventory import Survey
+from switchback.segments.replicated.writer import COPIES
+from switchback.segments.store import Peer
 from switchback.spans import Spans
-from switchback.storage.https import HttpsTransport
-from switchback.storage.segments import Peer
-from switchback.storage.survey import Survey
-from switchback.storage.writer import COPIES
 
 SURVEY_S = 0.5
 Progress = Callable[[str], None]

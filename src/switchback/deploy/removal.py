@@ -8,14 +8,14 @@ import aiohttp
 from msgspec.structs import replace
 
 from switchback.deploy.bundle import Bundle, Server
-from switchback.deploy.etcd_admin import EtcdAdmin
+from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.readiness import SURVEY_S, Progress, await_copies
 from switchback.deploy.remote import launcher_state, require_ready
 from switchback.errors import InputError, UnavailableError
-from switchback.server.membership import SERVERS
-from switchback.storage.etcd import EtcdMeta
+from switchback.metadata.etcd import EtcdMeta
+from switchback.server.placement.membership import SERVERS
 
 
 def remove(install: Install, name: str, progress: Progress) -> Manifest:

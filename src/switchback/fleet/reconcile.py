@@ -11,7 +11,7 @@ import msgspec
 
 from switchback.fleet.report import LostNode, Row
 from switchback.fleet.tally import LATENCY_UNITS_PER_MS
-from switchback.server.reports.views import SealedBlock
+from switchback.server.results.views import SealedBlock
 
 RowsByBlock = defaultdict[tuple[str, int], list[Row]]
 

@@ -4,8 +4,8 @@ import logging
 from collections.abc import Iterable
 
 from switchback.clock import SECOND_US
-from switchback.node.link import Link
-from switchback.node.recorder import Recorder
+from switchback.node.link.session import Link
+from switchback.node.spool.recorder import Recorder
 
 FIRST_CONTACT_US = 10 * SECOND_US
 MAX_NAMES = 1024

@@ -10,11 +10,11 @@ from collections.abc import Callable
 
 from switchback.clock import SECOND_US, Clock
 from switchback.node import unpatched
-from switchback.node.page import Shape, Writer, definition
 from switchback.node.parent import Board
-from switchback.node.recorder import RowSink
 from switchback.node.request import Gate, Pin
-from switchback.node.slots import ROOM_BYTES, Slots, new_owner
+from switchback.node.spool.page import Shape, Writer, definition
+from switchback.node.spool.recorder import RowSink
+from switchback.node.spool.slots import ROOM_BYTES, Slots, new_owner
 from switchback.node.stamper import Knowledge, decide
 
 REREAD_US = 100_000

@@ -26,7 +26,7 @@ from switchback.node import _process
 POLITE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 DEADLINE_S = 3
 """A signal takes effect after this long even if the streams have not closed, as when C code keeps the GIL."""
-_LOCKING_MODULES = ("switchback.node.recorder", "switchback.node.child")
+_LOCKING_MODULES = ("switchback.node.spool.recorder", "switchback.node.child")
 
 
 class ExitWatch:

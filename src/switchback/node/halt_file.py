@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from switchback.node.nursery import spool_root
+from switchback.node.spool.orphans import spool_root
 from switchback.wire.messages import ExperimentGrant
 
 MACHINE_PATH = Path("/etc/switchback/halt")

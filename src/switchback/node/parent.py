@@ -15,11 +15,11 @@ from zlib import crc32
 import msgspec
 
 from switchback.clock import SECOND_US, Clock, Fix
-from switchback.node.backlog import Entry
-from switchback.node.folder import DiskFolder
-from switchback.node.page import Table
-from switchback.node.slots import MAX_SLOTS, SLOT_BYTES, SLOTS_NAME, Slots
-from switchback.node.spool import Spool
+from switchback.node.spool.backlog import Entry
+from switchback.node.spool.folder import DiskFolder
+from switchback.node.spool.page import Table
+from switchback.node.spool.slots import MAX_SLOTS, SLOT_BYTES, SLOTS_NAME, Slots
+from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, Knowledge
 from switchback.wire.messages import ExperimentGrant
 

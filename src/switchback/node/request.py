@@ -14,8 +14,8 @@ import msgspec
 from switchback.clock import MONOTONIC_CLOCK_ID, Clock, SystemClock
 from switchback.errors import FormatError
 from switchback.node._request import GateBase, PinBase, Request
-from switchback.node.page import Shape
-from switchback.node.recorder import RowSink
+from switchback.node.spool.page import Shape
+from switchback.node.spool.recorder import RowSink
 from switchback.node.stamper import Decision, Settings
 from switchback.wire.frames import decode
 from switchback.wire.stamp import Stamp, Status, mixed_unless, stamp_for

@@ -12,18 +12,18 @@ from typing import Any, Literal, NamedTuple
 
 from switchback.clock import Clock
 from switchback.config import ClientConfig
-from switchback.node.cutlog import Origin
-from switchback.node.dialer import Connection
-from switchback.node.folder import DiskFolder
 from switchback.node.halt_file import HaltFile
-from switchback.node.nursery import boot_id, finish_orphans, new_folder
+from switchback.node.link.config import Surroundings
+from switchback.node.link.dialer import Connection
 from switchback.node.process import process
 from switchback.node.request import Gate
 from switchback.node.restores import RestoreNotices
 from switchback.node.runtime import CallbackThread, OnFlip, Runtime
-from switchback.node.spool import Spool
+from switchback.node.spool.folder import DiskFolder
+from switchback.node.spool.orphans import boot_id, finish_orphans, new_folder
+from switchback.node.spool.records import Origin
+from switchback.node.spool.spool import Spool
 from switchback.node.stream import Stream
-from switchback.node.surroundings import Surroundings
 
 _log = logging.getLogger("switchback")
 

@@ -20,12 +20,13 @@ from random import Random
 from typing import Any, TypeVar
 
 from switchback.config import ClientConfig
-from switchback.node import tls, unpatched
-from switchback.node.folder import DiskFolder
+from switchback.node import unpatched
 from switchback.node.green_log import GreenLog
-from switchback.node.nursery import adopt_orphans
+from switchback.node.link import tls
+from switchback.node.link.config import Surroundings
+from switchback.node.spool.folder import DiskFolder
+from switchback.node.spool.orphans import adopt_orphans
 from switchback.node.stamper import Settings
-from switchback.node.surroundings import Surroundings
 
 T = TypeVar("T")
 

@@ -15,13 +15,13 @@ from switchback.config import ClientConfig, load_config
 from switchback.errors import InputError
 from switchback.node._request import PinBase
 from switchback.node.child import Child
-from switchback.node.nursery import nursery_path
 from switchback.node.process import EXIT_TIMEOUT_S, is_forked_worker, process
-from switchback.node.recorder import RowSink
 from switchback.node.request import Gate
 from switchback.node.running import NodeOptions, RunningStream
 from switchback.node.runtime import OnFlip
-from switchback.node.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES
+from switchback.node.spool.orphans import nursery_path
+from switchback.node.spool.recorder import RowSink
+from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES
 from switchback.node.stream import Stats
 from switchback.wire.limits import check_cluster_name, check_label
 

@@ -14,17 +14,17 @@ import msgspec
 
 from switchback.clock import SECOND_US, Fix, Interval
 from switchback.node.advice import Adviser
-from switchback.node.dialer import FIRST_BACKOFF_S
 from switchback.node.flipper import Apply, Flipper, without_treatments
 from switchback.node.halt_file import halted
-from switchback.node.page import Table
+from switchback.node.link.config import Surroundings
+from switchback.node.link.dialer import FIRST_BACKOFF_S
 from switchback.node.parent import Children
-from switchback.node.recorder import Recorder
 from switchback.node.request import Gate, Pin
 from switchback.node.restores import NOTICE_US, RestoreNotices
-from switchback.node.spool import Spool
+from switchback.node.spool.page import Table
+from switchback.node.spool.recorder import Recorder
+from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, Choice, Knowledge, decide
-from switchback.node.surroundings import Surroundings
 from switchback.wire.batch import Dropped
 from switchback.wire.limits import BATCH_INTERVAL_US
 from switchback.wire.messages import ExperimentGrant, Grant

@@ -16,14 +16,14 @@ import msgspec
 import uvloop
 
 from switchback.errors import SwitchbackError
+from switchback.segments.replicated.heap import keep_freed_buffers
 from switchback.server.settings import STANDBY_VARIABLE, ServerSettings
 from switchback.service.logs import add_fields, start_logging
-from switchback.storage.heap import keep_freed_buffers
 
 
 async def _serve_until_signalled(settings: ServerSettings) -> None:
     from switchback.server.app import serve  # loads numpy, so it must follow the settings in `main`
-    from switchback.server.standby import stand_by
+    from switchback.server.halting.standby import stand_by
     from switchback.server.worker import work
 
     gc.freeze()

@@ -6,8 +6,14 @@ import functools
 import logging
 from typing import TYPE_CHECKING
 
-from switchback.server.announcer import Announcer
-from switchback.server.api import (
+from switchback.log.retention import Retention
+from switchback.segments.replicated.disks import DiskSegments
+from switchback.segments.replicated.folder import FolderDisk
+from switchback.server.catalog.history import keep_trimmed
+from switchback.server.halting.announcer import Announcer
+from switchback.server.halting.halt_store import HaltDisk
+from switchback.server.halting.harm_watch import HarmWatch, OpenBlocks
+from switchback.server.http import (
     about,
     backup,
     blocks,
@@ -21,23 +27,17 @@ from switchback.server.api import (
     status,
     time,
 )
-from switchback.server.crew import Crew
-from switchback.server.halt_disk import HaltDisk
-from switchback.server.harm_watch import HarmWatch, OpenBlocks
-from switchback.server.history import keep_trimmed
+from switchback.server.placement.crew import Crew
 from switchback.server.process import Process, identity, open_bucket
-from switchback.server.reports.model import ReadModel
-from switchback.server.reports.owners import Here, Owners
-from switchback.server.reports.panels import Panels
+from switchback.server.results.model import ReadModel
+from switchback.server.results.owners import Here, Owners
+from switchback.server.results.panels import Panels
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
 from switchback.service.listener import bind
-from switchback.storage.disks import DiskSegments
-from switchback.storage.folder import FolderDisk
-from switchback.storage.retention import Retention
 
 if TYPE_CHECKING:
-    from switchback.storage.s3 import S3Segments
+    from switchback.segments.s3 import S3Segments
 
 log = logging.getLogger(__name__)
 

@@ -4,8 +4,8 @@ from typing import Annotated
 
 import msgspec
 
-from switchback.storage.pack import MAX_SEGMENT_BYTES
-from switchback.storage.segments import Ref
+from switchback.segments.pack import MAX_SEGMENT_BYTES
+from switchback.segments.store import Ref
 
 MAX_REFS = 2048
 MAX_BYTES = MAX_SEGMENT_BYTES

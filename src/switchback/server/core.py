@@ -5,19 +5,19 @@ import logging
 
 from switchback.clock import SECOND_US, Clock
 from switchback.errors import UnavailableError
-from switchback.server.catalog import Catalog
-from switchback.server.committer import Committer
-from switchback.server.connection import Connection
-from switchback.server.credit import Credit
-from switchback.server.door import FrontDoor
+from switchback.metadata.store import MetaStore
+from switchback.segments.store import SegmentStore
+from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import AskTime, FleetTime
-from switchback.server.halts import Halts
-from switchback.server.membership import Membership
+from switchback.server.halting.halts import Halts
+from switchback.server.ingest.admission import FrontDoor
+from switchback.server.ingest.commit_loop import Committer
+from switchback.server.ingest.connection import Connection
+from switchback.server.ingest.flow_control import Credit
 from switchback.server.meters import Meters
-from switchback.server.placement import Placement
-from switchback.server.relay import Opener
-from switchback.storage.meta import MetaStore
-from switchback.storage.segments import SegmentStore
+from switchback.server.placement.membership import Membership
+from switchback.server.placement.placement import Placement
+from switchback.server.placement.relay import Opener
 
 _BETWEEN_REFRESHES_US = 50_000
 _SWEEP_US = 250_000

@@ -24,8 +24,8 @@ import msgspec
 from switchback.clock import DRIFT_PPM, SECOND_US, Clock, Fix, Interval, observe
 from switchback.errors import UnavailableError
 from switchback.schedule.versions import History
-from switchback.server.membership import Jump, Membership
-from switchback.storage.segments import Peer
+from switchback.segments.store import Peer
+from switchback.server.placement.membership import Jump, Membership
 
 ASK_EVERY_US = SECOND_US
 _ASK_TIMEOUT_US = 500_000

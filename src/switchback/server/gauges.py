@@ -15,10 +15,10 @@ from switchback.clock import SECOND_US
 from switchback.ledger.ledger import Ledger
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import State
+from switchback.segments.replicated.disks import DiskHealth
 from switchback.server.core import Core
-from switchback.server.shard import Shard
+from switchback.server.ingest.shard import Shard
 from switchback.service.exposition import Scrape
-from switchback.storage.disks import DiskHealth
 from switchback.wire.batch import Group
 from switchback.wire.stamp import Status
 

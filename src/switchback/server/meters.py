@@ -10,7 +10,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram
 
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import Seal
-from switchback.server.intake import Intake
+from switchback.server.ingest.step import Intake
 from switchback.wire.messages import Refuse
 
 _COMMIT_BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10)

@@ -12,23 +12,23 @@ from aiohttp import web
 
 from switchback.clock import SystemClock
 from switchback.errors import UnavailableError
-from switchback.node.tls import TlsConnection, open_tls
-from switchback.server.api import base, time
+from switchback.metadata.etcd import EtcdMeta
+from switchback.metadata.sqlite import SqliteMeta
+from switchback.metadata.store import MetaStore
+from switchback.node.link.tls import TlsConnection, open_tls
+from switchback.segments.bucket import Bucket
+from switchback.segments.replicated.https import HttpsTransport
+from switchback.segments.store import SegmentStore
 from switchback.server.core import Core
-from switchback.server.membership import Beat, Membership
+from switchback.server.http import base, time
+from switchback.server.ingest.listener import Switchboard
+from switchback.server.placement.membership import Beat, Membership
 from switchback.server.settings import ServerSettings
-from switchback.server.switchboard import Switchboard
 from switchback.service.listener import serving
-from switchback.storage.bucket import Bucket
-from switchback.storage.etcd import EtcdMeta
-from switchback.storage.https import HttpsTransport
-from switchback.storage.meta import MetaStore
-from switchback.storage.segments import SegmentStore
-from switchback.storage.sqlite import SqliteMeta
 from switchback.wire.addresses import address_of
 
 if TYPE_CHECKING:
-    from switchback.storage.s3 import S3Segments
+    from switchback.segments.s3 import S3Segments
 
 _RELAY_CALLS = 64
 """At once. A thousand handshakes in one turn of the loop would stop the heartbeat."""
@@ -45,7 +45,7 @@ def identity(settings: ServerSettings) -> Beat:
 
 
 def open_bucket(bucket: Bucket, install: str) -> "S3Segments":
-    from switchback.storage.s3 import S3Segments  # needs the `s3` extra
+    from switchback.segments.s3 import S3Segments  # needs the `s3` extra
 
     return S3Segments(bucket, install)
 

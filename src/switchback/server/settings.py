@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from switchback.config import TLS_CURVE
-from switchback.storage.bucket import Bucket
+from switchback.segments.bucket import Bucket
 
 STANDBY_VARIABLE = "SWITCHBACK_STANDBY"
 """The launcher sets it to run `server.standby` in the server's place."""

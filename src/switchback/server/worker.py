@@ -12,16 +12,16 @@ import sys
 
 from msgspec.structs import replace
 
-from switchback.server.api import metrics, status
-from switchback.server.crew import worker_name
-from switchback.server.halt_disk import HaltDisk
-from switchback.server.harm_watch import OpenBlocks
-from switchback.server.placement import Placement
+from switchback.segments.replicated.remote import RemoteSegments
+from switchback.segments.store import SegmentStore
+from switchback.server.halting.halt_store import HaltDisk
+from switchback.server.halting.harm_watch import OpenBlocks
+from switchback.server.http import metrics, status
+from switchback.server.placement.crew import worker_name
+from switchback.server.placement.placement import Placement
 from switchback.server.process import Process, identity, open_bucket
-from switchback.server.reports.owners import Here, Owners
+from switchback.server.results.owners import Here, Owners
 from switchback.server.settings import ServerSettings
-from switchback.storage.remote import RemoteSegments
-from switchback.storage.segments import SegmentStore
 
 _LOOK_EVERY_S = 0.5
 

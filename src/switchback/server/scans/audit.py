@@ -15,12 +15,12 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Open, Sealed, Step, Withdraw
 from switchback.ledger.refold import Refold
 from switchback.ledger.seal import Doubt, Seal
+from switchback.log.chain import read_ledger, read_since
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import BlockPlan
+from switchback.segments.store import SegmentStore
 from switchback.server.scans.events import Audited, Event, Problem, Progress
 from switchback.server.scans.scan import Scan, published_seals, unexpired
-from switchback.storage.log import read_ledger, read_since
-from switchback.storage.segments import SegmentStore
 
 
 async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:

@@ -17,13 +17,13 @@ from switchback.errors import FormatError
 from switchback.ledger.lost import first_unsealed
 from switchback.ledger.records import Deliver, Join, Open, Sealed
 from switchback.ledger.refold import doubt_edges_us
+from switchback.log.chain import open_plans, read_ledger, read_since, read_tail
 from switchback.schedule.plan import BlockPlan
+from switchback.segments.store import SegmentStore
 from switchback.server.scans.events import Chunk, Event, Exported, Progress
 from switchback.server.scans.export_rows import RawRows
 from switchback.server.scans.export_seals import sealed_schema, sealed_table
 from switchback.server.scans.scan import Scan, published_seals, unexpired
-from switchback.storage.log import open_plans, read_ledger, read_since, read_tail
-from switchback.storage.segments import SegmentStore
 
 _CHUNK_BYTES = 1 << 19
 _SEALS_A_GROUP = 64

@@ -7,7 +7,7 @@ import msgspec
 import pyarrow as pa
 
 from switchback.ledger.seal import Seal
-from switchback.server.reports.blocks import detail, summarize
+from switchback.server.results.blocks import detail, summarize
 
 _TIME = pa.timestamp("us", "UTC")
 _INT = pa.int64()

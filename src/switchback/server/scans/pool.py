@@ -15,10 +15,10 @@ from pathlib import Path
 import msgspec
 
 from switchback.errors import SwitchbackError, UnavailableError
+from switchback.log.retention import Retention
+from switchback.segments.store import Ref, SegmentStore
 from switchback.server.scans.events import Failed
 from switchback.server.scans.scan import Scan
-from switchback.storage.retention import Retention
-from switchback.storage.segments import Ref, SegmentStore
 
 WORKERS = 2
 KEEP_IDLE_S = 5

@@ -6,11 +6,11 @@ from typing import Literal
 import msgspec
 
 from switchback.ledger.seal import Seal
+from switchback.log.chain import Head, read_reports
+from switchback.log.expiry import Expiry, whole_since_us
 from switchback.schedule.versions import History
+from switchback.segments.store import SegmentStore
 from switchback.server.scans.events import Expired
-from switchback.storage.expiry import Expiry, whole_since_us
-from switchback.storage.log import Head, read_reports
-from switchback.storage.segments import SegmentStore
 
 
 class Scan(msgspec.Struct, frozen=True):

@@ -13,13 +13,13 @@ from typing import Any
 import msgspec
 
 from switchback.errors import FormatError, SwitchbackError, UnavailableError
+from switchback.segments import pack as packs
+from switchback.segments.store import Ref, Shelf
 from switchback.server.scans.audit import audit
 from switchback.server.scans.events import Failed, Progress
 from switchback.server.scans.export import export
 from switchback.server.scans.pool import Answer, Ask, frame
 from switchback.server.scans.scan import Scan
-from switchback.storage import pack as packs
-from switchback.storage.segments import Ref, Shelf
 
 NICENESS = 10
 DISK_PATIENCE_S = 2

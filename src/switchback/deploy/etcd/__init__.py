@@ -1,0 +1,1 @@
+"""Running this install's own etcd members safely."""

@@ -1,0 +1,108 @@
+"""etcd's administrative calls, over its JSON gateway."""
+
+import base64
+import functools
+import re
+from typing import Any
+
+import aiohttp
+import msgspec
+from blake3 import blake3
+
+from switchback.deploy.bundle import Server
+from switchback.errors import InputError, UnavailableError
+from switchback.metadata.etcd_pages import pairs
+
+TIMEOUT_S = 3.0
+
+
+def _key(name: str) -> str:
+    return base64.b64encode(f"switchback-launcher/1/{name}".encode()).decode()
+
+
+class Seat(msgspec.Struct, frozen=True):
+    """One entry of etcd's list of members."""
+
+    id: int
+    peer_url: str
+    learner: bool = False
+    used: bool = True
+    """Whether a member has ever announced itself in it."""
+    marker: str = ""
+    """A second URL, which `vacancy` gives it. etcd lets only a member that names both take the seat."""
+
+    @property
+    def vacant(self) -> bool:
+        return bool(self.marker) and not self.used
+
+    @property
+    def urls(self) -> str:
+        return f"{self.peer_url},{self.marker}" if self.marker else self.peer_url
+
+
+class EtcdAdmin:
+    def __init__(self, session: aiohttp.ClientSession) -> None:
+        self._session = session
+
+    async def call(self, member: Server, path: str, timeout_s: float = TIMEOUT_S, **request: object) -> Any:
+        url = f"{member.etcd_url}/v3/{path}"
+        return msgspec.json.decode(await self._request(url, msgspec.json.encode(request), timeout_s))
+
+    async def digest(self, member: Server, revision: int) -> bytes:
+        """Of every key as it was at `revision`."""
+        hasher = blake3()
+        ask = functools.partial(self._request, f"{member.etcd_url}/v3/kv/range")
+        async for pair in pairs(ask, b"\0", b"\0", revision):
+            hasher.update(msgspec.msgpack.encode(pair))
+        return hasher.digest()
+
+    async def barrier(self, member: Server) -> int:
+        """Commit a log entry through `member`, and return the store's revision.
+
+        Deleting an absent key changes nothing, and is allowed even when the quota is full.
+        """
+        answer = await self.call(member, "kv/deleterange", key=_key("barrier"))
+        return int(answer["header"]["revision"])
+
+    async def mark_removed(self, via: Server, name: str) -> None:
+        await self.call(via, "kv/put", key=_key(f"removed/{name}"))
+
+    async def is_removed(self, via: Server, name: str) -> bool:
+        return "kvs" in await self.call(via, "kv/range", key=_key(f"removed/{name}"))
+
+    async def check_not_removed(self, via: Server, name: str) -> None:
+        if await self.is_removed(via, name):
+            raise InputError(
+                f"{name} was removed from this install. To add the machine again, make a new bundle."
+            )
+
+    async def status(self, member: Server) -> Any:
+        return await self.call(member, "maintenance/status", timeout_s=0.5)
+
+    async def seats(self, member: Server) -> list[Seat]:
+        """As `member` knows them. Its peer port answers without a quorum, unlike its client port."""
+        entries = msgspec.json.decode(await self._request(f"{member.etcd_peer_url}/members", None))
+        if not entries:
+            raise UnavailableError(f"etcd on {member.name} has not read its list of members yet")
+        return [
+            Seat(entry["id"], url, entry.get("isLearner", False), "clientURLs" in entry, "".join(marker))
+            for entry in entries
+            for url, *marker in [sorted(entry["peerURLs"])]
+        ]
+
+    async def cluster_version(self, member: Server) -> tuple[int, int]:
+        answer = msgspec.json.decode(await self._request(f"{member.etcd_peer_url}/version", None))
+        if not (match := re.match(r"(\d+)\.(\d+)", answer["etcdcluster"])):
+            raise UnavailableError(f"etcd on {member.name} does not know its cluster's version yet")
+        return int(match[1]), int(match[2])
+
+    async def _request(self, url: str, body: bytes | None, timeout_s: float = TIMEOUT_S) -> bytes:
+        method = "GET" if body is None else "POST"
+        try:
+            timeout = aiohttp.ClientTimeout(total=timeout_s)
+            async with self._session.request(method, url, data=body, timeout=timeout) as response:
+                if response.status != 200:
+                    raise UnavailableError(f"{url} answered {(await response.text()).strip()}")
+                return await response.read()
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise UnavailableError(f"{url} did not answer: {error!r}") from error

@@ -1,0 +1,320 @@
+"""Start this server's etcd member only when its vote can lose nothing.
+
+Raft trusts a member to remember what it acknowledged. A disk that was emptied or rolled back breaks that,
+and looks healthy from inside. So every start, a restart after a crash included, takes one of two ways:
+
+- A quorum is running. While this member is stopped, the others commit one entry: the barrier. A majority
+  without this member then holds all that it ever acknowledged, so what it forgot no longer matters. It
+  starts from its disk. If that is empty, or etcd fails on it, the member is replaced: it joins under a new
+  id as a learner, which has no vote, and is promoted once it has caught up.
+- No quorum is running. The launchers compare logs, and start in the order that `turn` allows.
+
+A member that is replaced sets its data aside until the new one has caught up, since the fault may not have
+been the disk's. An etcd of the wrong version is told apart beforehand, and replaces nothing.
+"""
+
+import asyncio
+import logging
+import random
+import shutil
+import time
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
+
+import aiohttp
+import msgspec
+
+from switchback.deploy.bundle import Bundle, Server
+from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
+from switchback.deploy.etcd.admin import EtcdAdmin, Seat
+from switchback.deploy.etcd.maintenance import differs
+from switchback.deploy.etcd.program import TIMER_SLACK_NS, environment, find_etcd
+from switchback.deploy.etcd.start_order import Report, Testimony, is_new, obstacle
+from switchback.deploy.etcd.wal import Disk, read_disk
+from switchback.durable import make_folder
+from switchback.errors import InputError, UnavailableError
+
+POLL_S = 0.1
+EXCUSE_S = 60.0
+DAMAGED_S = 30.0
+"""How long a member that failed twice stands aside before it tries its disk again, unless room is made."""
+SETTLED_S = 30.0
+"""A failure later than this after a start is not blamed on the disk that it started from."""
+CATCH_UP_ROUND_S = 5.0
+CATCH_UP_ROUNDS = 6
+COMPARE_S = 300.0
+ROOM_BYTES = 128 << 20
+"""etcd claims two log files ahead. With less room, a new member would fail as the old one did."""
+_DIFFERS = "this etcd member's data differs from that of the others"
+log = logging.getLogger(__name__)
+
+
+class Start(NamedTuple):
+    seats: list[Seat] | None = None
+    """With these, start from an empty disk. Otherwise from the disk as it is."""
+    found: bool = False
+
+
+class Guard:
+    def __init__(self, bundle: Bundle, data_dir: Path, bind: str, session: aiohttp.ClientSession) -> None:
+        machine = bundle.machine()
+        self._bundle, self._data_dir, self._bind, self._session = bundle, data_dir, bind, session
+        self._me, self._members = machine.server, machine.members
+        self._others = [member for member in self._members if member != self._me]
+        self._old_data_dir = data_dir.with_name(f"{data_dir.name}.old")
+        self._etcd = find_etcd()
+        self._admin = EtcdAdmin(session)
+        self._running = False
+        self._failures = 0
+        self._damaged_until_s = 0.0
+        self._failed_for_room = False
+        self._excused: Collection[str] = ()
+        self._excused_until_s = 0.0
+        self.waiting: str | None = "starting"
+        """What keeps this member from voting in a quorum, or None."""
+        self.misfit: str | None = None
+        """Why this machine's etcd program cannot join, for as long as it is the same program."""
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._run_etcd(await self._permission())
+            except (UnavailableError, OSError) as error:
+                self._wait(f"cannot start etcd: {error}")
+            except (LookupError, TypeError, ValueError) as error:  # No reason to end the server too.
+                log.exception("an answer from etcd or a launcher was not as expected")
+                self._wait(f"cannot start etcd: {error!r}")
+            self._running = False
+            await asyncio.sleep(RESTART_PAUSE_S * min(max(1, self._failures - 1), 10))
+
+    async def report(self) -> Report:
+        status, seats = None, None
+        if self.waiting is None:
+            with suppress(UnavailableError):
+                if int((status := await self._admin.status(self._me)).get("leader", 0)):
+                    return Report(running=True, led=True)
+                seats = await self._admin.seats(self._me)
+        disk = await asyncio.to_thread(read_disk, self._data_dir)
+        damaged = self._failures >= 2 and time.monotonic() < self._damaged_until_s
+        mended = self._failed_for_room and self._has_room()
+        return Report(
+            running=self._running,
+            damaged=damaged and not mended,
+            disk=disk,
+            testimony=self._testimony(status, seats, disk) if seats and disk and not self.waiting else None,
+            had_data=self._bundle.had_data_file.exists(),
+        )
+
+    def _testimony(self, status: Any, seats: list[Seat], disk: Disk) -> Testimony | None:
+        """They were read in this order, so a change of seats in between is in the log."""
+        index = int(status["raftIndex"])
+        voters = {seat.peer_url for seat in seats if not seat.learner}
+        if (
+            disk.members_changed_by <= int(status["raftAppliedIndex"]) == index <= disk.position[1]
+            and voters == {member.etcd_peer_url for member in self._members}
+            and len(voters) == len(seats)
+        ):
+            return Testimony(
+                seats=frozenset(seat.id for seat in seats),
+                vacancies=sum(seat.vacant for seat in seats),
+                committed=(int(status["raftTerm"]), index),
+            )
+        return None
+
+    def excuse(self, names: Collection[str]) -> None:
+        """The operator's word that these members' disks are not to be waited for."""
+        log.warning("an operator asked to form a quorum without %s", ", ".join(names) or "damaged disks")
+        self._excused, self._excused_until_s = names, time.monotonic() + EXCUSE_S
+
+    def _has_room(self) -> bool:
+        existing = next(folder for folder in (self._data_dir, *self._data_dir.parents) if folder.exists())
+        return shutil.disk_usage(existing).free >= ROOM_BYTES
+
+    def _wait(self, reason: str) -> None:
+        if reason != self.waiting and not self.misfit:
+            log.info("%s", reason)
+        self.waiting = reason
+
+    async def _find_etcd(self) -> None:
+        """A package manager may have changed it since the last start."""
+        try:
+            found = await asyncio.to_thread(find_etcd)
+        except InputError as error:
+            raise UnavailableError(str(error)) from error
+        if found != self._etcd:
+            self._etcd, self.misfit, self._failures = found, None, 0
+
+    async def _check_program_and_room(self, via: Server) -> None:
+        """The causes of failure that a new member would share."""
+        if misfit := self._etcd.misfit(await self._admin.cluster_version(via)):
+            if misfit != self.misfit:
+                log.error("%s", misfit)
+            self.misfit, self._failures = misfit, 0
+            raise UnavailableError(misfit)
+        self.misfit = None
+        if self._failures and not self._has_room():
+            raise UnavailableError(f"it needs {ROOM_BYTES >> 20} MiB free in {self._data_dir}")
+
+    async def _permission(self) -> Start:
+        await self._find_etcd()
+        way: Server | Start = await first(*map(self._quorum_at, self._others), self._turn())
+        return way if isinstance(way, Start) else await self._rejoin(way)
+
+    async def _quorum_at(self, member: Server) -> Server:
+        while True:
+            with suppress(UnavailableError):
+                await self._admin.barrier(member)
+                return member
+            await asyncio.sleep(POLL_S)
+
+    async def _rejoin(self, via: Server) -> Start:
+        """After the barrier."""
+        await self._admin.check_not_removed(via, self._me.name)
+        await self._check_program_and_room(via)
+        make_folder(self._data_dir)
+        seats = await self._admin.seats(via)
+        disk = await asyncio.to_thread(read_disk, self._data_dir)
+        if seat := self._my_seat(seats):
+            if disk and disk.member_id == seat.id and not self._failures:
+                return Start()
+            if not (disk or seat.used or seat.vacant or self._failures):
+                return Start(seats)
+            why = (
+                "was away for long" if seat.vacant else "has an empty or old disk, or failed to start from it"
+            )
+            log.warning("replacing this etcd member, which %s", why)
+            await self._admin.call(via, "cluster/member/remove", ID=seat.id)
+        await self._evict_dead_learners(via, seats)
+        await self._admin.call(via, "cluster/member/add", peerURLs=[self._me.etcd_peer_url], isLearner=True)
+        for member in self._others:  # A joining etcd may ask any of them for the list.
+            with suppress(UnavailableError):
+                await self._admin.call(member, "kv/range", timeout_s=0.5, key="AA==")
+        seats = await self._admin.seats(via)
+        if not ((seat := self._my_seat(seats)) and seat.learner):
+            raise UnavailableError("the others took back the seat that this member had just been given")
+        return Start(seats)
+
+    async def _evict_dead_learners(self, via: Server, seats: list[Seat]) -> None:
+        """etcd allows one learner at a time. It has no vote, so removing it is always safe."""
+        learners = {seat.peer_url: seat for seat in seats if seat.learner}
+        for member in self._others:
+            if (seat := learners.get(member.etcd_peer_url)) and await self._ask(member) is None:
+                await self._admin.call(via, "cluster/member/remove", ID=seat.id)
+
+    async def _turn(self) -> Start:
+        while True:
+            began_s = time.monotonic()
+            try:
+                if await self._survey():
+                    self._running = True  # Say so, then look again: of two that race, one sees the other.
+                    if start := await self._survey():
+                        return start
+            except UnavailableError as error:
+                self._wait(f"cannot start etcd: {error}")
+            self._running = False
+            await asyncio.sleep(POLL_S * random.uniform(0.5, 1.5) + min(2.0, time.monotonic() - began_s))
+
+    async def _survey(self) -> Start | None:
+        answers = await asyncio.gather(*map(self._ask, self._members))
+        reports = {
+            member.name: report for member, report in zip(self._members, answers, strict=True) if report
+        }
+        running = [m for m in self._others if (r := reports.get(m.name)) and r.running and r.disk]
+        running.sort(key=lambda member: reports[member.name].position, reverse=True)
+        seats, voters = None, None
+        if running:
+            with suppress(UnavailableError):
+                seats = await self._admin.seats(running[0])
+                voters = [self._name(seat) for seat in seats if not seat.learner]
+        vacant = [self._name(seat) for seat in seats or () if seat.vacant]
+        excused = self._excused if time.monotonic() < self._excused_until_s else None
+        names = [member.name for member in self._members]
+        if reason := obstacle(self._me.name, reports, names, voters, excused, vacant):
+            self._wait(reason)
+            return None
+        disk = reports[self._me.name].disk
+        if seats is None or is_new(reports):
+            return Start(found=is_new(reports))
+        seat = self._my_seat(seats)
+        freshest = all(report.position <= disk.position for report in reports.values()) if disk else False
+        mine = disk and (freshest or (seat and seat.id == disk.member_id))
+        if mine and not reports[self._me.name].damaged and self._me.name not in vacant:
+            return Start()
+        await self._check_program_and_room(running[0])
+        return Start(seats)
+
+    async def _ask(self, member: Server) -> Report | None:
+        with suppress(aiohttp.ClientError, TimeoutError):
+            timeout = aiohttp.ClientTimeout(total=30, connect=2)
+            async with self._session.get(f"{member.launcher_url}/member", timeout=timeout) as response:
+                response.raise_for_status()
+                return msgspec.json.decode(await response.read(), type=Report)
+        return None
+
+    async def _run_etcd(self, start: Start) -> None:
+        self._running, self._damaged_until_s = True, 0.0
+        peers = {member.name: member.etcd_peer_url for member in self._members}
+        if start.seats is not None:
+            peers = {self._name(seat): seat.urls for seat in start.seats}
+            self._set_data_aside()
+        make_folder(self._data_dir / "member")
+        self._wait("etcd is starting")
+        command = self._etcd.command(self._bundle, self._data_dir, self._bind, peers, start.found)
+        began_s = time.monotonic()
+        async with child(command, grace_s=2.0, env=environment(), timer_slack_ns=TIMER_SLACK_NS) as process:
+            ending = await first(process.wait(), displaced(self._data_dir / "member"), self._watch())
+        self._wait(f"etcd ended with status {process.returncode}")
+        # A negative status is a signal from outside, which says nothing of the disk.
+        crashed = isinstance(ending, int) and ending >= 0 and time.monotonic() < began_s + SETTLED_S
+        if crashed or ending == "unfit":
+            self._failures += 1
+            self._damaged_until_s, self._failed_for_room = time.monotonic() + DAMAGED_S, not self._has_room()
+
+    def _set_data_aside(self) -> None:
+        """If some is aside already, no member has caught up since, and that is the better copy."""
+        with suppress(FileNotFoundError):
+            if self._old_data_dir.exists() or not self._has_room():
+                shutil.rmtree(self._data_dir)
+            else:
+                self._data_dir.rename(self._old_data_dir)
+
+    async def _watch(self) -> Literal["unfit"]:
+        """Return only if this member should be replaced."""
+        await first(self._catch_up(), self._left_behind())
+        while not self.waiting:
+            await asyncio.sleep(COMPARE_S)
+            with suppress(UnavailableError):
+                if await differs(self._admin, self._me, self._others):
+                    self._wait(_DIFFERS)
+        return "unfit"
+
+    async def _left_behind(self) -> None:
+        """Return once a quorum has run for long without this member. Each try is given longer."""
+        for _ in range(CATCH_UP_ROUNDS * (self._failures + 1)):
+            await asyncio.sleep(CATCH_UP_ROUND_S)
+            await first(*map(self._quorum_at, self._others))
+        self._wait("etcd does not catch up with the running quorum")
+
+    async def _catch_up(self) -> None:
+        while self.waiting:
+            await asyncio.sleep(POLL_S)
+            with suppress(UnavailableError):
+                if (status := await self._admin.status(self._me)).get("isLearner"):
+                    via = await first(*map(self._quorum_at, self._others))
+                    await self._admin.call(via, "cluster/member/promote", ID=status["header"]["member_id"])
+                if await differs(self._admin, self._me, self._others):
+                    return self._wait(_DIFFERS)
+                if (seat := self._my_seat(await self._admin.seats(self._me))) and seat.marker:
+                    urls = [seat.peer_url]
+                    await self._admin.call(self._me, "cluster/member/update", ID=seat.id, peerURLs=urls)
+                shutil.rmtree(self._old_data_dir, ignore_errors=True)
+                self.waiting, self.misfit, self._failures, self._excused_until_s = None, None, 0, 0.0
+        log.info("etcd has caught up, and votes")
+
+    def _my_seat(self, seats: list[Seat]) -> Seat | None:
+        return next((seat for seat in seats if seat.peer_url == self._me.etcd_peer_url), None)
+
+    def _name(self, seat: Seat) -> str:
+        return next((m.name for m in self._members if m.etcd_peer_url == seat.peer_url), f"{seat.id:x}")

@@ -1,0 +1,149 @@
+"""Whose turn it is to start, when no etcd quorum is running.
+
+Any one disk may be empty or rolled back, and its owner cannot tell. A committed entry was on a majority,
+so the freshest of ALL the logs still has it. Raft elects nobody whose log is behind that of a member who
+votes for it. So it is enough that every possible majority includes a freshest log:
+
+1. Nobody starts until every member has reported, or an operator has excused it, or the absent are known to
+   hold nothing that the witnesses lack.
+2. A member with a freshest log may start. Any majority that it completes includes it.
+3. Others start only once such a member runs, and only up to a bare majority, which cannot elect without it.
+
+The rest wait for the quorum, and join it as they would at any other time.
+
+A witness is a member that caught up and has run unbroken since, so it has forgotten nothing. Nobody runs in
+a vacant seat (see `vacancy`). If the other seats are too few for a majority, every commit needed a witness.
+The member that lost a vacant seat may still run, and would follow a log from before that. So such a log
+never starts unless that member is known to have stopped.
+"""
+
+from collections.abc import Collection, Mapping
+
+import msgspec
+
+from switchback.deploy.bundle import HAD_DATA
+from switchback.deploy.etcd.wal import Disk
+
+
+class Testimony(msgspec.Struct, frozen=True, kw_only=True):
+    """What a witness knows. Its log holds no change to these seats that it has not applied."""
+
+    seats: frozenset[int]
+    """The ids of the voters, one for each member."""
+    vacancies: int
+    committed: tuple[int, int]
+    """The term and index of the last entry that it knows to be committed."""
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    """What a launcher says of its etcd member."""
+
+    running: bool = False
+    """Its etcd runs, or is about to."""
+    led: bool = False
+    """It follows a leader. `disk` is then not read."""
+    damaged: bool = False
+    """Its etcd keeps failing to start from this disk."""
+    disk: Disk | None = None
+    testimony: Testimony | None = None
+    had_data: bool = False
+    """Its bundle says that it has voted before."""
+
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.disk.position if self.disk else (-1, -1)
+
+
+def is_new(reports: Mapping[str, Report]) -> bool:
+    """No log shows an election. Term 1 holds only the founding list of members."""
+    return all(report.disk is None or report.position[0] == 1 for report in reports.values())
+
+
+def obstacle(
+    me: str,
+    reports: Mapping[str, Report],
+    members: Collection[str],
+    voters: Collection[str] | None,
+    excused: Collection[str] | None = None,
+    vacant: Collection[str] = (),
+) -> str | None:
+    """Why `me` must wait, or None if it may start.
+
+    `voters` and `vacant` come from the freshest running member, if one runs. `excused` is None unless an
+    operator has agreed to go on with the disks at hand.
+    """
+    if any(report.led for report in reports.values()):
+        return "joining the running etcd quorum"
+    absent = sorted({*members, *(voters or ())} - {*reports, *(excused or ())})
+    if absent and (doubt := _doubt(me, reports, ", ".join(absent))):
+        return (
+            f"no etcd quorum is running, and {doubt}. "
+            "Start every server, or run `switchback recover` if one is gone for good"
+        )
+    if is_new(reports):
+        if emptied := sorted(name for name, report in reports.items() if report.had_data):
+            return (
+                f"no server has etcd's data, which {', '.join(emptied)} once had. Put it back, or to start "
+                f"empty, delete the file {HAD_DATA} from the bundle of each"
+            )
+        return None if not excused else "none of the servers that answer has etcd's data"
+    damaged = sorted(name for name, report in reports.items() if report.damaged)
+    usable = {name: report for name, report in reports.items() if not report.damaged}
+    if damaged and excused is None and sum(bool(r.disk) for r in usable.values()) <= len(members) // 2:
+        return (
+            f"etcd fails to start on {', '.join(damaged)}, and too few other disks have its data. "
+            "Mend the cause that the log there names, or run `switchback recover`"
+        )
+    if voters is not None:
+        usable = _candidates(reports, voters, vacant, excused or ())
+    if me not in usable:
+        return "waiting for the other members to form an etcd quorum"
+    order = sorted(sorted(usable), key=lambda name: usable[name].position, reverse=True)
+    best = usable[order[0]]
+    if best.disk is not None and usable[me].position == best.position:
+        return None
+    others = {name for name, report in usable.items() if report.running and name != me}
+    if voters is None or not any(usable[name].position == best.position for name in others):
+        return f"waiting for {order[0]}, which has the freshest etcd log"
+    if unseated := [name for name in vacant if name in reports.keys() - usable and reports[name].running]:
+        return f"waiting for etcd on {unseated[0]}, which has lost its seat, to end"
+    wanted = max(0, len(voters) // 2 + 1 - len(others))
+    if me in [name for name in order if name not in others][:wanted]:
+        return None
+    return "waiting for fresher members to form an etcd quorum"
+
+
+def _doubt(me: str, reports: Mapping[str, Report], absent: str) -> str | None:
+    """Why the witnesses do not make up for the absent, or None if they do."""
+    witnesses = [(report.testimony, report.position) for report in reports.values() if report.testimony]
+    known = witnesses[0][0] if witnesses else None
+    if (
+        known is None
+        or any(testimony.seats != known.seats for testimony, _ in witnesses)
+        or len(known.seats) - min(t.vacancies for t, _ in witnesses) - len(witnesses) > len(known.seats) // 2
+    ):
+        return f"{absent} may hold the newest writes"
+    mine = reports.get(me) or Report()
+    has_commits = all(
+        mine.position >= position or testimony.committed <= mine.position < (testimony.committed[0] + 1, 0)
+        for testimony, position in witnesses
+    )
+    if mine.damaged or not (mine.disk and mine.disk.member_id in known.seats and has_commits):
+        return (
+            f"this disk is empty, out of date or damaged, so it must not start while {absent} may still run"
+        )
+    return None
+
+
+def _candidates(
+    reports: Mapping[str, Report], voters: Collection[str], vacant: Collection[str], excused: Collection[str]
+) -> dict[str, Report]:
+    """Those that may form the quorum. If the sound are too few, others join them from empty disks."""
+    seated = {name: report for name, report in reports.items() if name in voters and name not in vacant}
+    sound = {name: report for name, report in seated.items() if not report.damaged}
+    if not vacant or len(sound) > len(voters) // 2:
+        return sound
+    spare = set(seated)
+    if len(seated) <= len(voters) // 2 and any(name in voters and name not in vacant for name in excused):
+        spare |= reports.keys() & vacant
+    return {name: Report(running=reports[name].running) for name in spare} | sound

@@ -1,0 +1,310 @@
+"""A shard's log: a chain of segments whose head is one key in the metadata.
+
+A segment is part of the log once a head leads to it, and not before. Moving the head compares the key's
+revision, which covers both the owner's epoch and the previous head, so a former owner can store segments
+but never commit them.
+
+    head.tail        -> Segment -> Segment -> ...     every step, back to the first
+    head.checkpoint  -> Chapter -> Chapter -> ...     the ledger's state, and the segments since the last
+    head.reports     -> Reports -> Reports -> ...     seals and late notes, for readers that need no more
+
+The ledger's state leads to its archive. A checkpoint or a link of reports may be stored in parts.
+
+A chain is read one link at a time, and a busy new owner waits long for each. So every eighth segment names
+the earlier eighths since the checkpoint, and the stretches between them are read side by side.
+"""
+
+import asyncio
+import struct
+from collections.abc import AsyncIterator, Sequence
+from itertools import chain, pairwise
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from switchback.errors import FormatError
+from switchback.ledger.dedupe import DedupeMark
+from switchback.ledger.ledger import Ledger
+from switchback.ledger.records import Join, Open, Sealed, Step
+from switchback.ledger.seal import Report
+from switchback.log.parts import get_whole, needs_parts, parts_in
+from switchback.metadata.store import MetaStore
+from switchback.schedule.plan import BlockPlan
+from switchback.segments.pack import shelf_of
+from switchback.segments.store import Ref, SegmentStore
+from switchback.wire.frames import decode
+
+HEADS = "shards/"
+FORMAT: Literal[2] = 2
+CHAPTER_SEGMENTS = 64
+CHAPTER_BYTES = 12 << 20
+"""A checkpoint is taken after either, which bounds what a new owner must replay."""
+STRETCH_SEGMENTS = 8
+_READ_AHEAD_SEGMENTS = 16
+_REPLAY_TURN_BYTES = 1 << 20
+_RETIRED_MARK = struct.Struct(">16sQ?")
+
+
+class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
+    state: Ref
+    chapter: Ref
+    retired: Ref | None = None
+    """Where a state of format 1 keeps its old dedupe marks. It is carried along for the older checkpoints."""
+    state_in_parts: bool = False
+
+
+class Head(msgspec.Struct, frozen=True, array_like=True):
+    format: Literal[1, 2] = FORMAT
+    """An earlier release cannot claim a log that a later one has claimed."""
+    epoch: int = 0
+    owner: str = ""
+    tail: Ref | None = None
+    checkpoint: Checkpoint | None = None
+    reports: Ref | None = None
+
+    @property
+    def frozen(self) -> bool:
+        """Its last step was taken on full disks. All that a new owner reads is then on the kept shelf."""
+        return self.tail is not None and shelf_of(self.tail.pack) == "kept"
+
+
+class Segment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    format: Literal[1, 2]
+    cluster: str
+    epoch: int
+    previous: Ref | None
+    step: Step
+    shortcuts: Sequence[Ref] = ()
+    """Some of the earlier segments since the checkpoint, oldest first."""
+
+
+class Chapter(msgspec.Struct, frozen=True, array_like=True):
+    """An index of the segments between two checkpoints, oldest first."""
+
+    format: Literal[1]
+    previous: Checkpoint | None
+    segments: list[Ref]
+    at_us: int
+    """The latest of their steps. No measurement in them is later."""
+
+
+class Reports(msgspec.Struct, frozen=True, array_like=True):
+    format: Literal[1, 2]
+    previous: Ref | None
+    reports: list[Report]
+
+
+class Retired(msgspec.Struct, frozen=True, array_like=True):
+    format: Literal[1]
+    previous: Ref | None
+    volumes: Sequence[bytes]
+
+
+_heads = msgspec.msgpack.Decoder(Head)
+_segments = msgspec.msgpack.Decoder(Segment)
+_chapters = msgspec.msgpack.Decoder(Chapter)
+_reports = msgspec.msgpack.Decoder(Reports)
+_retired = msgspec.msgpack.Decoder(Retired)
+
+
+def decode_head(data: bytes) -> Head:
+    return decode(_heads, data, "log head")
+
+
+async def read_heads(meta: MetaStore) -> dict[str, Head]:
+    entries = (await meta.transact(read=[HEADS])).entries
+    return {key.removeprefix(HEADS): decode_head(entry.value) for key, entry in entries.items()}
+
+
+async def read_segment(store: SegmentStore, ref: Ref) -> Segment:
+    return decode(_segments, await store.get(ref), "segment")
+
+
+async def read_reports(store: SegmentStore, ref: Ref) -> Reports:
+    return decode(_reports, await get_whole(store, ref), "reports")
+
+
+async def read_chapter(store: SegmentStore, checkpoint: Checkpoint) -> Chapter:
+    return decode(_chapters, await store.get(checkpoint.chapter), "chapter")
+
+
+async def read_ledger(store: SegmentStore, cluster: str, checkpoint: Checkpoint | None) -> Ledger:
+    if checkpoint is None:
+        return Ledger.empty(cluster)
+    ledger = Ledger.restore(await get_whole(store, checkpoint.state))
+    if ledger.state.format == 1:
+        async for volume in retired_volumes(store, checkpoint):
+            for stream, next_seq, closed in _RETIRED_MARK.iter_unpack(volume):
+                ledger.state.progress.setdefault(stream.hex(), DedupeMark(next_seq, closed))
+            await asyncio.sleep(0)
+    return ledger
+
+
+async def retired_volumes(store: SegmentStore, checkpoint: Checkpoint) -> AsyncIterator[bytes]:
+    """Newest first."""
+    ref = checkpoint.retired
+    while ref is not None:
+        link = decode(_retired, await store.get(ref), "retired marks")
+        for volume in reversed(link.volumes):
+            yield volume
+        ref = link.previous
+
+
+async def state_refs(store: SegmentStore, checkpoint: Checkpoint) -> list[Ref]:
+    """Every segment that holds some of the checkpoint's state."""
+    parts = parts_in(await store.get(checkpoint.state)) if checkpoint.state_in_parts else []
+    return [checkpoint.state, *parts]
+
+
+async def read_tail(store: SegmentStore, head: Head) -> list[tuple[Ref, Step]]:
+    """The steps after the head's checkpoint, oldest first."""
+    stop = (await read_chapter(store, head.checkpoint)).segments[-1] if head.checkpoint else None
+    return await _read_back(store, head.tail, stop)
+
+
+async def _read_back(store: SegmentStore, ref: Ref | None, stop: Ref | None) -> list[tuple[Ref, Step]]:
+    """The steps after `stop`, up to and with `ref`, oldest first."""
+    steps: list[tuple[Ref, Step]] = []
+    while ref is not None and ref != stop:
+        segment = await read_segment(store, ref)
+        steps.insert(0, (ref, segment.step))
+        ref = segment.previous
+        if segment.shortcuts and stop not in segment.shortcuts:
+            ends = pairwise([stop, *segment.shortcuts, ref])
+            stretches = await asyncio.gather(*(_read_back(store, last, before) for before, last in ends))
+            return [*chain(*stretches), *steps]
+    return steps
+
+
+class OpenPlans(NamedTuple):
+    plans: list[BlockPlan]
+    """The blocks that have begun and are not sealed."""
+    has_caches: bool
+    """Only then can they come to be in doubt, and be folded again."""
+
+
+async def open_plans(
+    store: SegmentStore, cluster: str, head: Head, tail: list[tuple[Ref, Step]]
+) -> OpenPlans:
+    """At a head whose tail is given."""
+    state = (await read_ledger(store, cluster, head.checkpoint)).state
+    plans = {(tally.plan.experiment, tally.plan.block): tally.plan for tally in state.tallies}
+    has_caches = bool(state.caches.known)
+    for _, step in tail:
+        for record in step.records:
+            if isinstance(record, Open):
+                plans[record.plan.experiment, record.plan.block] = record.plan
+            elif isinstance(record, Sealed):
+                plans.pop((record.experiment, record.block), None)
+            elif isinstance(record, Join):
+                has_caches |= record.role == "agent"
+    return OpenPlans(list(plans.values()), has_caches)
+
+
+async def read_since(
+    store: SegmentStore, head: Head, since_us: int
+) -> tuple[Checkpoint | None, AsyncIterator[Step]]:
+    """The last checkpoint that has no measurement from `since_us` on, and every step after it."""
+    chapters: list[Checkpoint] = []
+    start = head.checkpoint
+    while start is not None and (chapter := await read_chapter(store, start)).at_us >= since_us:
+        chapters.append(start)
+        start = chapter.previous
+
+    async def steps() -> AsyncIterator[Step]:
+        for checkpoint in reversed(chapters):
+            refs = (await read_chapter(store, checkpoint)).segments
+            for at in range(0, len(refs), _READ_AHEAD_SEGMENTS):
+                reads = (read_segment(store, ref) for ref in refs[at : at + _READ_AHEAD_SEGMENTS])
+                for segment in await asyncio.gather(*reads, return_exceptions=True):
+                    if isinstance(segment, BaseException):  # Only now: the caller may not come this far.
+                        raise segment
+                    yield segment.step
+        for _, step in await read_tail(store, head):
+            yield step
+
+    return start, steps()
+
+
+class Draft(NamedTuple):
+    """The bytes of one commit, by shelf. Once they are stored, `LogWriter.next_head` leads to them."""
+
+    raw: list[bytes]
+    kept: list[bytes]
+
+
+class LogWriter:
+    """An owner's end of the log."""
+
+    def __init__(self, cluster: str, head: Head, revision: int) -> None:
+        self.cluster = cluster
+        self.key = HEADS + cluster
+        self.head = head
+        self.revision = revision
+        self._chapter: list[Ref] = []
+        self._chapter_at_us = 0
+
+    @classmethod
+    async def claim(cls, meta: MetaStore, cluster: str, owner: str) -> "LogWriter":
+        """Start a new epoch, which fences every earlier owner."""
+        key = HEADS + cluster
+        outcome = await meta.transact(read=[key])
+        while True:
+            old = decode_head(outcome.entries[key].value) if key in outcome.entries else Head()
+            head = msgspec.structs.replace(old, format=FORMAT, epoch=old.epoch + 1, owner=owner)
+            outcome = await meta.transact(
+                expect={key: outcome.revision_of(key)}, put={key: msgspec.msgpack.encode(head)}, read=[key]
+            )
+            if outcome.succeeded:
+                return cls(cluster, head, outcome.revision)
+
+    async def load(self, store: SegmentStore) -> Ledger:
+        """Raises UnavailableError rather than skip a segment that it cannot reach."""
+        tail = await read_tail(store, self.head)
+        ledger = await read_ledger(store, self.cluster, self.head.checkpoint)
+        turn_bytes = 0
+        for ref, step in tail:
+            ledger.replay(step)
+            if (turn_bytes := turn_bytes + ref.size) >= _REPLAY_TURN_BYTES:
+                turn_bytes = 0
+                await asyncio.sleep(0)  # A long replay would stop the heartbeat.
+        self._chapter = [ref for ref, _ in tail]
+        self._chapter_at_us = max((step.at_us for _, step in tail), default=0)
+        return ledger
+
+    @property
+    def wants_checkpoint(self) -> bool:
+        return (
+            len(self._chapter) >= CHAPTER_SEGMENTS or sum(ref.size for ref in self._chapter) >= CHAPTER_BYTES
+        )
+
+    def draft(self, step: Step, reports: list[Report], state_before: bytes | None) -> Draft:
+        encode, head = msgspec.msgpack.encode, self.head
+        shortcuts: Sequence[Ref] = ()
+        if state_before is None and len(self._chapter) % STRETCH_SEGMENTS == STRETCH_SEGMENTS - 1:
+            shortcuts = self._chapter[STRETCH_SEGMENTS - 1 :: STRETCH_SEGMENTS]
+        raw = [encode(Segment(FORMAT, self.cluster, head.epoch, head.tail, step, shortcuts))]
+        if needs_parts(raw[0]):
+            raise FormatError(f"a step of {len(raw[0]):,} bytes does not fit in a segment")
+        if state_before is not None:
+            raw += state_before, encode(Chapter(1, head.checkpoint, self._chapter, self._chapter_at_us))
+        return Draft(raw, [encode(Reports(FORMAT, head.reports, reports))] if reports else [])
+
+    def next_head(self, draft: Draft, raw: list[Ref], kept: list[Ref]) -> Head:
+        """Given where the draft has been stored."""
+        checkpoint = self.head.checkpoint
+        if raw[1:]:
+            retired = checkpoint.retired if checkpoint else None
+            checkpoint = Checkpoint(raw[1], raw[2], retired, needs_parts(draft.raw[1]))
+        reports = kept[0] if kept else self.head.reports
+        return msgspec.structs.replace(
+            self.head, format=FORMAT, tail=raw[0], checkpoint=checkpoint, reports=reports
+        )
+
+    def committed(self, head: Head, revision: int, at_us: int) -> None:
+        assert head.tail is not None
+        if head.checkpoint != self.head.checkpoint:
+            self._chapter = []
+        self._chapter.append(head.tail)
+        self._chapter_at_us = max(self._chapter_at_us, at_us)
+        self.head, self.revision = head, revision

@@ -1,0 +1,1 @@
+"""A small linearizable map with revisions, in etcd or SQLite."""

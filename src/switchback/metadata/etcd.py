@@ -1,0 +1,218 @@
+"""Metadata in etcd 3.4 to 3.7, through its JSON gateway.
+
+A member holds a request for 7 s when the leader has just died, and for ever when it is paused. So each
+attempt has a short timeout, and a failure turns later calls to the next member. A write goes to another
+member only if it provably never left: once sent it may commit, and a second try would then report a failed
+compare for a write that happened. Reads are linearizable, and are simply asked again.
+
+So a write that goes to the wrong member costs its whole timeout. After a failure, writes therefore wait for a
+scout: reads sent to every member in quick turns, whose first answer shows who has a quorum.
+"""
+
+import asyncio
+import functools
+import ssl
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from switchback.config import TLS_NAME
+from switchback.errors import UnavailableError
+from switchback.hedge import first_answer
+from switchback.metadata.etcd_pages import FIRST_PAGE_KEYS, Page, Pair, pairs
+from switchback.metadata.store import Entry, Outcome
+from switchback.metadata.transaction import Transaction, checked, end_of
+
+PREFIX = "switchback/1/"
+"""Of every key. The number is the version of the layout."""
+TIMEOUT_S = 1.0
+CONNECT_TIMEOUT_S = 0.5
+READ_ATTEMPT_S = 0.5
+"""After this a read is also sent to the next member."""
+SCOUT_EVERY_S = 0.1
+_SCOUT = msgspec.json.encode({"key": b"\0"})
+
+
+class _Header(msgspec.Struct):
+    revision: int
+
+
+class _Response(msgspec.Struct):
+    response_range: Page | None = None
+
+
+class _Reply(msgspec.Struct):
+    """The gateway leaves out zero values, and writes 64-bit integers as strings."""
+
+    header: _Header
+    succeeded: bool = False
+    responses: tuple[_Response, ...] = ()
+
+
+_REPLY = msgspec.json.Decoder(_Reply, strict=False)
+
+
+class _NotSentError(UnavailableError):
+    """No connection was made, so the request had no effect."""
+
+
+class EtcdMeta:
+    """`endpoints` are client URLs, the nearest first. `tls` holds the authority and a client certificate."""
+
+    def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext, prefix: str = PREFIX) -> None:
+        self.endpoints = tuple(endpoints)
+        self._tls = tls
+        self._prefix = prefix
+        self._current = 0
+        self._lost = False
+        self._scouting: asyncio.Task[str] | None = None
+        self._session: aiohttp.ClientSession | None = None
+
+    async def transact(
+        self,
+        *,
+        expect: Mapping[str, int] | None = None,
+        put: Mapping[str, bytes] | None = None,
+        delete: Sequence[str] = (),
+        read: Sequence[str] = (),
+    ) -> Outcome:
+        transaction = checked(expect, put, delete, read)
+        body = msgspec.json.encode(self._request(transaction))
+        if transaction.writes:
+            if self._lost:
+                await self._scout()
+            answer = await self._send_once("/v3/kv/txn", body, TIMEOUT_S)
+        else:
+            answer = await self._ask_any("/v3/kv/txn", body)
+        try:
+            reply = _REPLY.decode(answer)
+        except msgspec.DecodeError as error:
+            raise UnavailableError(f"etcd's answer is malformed: {error}") from error
+        pages = [each.response_range for each in reply.responses if each.response_range is not None]
+        found: list[Pair] = []
+        for key, page in zip(transaction.read, pages, strict=False):
+            found += page.kvs
+            if page.more:
+                ask = functools.partial(self._ask_any, "/v3/kv/range")
+                rest = page.kvs[-1].key + b"\0", (self._prefix + end_of(key)).encode()
+                found += [pair async for pair in pairs(ask, *rest, reply.header.revision)]
+        entries = {
+            pair.key.decode().removeprefix(self._prefix): Entry(pair.value, pair.mod_revision)
+            for pair in found
+        }
+        return Outcome(reply.succeeded, reply.header.revision, entries)
+
+    async def status(self, endpoint: str) -> dict[str, Any]:
+        """What that member says of itself."""
+        answer = await self._post(endpoint, "/v3/maintenance/status", b"{}", TIMEOUT_S)
+        return msgspec.json.decode(answer, type=dict[str, Any])
+
+    async def close(self) -> None:
+        if self._scouting is not None:
+            self._scouting.cancel()
+        if self._session is not None:
+            await self._session.close()
+            self._session = None
+
+    def _request(self, transaction: Transaction) -> dict[str, Any]:
+        def stored(key: str) -> bytes:
+            return (self._prefix + key).encode()
+
+        def span(key: str) -> dict[str, Any]:
+            return {"key": stored(key), "range_end": stored(end_of(key)) if key.endswith("/") else b""}
+
+        compares = [
+            {"key": stored(key), "target": "MOD", "result": "EQUAL", "mod_revision": str(revision)}
+            for key, revision in transaction.expect.items()
+        ]
+        puts = [{"request_put": {"key": stored(k), "value": value}} for k, value in transaction.put.items()]
+        deletes = [{"request_delete_range": {"key": stored(key)}} for key in transaction.delete]
+        # etcd answers a transaction with no operations from one member's memory, which may be stale.
+        keys = transaction.read if transaction.read or transaction.writes else ("\0",)
+        limit = {} if transaction.writes else {"limit": FIRST_PAGE_KEYS}
+        reads = [{"request_range": span(key) | limit} for key in keys]
+        return {"compare": compares, "success": [*puts, *deletes, *reads], "failure": reads}
+
+    def _rotation(self) -> list[int]:
+        count = len(self.endpoints)
+        return [(self._current + step) % count for step in range(count)]
+
+    def _turn_from(self, member: int) -> None:
+        """Calls that fail together turn away only once."""
+        if self._current == member:
+            self._current, self._lost = (member + 1) % len(self.endpoints), True
+
+    async def _scout(self) -> None:
+        """Writers share one, or their connections would swamp a member that is only slow."""
+        if self._scouting is None or self._scouting.done():
+            self._scouting = asyncio.create_task(self._find_quorum())
+        if reasons := await asyncio.shield(self._scouting):
+            raise UnavailableError(f"no etcd member has a quorum: {reasons}")
+
+    async def _find_quorum(self) -> str:
+        """Returns why not, if it does not."""
+        turns = [turn % len(self.endpoints) for turn in range(round(TIMEOUT_S / SCOUT_EVERY_S))]
+        ask = functools.partial(self._post, path="/v3/kv/range", body=_SCOUT, timeout_s=TIMEOUT_S)
+        try:
+            asks = [functools.partial(ask, self.endpoints[member]) for member in turns]
+            winner, _ = await first_answer(asks, SCOUT_EVERY_S, TIMEOUT_S)
+        except UnavailableError as error:
+            return str(error)
+        self._current, self._lost = turns[winner], False
+        return ""
+
+    async def _attempt(self, member: int, path: str, body: bytes, timeout_s: float) -> bytes:
+        try:
+            return await self._post(self.endpoints[member], path, body, timeout_s)
+        except UnavailableError:
+            self._turn_from(member)
+            raise
+
+    async def _send_once(self, path: str, body: bytes, timeout_s: float) -> bytes:
+        *others, last = self._rotation()
+        loop = asyncio.get_running_loop()
+        give_up = loop.time() + timeout_s
+        for member in others:
+            try:
+                return await self._attempt(member, path, body, timeout_s)
+            except _NotSentError:
+                if loop.time() >= give_up:
+                    raise
+        return await self._attempt(last, path, body, timeout_s)
+
+    async def _ask_any(self, path: str, body: bytes) -> bytes:
+        members = self._rotation()
+        asks = [functools.partial(self._attempt, member, path, body, TIMEOUT_S) for member in members]
+        try:
+            winner, answer = await first_answer(asks, READ_ATTEMPT_S, TIMEOUT_S)
+        except UnavailableError:
+            self._turn_from(members[0])
+            raise
+        if winner:
+            self._current = members[winner]
+        return answer
+
+    async def _post(self, endpoint: str, path: str, body: bytes, timeout_s: float) -> bytes:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(ssl=self._tls),
+                timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S),
+                cookie_jar=aiohttp.DummyCookieJar(),
+            )
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.post(endpoint + path, data=body, server_hostname=TLS_NAME) as response,
+            ):
+                answer = await response.read()
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            raise _NotSentError(f"cannot connect to etcd at {endpoint}: {error}") from error
+        except TimeoutError as error:
+            raise UnavailableError(f"etcd at {endpoint} did not answer within {timeout_s:g} s") from error
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"etcd at {endpoint} failed: {error}") from error
+        if response.status != 200:
+            raise UnavailableError(f"etcd at {endpoint} refused: {answer[:300].decode(errors='replace')}")
+        return answer

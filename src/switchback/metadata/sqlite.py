@@ -1,0 +1,108 @@
+"""Metadata in one SQLite file, for the embedded server. It numbers revisions as etcd does."""
+
+import asyncio
+import sqlite3
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from switchback.durable import make_folder
+from switchback.errors import InputError, UnavailableError
+from switchback.metadata.store import Entry, Outcome
+from switchback.metadata.transaction import Transaction, checked, end_of
+
+SCHEMA_VERSION = 1
+SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE entries (key TEXT PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL);
+CREATE TABLE store (revision INTEGER NOT NULL);
+INSERT INTO store VALUES (1);
+PRAGMA user_version = {SCHEMA_VERSION};
+COMMIT;
+"""
+TIMEOUT_S = 2.0
+"""Longer than etcd's, as there is no other member to turn to when the disk is slow."""
+MAX_WAITING = 1024
+
+
+class SqliteMeta:
+    """One thread runs the transactions, in the order of the calls."""
+
+    def __init__(self, path: str | Path) -> None:
+        self._path = Path(path)
+        try:
+            make_folder(self._path.parent)
+            self._database = _open(self._path)
+        except (OSError, sqlite3.Error) as error:
+            raise InputError(f"Cannot use {path} for metadata: {error}") from error
+        self._thread = ThreadPoolExecutor(1, "sqlite")
+        self._room = asyncio.Semaphore(MAX_WAITING)
+
+    async def transact(
+        self,
+        *,
+        expect: Mapping[str, int] | None = None,
+        put: Mapping[str, bytes] | None = None,
+        delete: Sequence[str] = (),
+        read: Sequence[str] = (),
+    ) -> Outcome:
+        transaction = checked(expect, put, delete, read)
+        try:
+            async with asyncio.timeout(TIMEOUT_S), self._room:
+                return await asyncio.wrap_future(self._thread.submit(self._run, transaction))
+        except TimeoutError as error:
+            raise UnavailableError(f"{self._path} did not answer within {TIMEOUT_S:g} s") from error
+        except sqlite3.Error as error:
+            raise UnavailableError(f"{self._path}: {error}") from error
+
+    async def close(self) -> None:
+        await asyncio.to_thread(self._thread.shutdown)
+        await asyncio.to_thread(self._database.close)
+
+    def _run(self, transaction: Transaction) -> Outcome:
+        with self._database as database:
+            database.execute("BEGIN IMMEDIATE" if transaction.writes else "BEGIN")
+            (revision,) = database.execute("SELECT revision FROM store").fetchone()
+            succeeded = all(self._revision_of(key) == wanted for key, wanted in transaction.expect.items())
+            if succeeded and self._write(transaction, revision + 1):
+                revision += 1
+                database.execute("UPDATE store SET revision = ?", (revision,))
+            entries: dict[str, Entry] = {}
+            for key in transaction.read:
+                entries |= self._read(key)
+            return Outcome(succeeded, revision, entries)
+
+    def _revision_of(self, key: str) -> int:
+        row = self._database.execute("SELECT revision FROM entries WHERE key = ?", (key,)).fetchone()
+        return int(row[0]) if row else 0
+
+    def _write(self, transaction: Transaction, revision: int) -> bool:
+        """Return whether any key changed."""
+        before = self._database.total_changes
+        rows = [(key, value, revision) for key, value in transaction.put.items()]
+        self._database.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
+        self._database.executemany("DELETE FROM entries WHERE key = ?", zip(transaction.delete))
+        return self._database.total_changes > before
+
+    def _read(self, key: str) -> dict[str, Entry]:
+        end = end_of(key) if key.endswith("/") else key + "\0"
+        query = "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key"
+        return {row[0]: Entry(row[1], row[2]) for row in self._database.execute(query, (key, end))}
+
+
+def _open(path: Path) -> sqlite3.Connection:
+    database = sqlite3.connect(path, timeout=TIMEOUT_S, isolation_level=None, check_same_thread=False)
+    try:
+        (version,) = database.execute("PRAGMA user_version").fetchone()
+        if version > SCHEMA_VERSION:
+            raise InputError(f"{path} has format {version}, which needs a newer release of Switchback.")
+        # Not WAL: up to SQLite 3.51.2 that can lose commits when several processes write, as workers do.
+        database.execute("PRAGMA journal_mode = PERSIST")
+        database.execute("PRAGMA synchronous = FULL")
+        database.execute("PRAGMA fullfsync = ON")
+        if version == 0:
+            database.executescript(SCHEMA)
+    except BaseException:
+        database.close()
+        raise
+    return database

@@ -1,0 +1,1 @@
+"""A stream's connection to its shard's owner."""

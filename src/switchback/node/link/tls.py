@@ -1,0 +1,174 @@
+"""TLS connections, straight on non-blocking sockets.
+
+asyncio's TLS transport keeps a 256 KiB buffer for each connection, and gives up the GIL several times for
+each message. Beside a busy thread, every one of those is a wait. Here a message is one call.
+
+The sockets and their TLS sessions are the C types beneath `socket` and `ssl`, whose classes gevent and
+eventlet replace with ones that wait in their own way.
+"""
+
+import _socket
+import asyncio
+import contextlib
+import socket
+import ssl
+import weakref
+from typing import Any
+
+from switchback.config import TLS_NAME
+from switchback.node.link.dialer import BusyError
+from switchback.node.unpatched import Socket, start_thread
+from switchback.wire.addresses import host_and_port
+
+TCP_TIMEOUT_S = 1.2
+HANDSHAKE_TIMEOUT_S = 10.0
+RECORD_BYTES = 16 << 10
+"""The most that a TLS record holds, so a read leaves nothing hidden inside OpenSSL."""
+WRITE_BYTES = 256 << 10
+
+sockets: "weakref.WeakSet[Socket]" = weakref.WeakSet()
+"""A forked child closes its copies of these, or else the connections would outlive the parent."""
+
+
+class TlsConnection:
+    def __init__(self, plain: Socket, context: ssl.SSLContext) -> None:
+        self._socket = plain
+        self._session: Any = context._wrap_socket(plain, False, TLS_NAME)  # type: ignore[attr-defined]
+        self._descriptor = plain.fileno()
+        self._loop = asyncio.get_running_loop()
+        self._ready = asyncio.Event()
+        self._unsent = bytearray()
+        """The link's credit bounds this."""
+        self._received: asyncio.Future[bytes] | None = None
+
+    async def shake_hands(self) -> None:
+        while True:
+            try:
+                self._session.do_handshake()
+                return
+            except ssl.SSLWantReadError:
+                self._loop.add_reader(self._descriptor, self._ready.set)
+            except ssl.SSLWantWriteError:
+                self._loop.add_writer(self._descriptor, self._ready.set)
+            self._ready.clear()
+            await self._ready.wait()
+            self._loop.remove_reader(self._descriptor)
+            self._loop.remove_writer(self._descriptor)
+
+    async def read(self) -> bytes:
+        if not self._is_open:
+            return b""
+        if self._received is None:
+            self._loop.add_reader(self._descriptor, self._receive)
+        self._received = asyncio.Future(loop=self._loop)
+        return await self._received
+
+    def _receive(self) -> None:
+        """Empty the socket here. Left to the reading task, it would be reported twice, and read twice."""
+        received = self._received
+        if received is not None and not received.done():
+            try:
+                received.set_result(self._session.read(RECORD_BYTES))
+            except ssl.SSLEOFError:
+                received.set_result(b"")
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                pass
+            except OSError as error:
+                received.set_exception(error)
+
+    def write(self, data: bytes) -> None:
+        waiting = bool(self._unsent)
+        self._unsent += data
+        if self._is_open and not waiting and not self._send():
+            self._loop.add_writer(self._descriptor, self._send_more)
+
+    async def drain(self) -> None:
+        while self._unsent and self._is_open:
+            self._ready.clear()
+            await self._ready.wait()
+
+    def _send(self) -> bool:
+        """False if the socket is full."""
+        try:
+            while self._unsent:
+                del self._unsent[: self._session.write(self._unsent[:WRITE_BYTES])]
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            return False
+        except OSError:  # `read` reports the end, after any last words such as a Redirect.
+            self._unsent.clear()
+        return True
+
+    def _send_more(self) -> None:
+        if self._send():
+            self._loop.remove_writer(self._descriptor)
+            self._ready.set()
+
+    @property
+    def _is_open(self) -> bool:
+        return self._socket.fileno() >= 0
+
+    def abort(self) -> None:
+        if self._is_open:
+            self._loop.remove_reader(self._descriptor)
+            self._loop.remove_writer(self._descriptor)
+            self._socket.close()
+            self._ready.set()
+            if self._received is not None and not self._received.done():
+                self._received.set_result(b"")
+
+
+async def open_tls(context: ssl.SSLContext, address: str) -> TlsConnection:
+    connection = TlsConnection(await _open_tcp(*host_and_port(address)), context)
+    try:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            await connection.shake_hands()
+    except BaseException as error:
+        connection.abort()
+        if isinstance(error, TimeoutError):
+            raise BusyError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s") from error
+        raise
+    return connection
+
+
+async def _look_up(host: str, port: int) -> list[Any]:
+    """A name may take long, so it gets a thread. The loop's own pool would be green under gevent."""
+    with contextlib.suppress(socket.gaierror):
+        return _socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM, 0, socket.AI_NUMERICHOST)
+    loop, finished = asyncio.get_running_loop(), asyncio.Event()
+    found: list[Any] = []
+    failures: list[Exception] = []
+
+    def look_up() -> None:
+        try:
+            found.extend(_socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM))
+        except Exception as error:
+            failures.append(error)
+        with contextlib.suppress(RuntimeError):  # The loop has closed.
+            loop.call_soon_threadsafe(finished.set)
+
+    start_thread(look_up)
+    await finished.wait()
+    if failures:
+        raise failures[0]
+    return found
+
+
+async def _open_tcp(host: str, port: int) -> Socket:
+    loop = asyncio.get_running_loop()
+    failure = OSError(f"{host} has no address")
+    for family, kind, protocol, _, address in await _look_up(host, port):
+        plain = Socket(family, kind, protocol)
+        sockets.add(plain)
+        plain.setblocking(False)
+        try:
+            async with asyncio.timeout(TCP_TIMEOUT_S):
+                await loop.sock_connect(plain, address)  # type: ignore[arg-type]
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        except BaseException as error:
+            plain.close()
+            if not isinstance(error, OSError):
+                raise
+            failure = error
+        else:
+            return plain
+    raise failure

@@ -1,0 +1,1 @@
+"""Where a stream's measurements wait, from `record()` until they are answered."""

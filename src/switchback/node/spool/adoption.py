@@ -1,0 +1,116 @@
+"""Delivering a spool that no process here holds.
+
+Logged batches go out as they are, and the server drops those that it has. That is safe whoever sends them.
+All else needs proof that the stream's process is dead: without it, the spool is only read, and not closed.
+
+Rows that are still in the pages have no number yet. They get one only if it is certain that they never had
+another: the machine has not rebooted (pages are not synced, and have no checksum), and the server has no
+batch that the log lacks. Otherwise they are given up, and Close says so.
+"""
+
+from switchback.clock import SECOND_US, Fix
+from switchback.node.link.config import Surroundings
+from switchback.node.link.session import Sender
+from switchback.node.spool.backlog import Backlog
+from switchback.node.spool.batching import keep_between
+from switchback.node.spool.folder import UNLIMITED_BYTES, BorrowedFolder, Folder
+from switchback.node.spool.page import HEADER_BYTES, Table, recover_page
+from switchback.node.spool.proof import Proof
+from switchback.node.spool.records import Origin
+from switchback.node.spool.slots import SLOTS_NAME, Slots
+from switchback.node.spool.spool import Spool, page_name
+from switchback.wire.messages import Grant
+
+FIRST_ROW_US = SECOND_US
+"""A forked child's first row is timed before its stream begins."""
+
+
+class Orphan:
+    def __init__(
+        self, surroundings: Surroundings, folder: Folder, stream: str, boot: str, proof: Proof
+    ) -> None:
+        """Read the log. Raises OSError, or FormatError if it is not for this release to send."""
+        self._clock = clock = surroundings.clock
+        now_us = clock.monotonic_us()
+        own_offset_us = clock.wall_us() - now_us
+        unknown = Origin(stream, "unknown", "app", "", now_us, own_offset_us)
+        if proof is Proof.DIED_IF_SAME_BOOT:
+            last = Backlog(folder, UNLIMITED_BYTES).load()
+            proof = Proof.DIED if boot and last and last.origin.boot == boot else Proof.NONE
+        self.known_dead = proof is not Proof.NONE
+        # Cutting a page makes it smaller, so an adopter need not know the spool's limit.
+        self.spool = spool = Spool(
+            folder if self.known_dead else BorrowedFolder(folder), unknown, UNLIMITED_BYTES
+        )
+        if last := spool.backlog.load():
+            spool.origin, spool.progress = last.origin, last.progress
+        self._same_boot = bool(boot) and spool.origin.boot == boot
+        born_us = spool.origin.born_us
+        if not self._same_boot:
+            born_us += spool.origin.own_offset_us - own_offset_us
+        self._server_seq: int | None = None
+        self._courier = not (self.known_dead or spool.progress.ended)
+        self._link = surroundings.link(
+            spool, self, born_us, Sender.COURIER if self._courier else Sender.ADOPTER
+        )
+        self._link.same_clock = self._same_boot
+
+    async def finish(self) -> bool:
+        """Send all that may be sent. True if the spool has no batch left that the servers could use."""
+        if self.spool.backlog.entries or not self._courier:
+            await self._link.run()
+        return not (self._courier and self.spool.backlog.entries)
+
+    def on_grant(self, grant: Grant) -> None:
+        pass
+
+    def on_fix(self, fix: Fix) -> None:
+        progress, origin = self.spool.progress, self.spool.origin
+        if progress.offset_us is None:
+            if self._same_boot:
+                progress.offset_us = fix.offset_us
+            else:  # The best guess is that the wall clock was as wrong then as it is now.
+                progress.offset_us = origin.own_offset_us + fix.then.middle_us - self._clock.wall_us()
+        self._end()
+
+    def on_ack(self, next_seq: int) -> None:
+        self._server_seq = next_seq
+        self._end()
+
+    def _end(self) -> None:
+        progress = self.spool.progress
+        if progress.ended or self._courier or self._server_seq is None or self._link.fix is None:
+            return
+        table = Table()
+        if self._server_seq > progress.next_seq:
+            progress.next_seq, progress.checksum = self._server_seq, None
+            progress.dropped, progress.lost = None, True
+        elif self._same_boot:
+            progress.lost = not self._read_pages(table)
+        else:
+            progress.dropped, progress.lost = None, True
+        progress.ended = True
+        self.spool.cut(table, None, even_if_empty=False)
+
+    def _read_pages(self, table: Table) -> bool:
+        """Add the rows that were never cut. False if there were more."""
+        folder, progress = self.spool.folder, self.spool.progress
+        try:
+            whole = recover_page(folder.read(page_name(progress.page)), progress.read_bytes, table)
+            if page_name(progress.page + 1) in folder.names():  # It died while it changed pages.
+                data = folder.read(page_name(progress.page + 1))
+                if data.strip(b"\0"):
+                    whole &= recover_page(data, HEADER_BYTES, table)
+        except OSError:
+            whole = False
+        try:
+            if (
+                SLOTS_NAME in folder.names()
+            ):  # Children may be alive, so their slots are sealed and not just read.
+                with folder.map_existing(SLOTS_NAME) as memory:
+                    whole &= Slots(memory).take(table, progress.child_cuts, last=True)[1]
+        except (OSError, ValueError):
+            whole = False
+        # A row's time is its last word, so one that the kill cut short has none.
+        earliest_us = max(1, self.spool.origin.born_us - FIRST_ROW_US)
+        return not keep_between(table, earliest_us, self._clock.monotonic_us() + 1) and whole

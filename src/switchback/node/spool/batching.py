@@ -1,0 +1,100 @@
+"""From a page's rows to the columns of batches that keep within the wire's limits. No I/O."""
+
+import logging
+from array import array
+from bisect import bisect_left
+from collections.abc import Collection, Iterator
+from functools import lru_cache
+from typing import Any
+
+from switchback.node.spool.page import WORD_BYTES, Table
+from switchback.wire import _columns
+from switchback.wire.batch import TIME_BYTES, Rows
+from switchback.wire.limits import MAX_COLUMNS, MAX_GROUPS, MAX_LABEL_CHARACTERS, MAX_METRICS
+
+MAX_SPAN_US = 1 << 32
+
+_log = logging.getLogger("switchback")
+
+
+def to_columns(table: Table, offset_us: int, floor_us: int, float32: Collection[str]) -> list[Rows]:
+    """Times become `offset_us` plus the monotonic clock, but never less than `floor_us`."""
+    groups = []
+    for shape, rows in table.items():
+        width = shape.words
+        data, in_order = _columns.times(rows, width, offset_us, floor_us)
+        times_us = array("q", data)
+        if not in_order:  # A thread was preempted between reading the clock and writing.
+            order, size = sorted(range(len(times_us)), key=times_us.__getitem__), width * WORD_BYTES
+            rows = bytearray().join([rows[row * size : (row + 1) * size] for row in order])
+            times_us = array("q", sorted(times_us))
+        columns: dict[str, Any] = {
+            name: array(*_columns.values(rows, width, 1 + index, name in float32))
+            for name, index in _usable(shape.metrics)
+        }
+        groups.append(Rows(shape.stamps, times_us, columns))
+    return groups
+
+
+def keep_between(table: Table, from_us: int, to_us: int) -> int:
+    """Remove the rows outside that span of the monotonic clock, and return how many there were."""
+    kept_ns, before = range(from_us * 1000, to_us * 1000), table.rows
+    for shape, rows in list(table.items()):
+        row_bytes = shape.words * WORD_BYTES
+        times_ns = array("q", rows)[shape.words - 1 :: shape.words]
+        if min(times_ns) not in kept_ns or max(times_ns) not in kept_ns:
+            del table[shape]
+            for row, time_ns in enumerate(times_ns):
+                if time_ns in kept_ns:
+                    table.add(shape, rows[row * row_bytes : (row + 1) * row_bytes])
+    return before - table.rows
+
+
+@lru_cache(maxsize=256)
+def _usable(metrics: tuple[str, ...]) -> list[tuple[str, int]]:
+    named = [(name, index) for index, name in enumerate(metrics) if 0 < len(name) <= MAX_LABEL_CHARACTERS]
+    usable = named[:MAX_METRICS]
+    if len(usable) < len(metrics):
+        _log.warning(
+            "Left out %d metrics of a measurement: it may have %d, with names of 1 to %d characters.",
+            len(metrics) - len(usable),
+            MAX_METRICS,
+            MAX_LABEL_CHARACTERS,
+        )
+    return usable
+
+
+def split(groups: list[Rows], limit_bytes: int) -> Iterator[list[Rows]]:
+    """Yield the groups of one batch after another. `limit_bytes` covers the columns and their names."""
+    batch: list[Rows] = []
+    size_bytes = columns = 0
+    for group in groups:
+        row_bytes = TIME_BYTES + sum([column.itemsize for column in group.columns.values()])
+        names = [*group.columns, *[stamp.experiment for stamp in group.stamps]]
+        names_bytes = len("".join(names).encode()) + 24 * len(names)
+        for part in _slices(group, max(1, limit_bytes // row_bytes)):
+            part_bytes = names_bytes + len(part.times_us) * row_bytes
+            if batch and (
+                size_bytes + part_bytes > limit_bytes
+                or columns + len(part.columns) > MAX_COLUMNS
+                or len(batch) == MAX_GROUPS
+            ):
+                yield batch
+                batch, size_bytes, columns = [], 0, 0
+            batch.append(part)
+            size_bytes += part_bytes
+            columns += len(part.columns)
+    if batch:
+        yield batch
+
+
+def _slices(group: Rows, limit_rows: int) -> Iterator[Rows]:
+    stamps, times_us, columns = group
+    start = 0
+    while start < len(times_us):
+        end = min(start + limit_rows, bisect_left(times_us, times_us[start] + MAX_SPAN_US))
+        if end - start == len(times_us):
+            yield group
+        else:
+            yield Rows(stamps, times_us[start:end], {name: data[start:end] for name, data in columns.items()})
+        start = end

@@ -1,0 +1,217 @@
+"""The folder that holds the spools of one cluster's streams on this machine, and the search for orphans."""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import os
+import re
+import time
+from collections import defaultdict
+from collections.abc import Set
+from itertools import count
+from pathlib import Path
+
+from switchback.clock import boot_id
+from switchback.node.link.config import Surroundings
+from switchback.node.spool.adoption import Orphan
+from switchback.node.spool.folder import DiskFolder, Folder, MemoryFolder, bytes_under, make_private
+from switchback.node.spool.proof import MARKER, Proof, is_local, leave_marker, proof_of_death
+from switchback.node.spool.records import NewerFormatError
+from switchback.node.spool.usage import BLOCK_BYTES, Usage
+
+__all__ = [
+    "SPOOL_VARIABLE",
+    "adopt_orphans",
+    "boot_id",
+    "finish_orphans",
+    "new_folder",
+    "nursery_path",
+    "spool_root",
+]
+
+SPOOL_VARIABLE = "SWITCHBACK_SPOOL"
+SEARCH_INTERVAL_S = 3.0
+THOROUGH_EVERY = 20
+MAX_ADOPTIONS = 32
+"""At once, for one cluster in one process."""
+EMPTY_FOLDER_AGE_S = 60
+IN_USE_S = 15
+"""On a file system that other machines may share, a spool that changed this lately is left alone."""
+ABANDONED_S = 7 * 24 * 3600
+"""One that could not be finished is deleted once it has not changed for this long."""
+
+_EARLY_S = 0.0001
+_log = logging.getLogger("switchback")
+_SPOOL_NAME = re.compile(r"([0-9]+)-([0-9a-f]{32})")
+
+
+def spool_root(spool_dir: str | os.PathLike[str] | None) -> Path:
+    return Path(spool_dir or os.environ.get(SPOOL_VARIABLE) or "/var/tmp").absolute()
+
+
+def nursery_path(spool_dir: str | os.PathLike[str] | None, authority: str, cluster: str) -> Path:
+    """Installs and users are kept apart, so that nobody sends a spool to the wrong servers."""
+    install = hashlib.sha256("".join(authority.split()).encode()).hexdigest()[:16]
+    return spool_root(spool_dir) / f"switchback-{os.geteuid()}-{install}" / cluster
+
+
+def new_folder(nursery: Path, stream: str) -> Folder:
+    path, folder = nursery / f"{os.getpid()}-{stream}", None
+    try:
+        for each in (nursery.parent, nursery, path):
+            make_private(each)
+        folder = DiskFolder(path)
+        folder.usage.add(BLOCK_BYTES)
+        leave_marker(folder)
+    except OSError as error:
+        if folder:
+            folder.destroy()
+        _log.warning("Cannot spool to disk, so a crash will lose what is not yet acknowledged: %s", error)
+        return MemoryFolder()
+    return folder
+
+
+async def adopt_orphans(nursery: Path, surroundings: Surroundings, phase: float = 0) -> None:
+    """Search and adopt until cancelled. `phase` is the part of a second at which the thread wakes anyway."""
+    loop = asyncio.get_running_loop()
+    search = _Search(nursery, surroundings)
+    try:
+        for number in count():
+            crowded = search.look(thorough=number % THOROUGH_EVERY == 0)
+            await _recount(nursery.parent)
+            if not crowded:
+                # A moment early, or else the cut's timer would come first and leave this one to wake again.
+                pause_s = SEARCH_INTERVAL_S - (loop.time() - phase + _EARLY_S) % 1
+            else:
+                pause_s = SEARCH_INTERVAL_S / 5 * surroundings.random.uniform(0.5, 1)
+            await asyncio.sleep(pause_s)
+    except asyncio.CancelledError:
+        for task in search.adoptions:
+            task.cancel()
+        raise
+
+
+async def finish_orphans(nursery: Path, surroundings: Surroundings) -> None:
+    """Return once this process has done what it can for every orphan that is there now."""
+    search, tried = _Search(nursery, surroundings), set[str]()
+    while True:
+        crowded = search.look(thorough=True, without=tried)
+        tried |= {folder.path.name for folder in search.adoptions.values()}
+        await asyncio.gather(*(task for task in asyncio.all_tasks() if task.get_name() == str(nursery)))
+        if not crowded:
+            return
+
+
+class _Search:
+    def __init__(self, nursery: Path, surroundings: Surroundings) -> None:
+        self.adoptions: dict[asyncio.Task[None], DiskFolder] = {}
+        self._nursery = nursery
+        self._surroundings = surroundings
+        self._left: dict[str, float] = {}
+        """Spools with which nothing more can be done unless they change, and when they last did."""
+
+    def look(self, thorough: bool, without: Set[str] = frozenset()) -> bool:
+        """True if it could take no more."""
+        by_process = _spools_by_process(self._nursery, without)
+        self._left = {name: self._left[name] for names in by_process for name in names if name in self._left}
+        for names in by_process:
+            # A process's streams die together, so one lock usually tells for all of them.
+            self._surroundings.random.shuffle(names)
+            if self._adopt(names.pop()) or thorough:
+                for name in names:
+                    self._adopt(name)
+        return len(self.adoptions) >= MAX_ADOPTIONS
+
+    def _adopt(self, name: str) -> bool:
+        """False if the lock was not to be had."""
+        if len(self.adoptions) >= MAX_ADOPTIONS or not (folder := _claim(self._nursery / name)):
+            return False
+        if not self._worth_reading(folder):
+            folder.release()
+            return True
+        task = asyncio.create_task(self._finish(folder), name=str(self._nursery))
+        self.adoptions[task] = folder
+        task.add_done_callback(lambda _: self.adoptions.pop(task).release())
+        return True
+
+    def _worth_reading(self, folder: DiskFolder) -> bool:
+        try:
+            changed_s = folder.changed_s()
+            still_s = abs(time.time() - changed_s)
+            if self._left.get(folder.path.name) == changed_s:
+                return time.time() - changed_s >= ABANDONED_S
+            return still_s >= IN_USE_S or is_local(folder) or proof_of_death(folder) is Proof.DIED
+        except OSError:
+            return False
+
+    async def _finish(self, folder: DiskFolder) -> None:
+        name = folder.path.name
+        try:
+            changed_s = folder.changed_s()
+            orphan = Orphan(self._surroundings, folder, name[-32:], boot_id(), proof_of_death(folder))
+            delivered = await orphan.finish()
+            abandoned = time.time() - folder.changed_s() >= ABANDONED_S
+            if (delivered and (orphan.known_dead or is_local(folder))) or abandoned:
+                folder.destroy()
+            else:
+                self._left[name] = changed_s
+        except NewerFormatError as error:
+            if name not in self._left:
+                _log.warning("Leaving the spool %s alone: %s", folder.path, error)
+            self._left[name] = changed_s
+        except Exception as error:  # The next search tries again, and other spools are not held up.
+            _log.warning("Cannot deliver the spool %s just now: %r", folder.path, error)
+
+
+def _spools_by_process(nursery: Path, without: Set[str]) -> list[list[str]]:
+    """Those that this process holds are left out."""
+    found = defaultdict(list)
+    held = {folder.path.name for folder in DiskFolder.held.copy() if folder.path.parent == nursery}
+    with contextlib.suppress(OSError):
+        if names := set(os.listdir(nursery)) - held - without:
+            make_private(nursery.parent)
+        for name in sorted(names):
+            if match := _SPOOL_NAME.fullmatch(name):
+                found[match[1]].append(name)
+    return list(found.values())
+
+
+def _claim(path: Path) -> DiskFolder | None:
+    """An owner locks its folder before it writes anything there, so an empty one may be about to be used."""
+    with contextlib.suppress(OSError):
+        if os.listdir(path):
+            folder = DiskFolder(path)
+            if path.exists():
+                return folder
+            folder.release()
+    return None
+
+
+async def _recount(root: Path) -> None:
+    """Correct the usage, and delete dead processes' folders that hold nothing, which it cannot bound."""
+    usage = Usage(root)
+    if not usage.begin_recount():
+        return
+    before_bytes, found_bytes = usage.read_bytes(), 0
+    with contextlib.suppress(OSError):
+        for path in list(root.glob("*/*")):
+            if _SPOOL_NAME.fullmatch(path.name):
+                with contextlib.suppress(OSError):
+                    found_bytes += bytes_under(path)
+                    _delete_if_empty(path)
+                await asyncio.sleep(0)
+        usage.add(found_bytes - before_bytes)
+
+
+def _delete_if_empty(path: Path) -> None:
+    if (
+        all(map(MARKER.fullmatch, os.listdir(path)))
+        and time.time() - path.stat().st_mtime > EMPTY_FOLDER_AGE_S
+    ):
+        folder = DiskFolder(path)
+        try:
+            if is_local(folder) or not folder.names():
+                folder.destroy()
+        finally:
+            folder.release()

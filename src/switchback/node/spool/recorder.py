@@ -1,0 +1,124 @@
+"""Where rows wait for the next cut: one page, and a bounded spill in memory should that fill first.
+
+A request that has a writer for its shape never comes here. The rest take a lock that is held only to swap
+a pointer or to append, never over I/O.
+"""
+
+import contextlib
+from collections.abc import Callable
+from typing import Protocol
+
+from switchback.node import unpatched
+from switchback.node._process import stop_if_dying
+from switchback.node.spool.page import Page, Shape, Table, Writer, anonymous_memory
+
+SPILL_BYTES = 64 << 20
+"""Address space only, until it is written."""
+BURST_BYTES = 128 << 10
+"""A page is replaced while it still has this much room, or a quarter of its size if that is more."""
+
+
+class RowSink(Protocol):
+    """A recorder, or in a forked child the way to its parent's stream."""
+
+    non_numbers: set[str]
+
+    def append(self, shape: Shape, row: bytes) -> Writer | None: ...
+
+
+class Recorder:
+    def __init__(self, page: Page, on_full: Callable[[], object]) -> None:
+        """`on_full` is called on a request's thread, to ask for an early cut or a warning."""
+        self.page = page
+        self.heir: Callable[[], RowSink] | None = None
+        """Set in a forked child, where this recorder's page is the parent's."""
+        self.non_numbers: set[str] = set()
+        """Metrics that were given a value such as text."""
+        self.overflowed = self.used_after_close = False
+        self._on_full = on_full
+        self._spill: Page | None = None
+        self._closed = False
+        self._taken = self._dropped = self._dropped_taken = 0
+        self._writing = unpatched.RLock()
+        self._reading = unpatched.Lock()
+
+    def append(self, shape: Shape, row: bytes) -> Writer | None:
+        """Store one row, or count it as dropped. Returns a writer for more rows of that shape."""
+        if self.heir:
+            return self.heir().append(shape, row)
+        with self._writing:
+            while not self._closed:
+                try:
+                    writer = appender, tag = (self._spill or self.page).writer(shape)
+                    appender.write(tag + row)
+                except ValueError:
+                    if not self._start_spill():
+                        break
+                else:
+                    return writer
+            self._dropped += 1
+        stop_if_dying()  # After a fatal signal, the caller must not go on as if this had counted.
+        if not self._closed:
+            self.overflowed = True
+        elif not self.used_after_close:
+            self.used_after_close = True
+            self._on_full()
+        return None
+
+    def _start_spill(self) -> bool:
+        if self.page.spilled:
+            return False
+        self.page.mark_spilled()
+        with contextlib.suppress(OSError):
+            self._spill = Page(anonymous_memory(SPILL_BYTES))
+        self._on_full()
+        return self._spill is not None
+
+    @property
+    def crowded(self) -> bool:
+        size_bytes = len(self.page.memory)
+        reserve_bytes = max(size_bytes // 4, min(size_bytes // 2, BURST_BYTES))
+        return self.page.spilled or self.page.written_bytes > size_bytes - reserve_bytes
+
+    @property
+    def unread_bytes(self) -> int:
+        return self.page.unread_bytes + (self._spill.unread_bytes if self._spill else 0)
+
+    def take(self, next_page: Page | None = None, *, last: bool = False) -> tuple[Table, int]:
+        """The rows since the last call, and how many were dropped. The caller disposes of a replaced page."""
+        table = Table()
+        with self._reading:
+            with self._writing:
+                pages = self._pages()
+                if next_page or last:
+                    for page in pages:
+                        page.seal()
+                    self.page, self._spill, self._closed = next_page or self.page, None, last
+                dropped, self._dropped_taken = self._dropped - self._dropped_taken, self._dropped
+            for page in pages:
+                page.read_into(table)
+            if next_page or last:
+                for spill in pages[1:]:
+                    spill.memory.close()
+            self._taken += table.rows
+        return table, dropped
+
+    def counts(self) -> tuple[int, int]:
+        """How many measurements were recorded, and how many of those were dropped here. For any thread."""
+        table = Table()
+        with self._reading:
+            if not self._closed:
+                for page in self._pages():
+                    page.read_into(table, consume=False)
+            dropped = self._dropped
+            return self._taken + table.rows + dropped, dropped
+
+    def disown(self, heir: Callable[[], RowSink]) -> None:
+        """In a forked child: make every inherited writer fail, and send its rows to `heir` instead."""
+        self.heir = heir
+        for page in self._pages():
+            page.seal()
+            page.memory.close()
+
+    def _pages(self) -> list[Page]:
+        return [self.page, self._spill] if self._spill else [self.page]

@@ -1,0 +1,113 @@
+"""The file in a spool to which the process's forked children write. docs/spool-format.md has the layout.
+
+It is a row of slots, each a small page behind one word of state. Every change to that word is a
+compare-and-swap, so no process ever waits for another, and any of them may be killed or paused at any
+instant.
+
+A child claims a free slot. For each row it marks the slot busy, copies, and then commits the new length. The
+reader seals every claimed slot, takes the committed rows, logs them, and frees the slot. A row whose commit
+came after the seal fails, and its child writes it elsewhere. So each row is taken exactly once.
+"""
+
+import mmap
+import os
+import struct
+
+from switchback.node._request import compare_and_swap
+from switchback.node.spool.page import HEADER_BYTES, MAGIC, Table, recover_page
+
+SLOTS_NAME = "page-children"
+SLOT_BYTES = 4096
+MAX_SLOTS = 256
+
+_STATE = struct.Struct("q")
+ROOM_BYTES = SLOT_BYTES - _STATE.size
+_LENGTH = 0xFFF
+_BUSY, _SEALED, _ODD_CUT = 1 << 12, 1 << 13, 1 << 14
+_PID_SHIFT, _PID_BITS = 16, 22
+
+
+def new_owner() -> int:
+    """The state of an empty slot of this process. Pids can repeat, so it is partly random."""
+    return (int.from_bytes(os.urandom(3)) << _PID_BITS | os.getpid()) << _PID_SHIFT
+
+
+class Slots:
+    def __init__(self, memory: mmap.mmap) -> None:
+        self._memory = memory
+        self._starts = range(0, len(memory) - SLOT_BYTES + 1, SLOT_BYTES)
+        self._sealed: list[int] = []
+
+    def _state(self, start: int) -> int:
+        return int(_STATE.unpack_from(self._memory, start)[0])
+
+    def claim(self, owner: int) -> int | None:
+        """Where the slot starts. None if all are taken, or the stream has ended."""
+        return next(
+            (start for start in self._starts if compare_and_swap(self._memory, start, 0, owner)), None
+        )
+
+    def write(self, start: int, owner: int, length_bytes: int, data: bytes) -> bool:
+        """Add `data` after the `length_bytes` that `owner` has written. False if it has lost the slot."""
+        memory, state = self._memory, owner | length_bytes
+        if not compare_and_swap(memory, start, state, state | _BUSY):
+            return False
+        committed = False
+        try:
+            at = start + _STATE.size + length_bytes
+            memory[at : at + len(data)] = data
+            committed = compare_and_swap(memory, start, state | _BUSY, state + len(data))
+        finally:
+            while not committed and not compare_and_swap(
+                memory, start, (now := self._state(start)), now & ~_BUSY
+            ):
+                pass
+        return committed
+
+    @property
+    def crowded(self) -> bool:
+        """Slots are claimed in order, so this looks at the middle one."""
+        return bool(self._state(self._starts[len(self._starts) // 2]))
+
+    def take(self, table: Table, cuts: int, *, last: bool) -> tuple[int, bool]:
+        """Add the rows that came after `cuts` earlier calls which found some. Log them, and then call `free`.
+
+        Returns the number of rows, and False if some were damaged. After the last call no slot can be
+        claimed.
+        """
+        mark, found, whole = _SEALED | (0 if cuts % 2 else _ODD_CUT), Table(), True
+        self._sealed = []
+        for start in self._starts:
+            state = self._state(start)
+            while (state or last) and not state & _SEALED:
+                swapped = compare_and_swap(self._memory, start, state, state | mark)
+                state = state | mark if swapped else self._state(start)
+            if state and not last:
+                self._sealed.append(start)
+            # A slot with the other mark was logged by a reader that died before it could free it.
+            if state & (_SEALED | _ODD_CUT) == mark and (length_bytes := state & _LENGTH):
+                at = start + _STATE.size
+                whole &= recover_page(
+                    MAGIC + b"\0" + self._memory[at : at + length_bytes], HEADER_BYTES, found
+                )
+        for shape, rows in found.items():
+            table.add(shape, rows)
+        return found.rows, whole
+
+    def free(self) -> None:
+        """A slot whose owner is still copying into it is only emptied, and freed another time."""
+        for start in self._sealed:
+            while True:
+                state = self._state(start)
+                copying = state & _BUSY and _is_alive(state >> _PID_SHIFT & (1 << _PID_BITS) - 1)
+                if compare_and_swap(self._memory, start, state, state & ~_LENGTH if copying else 0):
+                    break
+        self._sealed = []
+
+
+def _is_alive(pid: int) -> bool:
+    try:
+        os.kill(pid, 0)
+    except OSError as error:
+        return not isinstance(error, ProcessLookupError)
+    return True

@@ -1,0 +1,224 @@
+"""One stream's numbered batches, from the cut to the answer.
+
+Three rules make a measurement count once whoever sends it. A batch is logged, together with how far the
+pages have been read, before it is sent. A page is removed only after its rows are logged. And a watermark
+moves only in a batch that declares every drop before it.
+
+A process can be cloned with its memory, and its stream with it. Each batch names the checksum of the one
+before, so the server's last batch shows whose stream it has. The clone that finds another's starts again.
+"""
+
+import contextlib
+from zlib import crc32
+
+import msgspec
+
+from switchback.clock import Fix
+from switchback.node.dating import dating_of
+from switchback.node.spool.backlog import Backlog, Entry
+from switchback.node.spool.batching import keep_between, split, to_columns
+from switchback.node.spool.folder import Folder
+from switchback.node.spool.page import Page, Table, anonymous_memory
+from switchback.node.spool.records import Cut, Origin, Progress, SpooledBatch
+from switchback.node.stamper import FOREVER_US
+from switchback.wire.batch import Dropped, Rows, decode_batch, encode_batch
+from switchback.wire.messages import Ack, ExperimentGrant
+
+DEFAULT_SPOOL_BYTES = 512 << 20
+MIN_SPOOL_BYTES = 64 << 10
+MIN_PAGE_BYTES = 256 << 10
+MAX_PAGE_BYTES = 64 << 20
+BATCH_BYTES = 512 << 10
+
+
+def page_name(number: int) -> str:
+    return f"page-{number:010}"
+
+
+class Spool:
+    """Of `limit_bytes`, a sixteenth is for each of two pages, and the rest for the log.
+
+    It also limits the disk that this and the machine's other spools take together.
+    """
+
+    def __init__(self, folder: Folder, origin: Origin, limit_bytes: int = DEFAULT_SPOOL_BYTES) -> None:
+        self.folder = folder
+        self.origin = origin
+        self.progress = Progress()
+        self.backlog = Backlog(folder, limit_bytes * 13 // 16)
+        self.acknowledged = self.late = self.dropped = 0
+        self.grants: tuple[ExperimentGrant, ...] = ()
+        self._unproven = 0
+        """Acknowledged in answers that were cut short, which have no checksum, since the last whole one."""
+        self._fix: Fix | None = None
+        self._share_bytes = limit_bytes // 16
+        folder.limit_bytes = limit_bytes
+
+    def see_fix(self, fix: Fix) -> None:
+        progress = self.progress
+        self._fix, progress.fix = fix, progress.fix or fix
+        if (progress.watermark_us or 0) > fix.then.high_us:  # A clock was ahead. Rows must not be too.
+            progress.watermark_us = fix.then.low_us
+
+    def new_page(self, number: int, wanted_bytes: int = 0) -> Page:
+        size_bytes = min(max(wanted_bytes, MIN_PAGE_BYTES), MAX_PAGE_BYTES, self._share_bytes) // 4096 * 4096
+        try:
+            return Page(self.folder.map(page_name(number), size_bytes))
+        except OSError:  # An adopter will find this page missing, and declare the loss.
+            return Page(anonymous_memory(size_bytes))
+
+    def remove_page(self, number: int) -> None:
+        with contextlib.suppress(OSError):
+            self.folder.remove(page_name(number))
+
+    def declare(self, dropped: Dropped) -> None:
+        """Note a drop, timed on the monotonic clock, for the next batch that there is room for."""
+        if earlier := self.progress.dropped:
+            dropped = Dropped(
+                min(earlier.from_us, dropped.from_us),
+                max(earlier.to_us, dropped.to_us),
+                earlier.count + dropped.count,
+            )
+        self.progress.dropped = dropped
+
+    def cut(self, table: Table, low_us: int | None, *, even_if_empty: bool) -> None:
+        """Make batches of `table` and log them with `progress`, which the caller has brought up to date.
+
+        `low_us` is a lower bound of fleet time, taken before the rows were.
+        """
+        progress, offset_us = self.progress, self._offset_us
+        if progress.shared_until_us and (shared := keep_between(table, progress.shared_until_us, FOREVER_US)):
+            self.dropped += shared
+            self.declare(Dropped(self.origin.born_us, progress.shared_until_us, shared))
+        floor_us = progress.watermark_us or 0
+        parts = list(split(to_columns(table, offset_us, floor_us, self.origin.float32), self._batch_bytes))
+        held_us = final_us = None
+        if progress.offset_us is not None:
+            held_us, final_us = floor_us, max(floor_us, low_us or 0)
+        batches: list[SpooledBatch] = []
+        room_bytes = self.backlog.room_bytes
+        for index, part in enumerate(parts):
+            watermark_us = final_us if index == len(parts) - 1 else held_us
+            batch = self._encode(part, watermark_us, offset_us)
+            room_bytes -= len(batch.data)
+            if room_bytes < 0:
+                self._drop([rows for rest in parts[index:] for rows in rest], offset_us)
+                break
+            batches.append(self.numbered(batch, watermark_us))
+        if (even_if_empty and not batches) or (progress.ended and progress.dropped):
+            batches.append(self.numbered(self._encode([], final_us, offset_us), final_us))
+        self.log(batches)
+
+    def log(self, batches: list[SpooledBatch]) -> None:
+        """Write them as one record, with `progress` as it now stands."""
+        if batches:
+            self.progress.fix = self._fix
+        if not self.backlog.add(Cut(self.origin, self.progress, batches)):
+            self.remove_page(self.progress.page)  # Or else an adopter would cut its rows again.
+
+    @property
+    def _offset_us(self) -> int:
+        offset_us = self.progress.offset_us
+        return self.origin.own_offset_us if offset_us is None else offset_us
+
+    @property
+    def _batch_bytes(self) -> int:
+        return min(BATCH_BYTES, self._share_bytes)
+
+    def _encode(self, part: list[Rows], watermark_us: int | None, offset_us: int) -> SpooledBatch:
+        progress = self.progress
+        declared = []
+        if dropped := progress.dropped:
+            from_us = max(dropped.from_us + offset_us, progress.watermark_us or 0)
+            declared.append(Dropped(from_us, max(dropped.to_us + offset_us, from_us + 1), dropped.count))
+        data = encode_batch(self.origin.stream, progress.next_seq, watermark_us, part, declared)
+        count = sum(len(rows.times_us) for rows in part)
+        return SpooledBatch(progress.next_seq, count, watermark_us is None, data)
+
+    def numbered(self, batch: SpooledBatch, watermark_us: int | None) -> SpooledBatch:
+        """Make it the stream's next batch."""
+        progress, decoded = self.progress, decode_batch(batch.data)
+        batch = msgspec.structs.replace(
+            batch,
+            data=msgspec.msgpack.encode(msgspec.structs.replace(decoded, follows=progress.checksum)),
+            follows=progress.checksum,
+            floor_us=progress.watermark_us or 0,
+            dating=progress.fix and dating_of(decoded, progress.fix, self.grants),
+        )
+        progress.next_seq += 1
+        progress.watermark_us, progress.dropped, progress.checksum = watermark_us, None, crc32(batch.data)
+        return batch
+
+    def _drop(self, groups: list[Rows], offset_us: int) -> None:
+        from_us = max(0, min(rows.times_us[0] for rows in groups) - offset_us)
+        to_us = max(rows.times_us[-1] for rows in groups) - offset_us + 1
+        count = sum(len(rows.times_us) for rows in groups)
+        self.dropped += count
+        self.declare(Dropped(from_us, to_us, count))
+
+    @property
+    def shift_us(self) -> int:
+        """Fleet time minus the node's own timeline."""
+        return self._offset_us - self.origin.own_offset_us
+
+    @property
+    def unanswered_seq(self) -> int:
+        first = self.backlog.first()
+        return first.seq if first else self.progress.next_seq
+
+    def contradicts(self, ack: Ack) -> bool:
+        """Whether the server's last batch is not the one that was cut here under that number."""
+        ours = self._checksum_before(ack.next_seq)
+        return None not in (ours, ack.checksum) and ours != ack.checksum
+
+    def _checksum_before(self, seq: int) -> int | None:
+        entries = self.backlog.entries
+        if seq - 1 in entries:
+            return entries[seq - 1].checksum
+        if seq in entries:
+            return entries[seq].follows
+        return self.progress.checksum if seq == self.progress.next_seq else None
+
+    def answer(self, ack: Ack) -> None:
+        """Only batches that the chain of checksums leads back to are known to be stored."""
+        late = {answer.seq: answer.count for answer in ack.late}
+        acknowledged_before = self.acknowledged
+        unchecked = self._checksum_before(ack.next_seq) is None
+        while (entry := self.backlog.first()) and entry.seq < ack.next_seq:
+            if unchecked or entry.seq < ack.unbroken_from:
+                self.discard(entry)
+                continue
+            late_count = late.get(entry.seq, 0)
+            self.late += late_count
+            self.acknowledged += entry.count - late_count
+            self.backlog.remove(entry)
+        if ack.checksum is not None:
+            self._unproven = 0
+        elif late:
+            self._unproven += self.acknowledged - acknowledged_before
+        if not self.backlog.entries and self.backlog.room_bytes < 8 * self._share_bytes:
+            self.log([])  # The newest record is always kept, so make it a small one.
+
+    def restart(self, stream: str, now_us: int) -> None:
+        """Go on as `stream`, since a clone of this process has the old one.
+
+        The clone may deliver any row that has no answer here, so all of those are given up, and declared.
+        """
+        old, first = self.progress, self.backlog.first()
+        floor_us = first.floor_us if first else old.watermark_us or 0
+        from_us = min(max(floor_us - self._offset_us, self.origin.born_us), now_us)
+        dropped_before = self.dropped
+        self.acknowledged -= self._unproven
+        self.dropped, self._unproven = self.dropped + self._unproven, 0
+        while entry := self.backlog.first():
+            self.discard(entry)
+        self.origin = msgspec.structs.replace(self.origin, stream=stream, born_us=from_us)
+        old.next_seq, old.watermark_us, old.checksum, old.shared_until_us = 0, None, None, now_us + 1
+        if self.dropped > dropped_before:
+            self.declare(Dropped(from_us, now_us + 1, self.dropped - dropped_before))
+        self.cut(Table(), None, even_if_empty=True)
+
+    def discard(self, entry: Entry) -> None:
+        """Give up a batch. The server is told of the gap, and shows its span as missing."""
+        self.dropped += entry.count
+        self.backlog.remove(entry)

@@ -1,0 +1,1 @@
+"""Immutable bytes, on the servers' disks or in an object store."""

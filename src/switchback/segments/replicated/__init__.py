@@ -1,0 +1,1 @@
+"""Segments kept in three copies on the servers' own disks."""

@@ -1,0 +1,91 @@
+"""A connection between two servers that has been taken over from HTTP, to carry large writes.
+
+aiohttp copies a body twice on its way in, and spends a millisecond on a call. Here a message is its 4-byte
+length and its bytes, which TLS decrypts straight into their final buffer. A write is two messages, a `Place`
+and the frames. Its answer is one: empty once they are synced, or else why not.
+"""
+
+import asyncio
+from collections import deque
+
+import msgspec
+
+from switchback.errors import UnavailableError
+from switchback.segments.pack import MAX_FRAME_BYTES
+
+UPGRADE = {"Connection": "Upgrade", "Upgrade": "tcp"}
+_LENGTH_BYTES = 4
+_MOST_UNREAD = 2
+
+
+class Place(msgspec.Struct, frozen=True, array_like=True):
+    pack: str
+    offset: int
+
+
+class Channel(asyncio.BufferedProtocol):
+    _empty: memoryview
+    """The part of a length or a message that has yet to come."""
+
+    def __init__(self, transport: asyncio.Transport) -> None:
+        self.open = True
+        self._transport = transport
+        self._former = transport.get_protocol()
+        self._unread: deque[bytearray] = deque()
+        self._news = asyncio.Event()
+        self._expect(None)
+        transport.set_protocol(self)
+
+    def send(self, *messages: bytes) -> None:
+        """Only the last may be large: the others are copied."""
+        *small, last = messages
+        lead = [len(message).to_bytes(_LENGTH_BYTES) + message for message in small]
+        if self.open and not self._transport.is_closing():
+            self._transport.write(b"".join([*lead, len(last).to_bytes(_LENGTH_BYTES)]))
+            self._transport.write(last)
+
+    async def receive(self) -> bytearray:
+        while not self._unread:
+            if not self.open:
+                raise UnavailableError("the connection was lost")
+            self._news.clear()
+            await self._news.wait()
+        return self._unread.popleft()
+
+    def abort(self) -> None:
+        if self.open:
+            self.open = False
+            self._news.set()
+            self._transport.abort()
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._empty
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._empty = self._empty[nbytes:]
+        while not self._empty:
+            if self._in_message:
+                self._unread.append(self._filling)
+                self._news.set()
+                self._expect(None)
+            elif (size := int.from_bytes(self._filling)) <= MAX_FRAME_BYTES and len(
+                self._unread
+            ) < _MOST_UNREAD:
+                self._expect(size)
+            else:
+                self._expect(None)
+                self._unread.clear()
+                self.abort()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.open = False
+        self._news.set()
+        self._former.connection_lost(exc)
+        # TLS keeps our methods. The cycle would hold megabytes of its buffers until a full collection.
+        del self._transport, self._former
+
+    def _expect(self, message_bytes: int | None) -> None:
+        """With None, a length."""
+        self._in_message = message_bytes is not None
+        self._filling = bytearray(_LENGTH_BYTES if message_bytes is None else message_bytes)
+        self._empty = memoryview(self._filling)

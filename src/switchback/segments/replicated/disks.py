@@ -1,0 +1,161 @@
+"""Segments on the servers' own disks: the SegmentStore that joins the writer, the readers and repair."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import random
+from collections.abc import Awaitable, Callable, Sequence
+
+import msgspec
+
+from switchback import spans
+from switchback.errors import UnavailableError
+from switchback.hedge import first_answer
+from switchback.log.expiry import Expiry
+from switchback.segments import pack as packs
+from switchback.segments.replicated.folder import Disk
+from switchback.segments.replicated.inventory import Survey
+from switchback.segments.replicated.local import LocalPacks
+from switchback.segments.replicated.repair import Repair
+from switchback.segments.replicated.transport import Replica, Transport
+from switchback.segments.replicated.writer import COPIES, SLOWEST_BYTES_PER_S, Writer
+from switchback.segments.store import Peer, Ref, Shelf
+
+GET_PATIENCE_S = 0.1
+GET_TIMEOUT_S = 4.0
+USUAL_BYTES_PER_S = 50 << 20
+SLOW_DISK_S = 5.0
+"""Once a peer has outrun the local disk, peers are asked first for this long."""
+CLOSE_GRACE_S = 1.0
+
+
+class DiskHealth(msgspec.Struct, frozen=True, kw_only=True):
+    stored_bytes: int
+    free_bytes: int
+    packs: int
+    """On this server, as are the two above."""
+    short_packs: int | None
+    """In the whole install: with fewer than three whole copies on servers that answer (or than there are
+    servers). None until this server has checked its own files and compared inventories."""
+    lost_bytes: int
+    """In the whole install: known to be damaged, with no good copy on a server that answers."""
+    full: bool
+    failure: str
+    """Why the disk cannot be written, other than being full. Empty if it can."""
+    bucket: str = ""
+    """The URL of the S3 store, if segments go there. Then only `failure` says anything."""
+
+
+class DiskSegments:
+    """`peers` lists every server of the install that has not been removed, with or without this one.
+
+    `rng` names the packs, so it must never repeat itself, across servers or restarts.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        disk: Disk,
+        peers: Callable[[], Sequence[Peer]],
+        copies_needed: int,
+        transport: Transport,
+        rng: random.Random | None = None,
+    ) -> None:
+        if not 1 <= copies_needed <= COPIES:
+            raise ValueError(f"copies_needed must be from 1 to {COPIES}")
+        rng = rng or random.SystemRandom()
+        self.local = LocalPacks(name, disk, run=f"{rng.getrandbits(64):016x}")
+        """What other servers call."""
+        self._name = name
+        self._peers = peers
+        self._transport = transport
+        self._writer = Writer(name, self._live, copies_needed, rng)
+        self._survey = Survey(name, lambda: [name, *self._others()], self._live, copies_needed)
+        self._repair = Repair(self.local, self._survey, self._live)
+        self._last_source = ""
+        self._slow_until_s = -math.inf
+
+    async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
+        return await self._writer.put(shelf, segments, era)
+
+    async def get(self, ref: Ref) -> bytes:
+        others = sorted(self._others().values(), key=lambda peer: self._promise(peer, ref), reverse=True)
+        slow = asyncio.get_running_loop().time() < self._slow_until_s
+        sources = [*others, None] if slow else [None, *others]
+        winner, segment = await first_good_copy(
+            ref, [functools.partial(self._read, source, ref) for source in sources]
+        )
+        if (source := sources[winner]) is not None:
+            self._last_source = source.name
+        return segment
+
+    async def run(self) -> None:
+        """Repair and scrub until cancelled."""
+        await self._repair.run()
+
+    async def expire(self, expiry: Expiry) -> None:
+        """Delete this server's copies of those packs, and neither repair nor report anyone's."""
+        self._survey.expire(expiry)
+        await self.local.expire(expiry)
+
+    def health(self) -> DiskHealth:
+        local, survey = self.local, self._survey
+        known = survey.rounds > 1 and not local.unread
+        return DiskHealth(
+            stored_bytes=local.stored_bytes,
+            free_bytes=local.free_bytes,
+            packs=len(local.copies),
+            short_packs=len(survey.short | local.unreadable.keys()) if known else None,
+            lost_bytes=sum(survey.lost_bytes.values()),
+            full=local.full,
+            failure=local.failure,
+        )
+
+    async def close(self) -> None:
+        """Call after cancelling `run`. Skipping it loses nothing, and makes the next start read more."""
+        await self._writer.close(CLOSE_GRACE_S)
+        with contextlib.suppress(TimeoutError, UnavailableError):
+            async with asyncio.timeout(CLOSE_GRACE_S):
+                await self.local.save()
+
+    def _others(self) -> dict[str, Peer]:
+        return {peer.name: peer for peer in self._peers() if peer.name != self._name}
+
+    def _live(self) -> dict[str, Replica]:
+        others = {name: self._transport.to(peer) for name, peer in self._others().items() if peer.live}
+        return {self._name: self.local, **others}
+
+    def _promise(self, peer: Peer, ref: Ref) -> tuple[bool, bool, bool]:
+        """Higher for a peer that is more likely to answer with the segment."""
+        view = self._survey.views.get(peer.name)
+        holds = view is not None and view.present and spans.end_of(view.good(ref.pack)) > 0
+        return peer.live, holds, peer.name == self._last_source
+
+    async def _read(self, peer: Peer | None, ref: Ref) -> bytes:
+        replica = self.local if peer is None else self._transport.to(peer)
+        try:
+            return await read_checked(replica, peer.name if peer else self._name, ref)
+        except asyncio.CancelledError:
+            if peer is None:
+                self._slow_until_s = asyncio.get_running_loop().time() + SLOW_DISK_S
+            raise
+
+
+async def first_good_copy(ref: Ref, asks: Sequence[Callable[[], Awaitable[bytes]]]) -> tuple[int, bytes]:
+    packs.check_place(ref.pack, ref.offset, ref.size)
+    patience_s = GET_PATIENCE_S + ref.size / USUAL_BYTES_PER_S
+    timeout_s = GET_TIMEOUT_S + ref.size / SLOWEST_BYTES_PER_S
+    try:
+        return await first_answer(asks, patience_s, timeout_s)
+    except UnavailableError as error:
+        raise UnavailableError(f"cannot read {ref.pack} at offset {ref.offset}: {error}") from error
+
+
+async def read_checked(replica: Replica, name: str, ref: Ref) -> bytes:
+    segment = await replica.read(ref.pack, ref.offset, ref.size)
+    if packs.matches(ref, segment):
+        return segment
+    if segment:
+        await replica.doubt(ref.pack, ref.offset, ref.size)
+    raise UnavailableError(f"{name} has no good copy")

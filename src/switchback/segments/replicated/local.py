@@ -1,0 +1,267 @@
+"""This server's copies of packs, and what it knows about them.
+
+Bytes become good in one way: this process wrote them and the sync succeeded. A file's size proves nothing
+after power loss. Nor does reading, because Linux keeps serving pages whose sync failed, and reports the
+failure only once. So frames that are found on the disk but not in the index are written again before they
+count. Nothing is ever truncated, and only whole frames are written, each to its own place. A pack is
+deleted only when it has expired.
+"""
+
+import asyncio
+import contextlib
+import errno
+import itertools
+import logging
+import math
+from collections.abc import AsyncIterator, Iterator
+
+from switchback import spans
+from switchback.errors import DiskFullError, UnavailableError
+from switchback.log.expiry import Expiry
+from switchback.segments import pack as packs
+from switchback.segments.replicated import index
+from switchback.segments.replicated.folder import Disk
+from switchback.segments.replicated.transport import NO_COPY, Copy, Inventory
+from switchback.segments.store import Shelf
+from switchback.spans import Spans
+
+MAX_RESERVE_BYTES = 1 << 30
+"""Raw packs leave this free, or a tenth of a small disk."""
+METADATA_SHARE = 4
+"""Kept packs leave a quarter of it, for etcd or SQLite on the same disk. The rest is the room for sealing."""
+SPACE_AGE_S = 1.0
+INVENTORY_PAGE = 5000
+PACKS_PER_TURN = 500
+"""Of the event loop, in a walk over all packs."""
+PROBE_FILE = "probe"
+PROBE_BYTES = 4096
+
+log = logging.getLogger(__name__)
+
+
+class LocalPacks:
+    def __init__(self, name: str, disk: Disk, run: str) -> None:
+        self.name = name
+        self.run = run
+        self.copies: dict[str, Copy] = {}
+        self.stored_bytes = 0
+        self.free_bytes = 0
+        self.full = False
+        self.failure = ""
+        """Why the disk cannot be written, other than being full."""
+        self.unread: dict[str, Spans] = {}
+        """Bytes on the disk that may hold frames which are not known to be good."""
+        self.unreadable: dict[str, Spans] = {}
+        """Bytes to try again, as a read error can pass and they may be the last copy."""
+        self.doubted: dict[str, None] = {}
+        """Packs in which a reader met damage."""
+        self.scrubbed = ""
+        self._disk = disk
+        self._changed_at: dict[str, int] = {}
+        """In the order of the changes."""
+        self._changes = 0
+        self._saved = (0, "")
+        self._sequence = 0
+        self._reserve_bytes = 0
+        self._claimed_bytes: dict[Shelf, int] = {"raw": 0, "kept": 0}
+        """The size of the last write, granted or not."""
+        self._measured_s = -math.inf
+        self._opening = asyncio.Lock()
+        self._opened = False
+        self._expiry = Expiry()
+        self._swept = True
+        """No expired pack is known to be on the disk."""
+
+    @property
+    def writable(self) -> bool:
+        return not (self.full or self.failure)
+
+    async def open(self) -> None:
+        """Load the index, once. A write before this could hide that a file has lost bytes."""
+        if self._opened:
+            return
+        async with self._opening:
+            if self._opened:
+                return
+            with self._watching():
+                sizes = await self._disk.sizes()
+            saved = await index.load(self._disk, sizes)
+            self._sequence, self.scrubbed = saved.sequence, saved.scrubbed
+            for count, pack in enumerate(sorted({*saved.copies, *filter(packs.is_name, sizes)}), 1):
+                size = min(sizes.get(pack, 0), packs.MAX_PACK_BYTES)
+                if pack in saved.copies:
+                    self._set(pack, saved.copies[pack])
+                    self._notice_size(pack, saved.copies[pack], size)
+                if unread := spans.minus(((0, size),), self.copy(pack).good):
+                    self.unread[pack] = unread
+                if count % PACKS_PER_TURN == 0:
+                    await asyncio.sleep(0)
+            self._opened = True
+
+    def copy(self, pack: str) -> Copy:
+        return self.copies.get(pack, NO_COPY)
+
+    async def write(self, pack: str, offset: int, frames: bytes) -> None:
+        packs.check_place(pack, offset, len(frames))
+        packs.check_headers(pack, offset, frames)
+        await self.open()
+        with self._watching():
+            await self._claim(packs.shelf_of(pack), len(frames))
+            await self._store(pack, offset, frames)
+
+    async def probe(self, shelf: Shelf) -> None:
+        """Only this makes the disk writable again: a write may succeed because it began earlier."""
+        await self.open()
+        with self._watching():
+            await self.measure()
+            # The margin keeps a disk that is at its limit from taking and refusing writes by turns.
+            self._require_room(shelf, self._claimed_bytes[shelf] + self._reserve_bytes // 16)
+            await self._disk.write(PROBE_FILE, 0, bytes(PROBE_BYTES))
+        self.full, self.failure = self.full and shelf == "kept", ""
+
+    async def read(self, pack: str, offset: int, size: int) -> bytes:
+        packs.check_place(pack, offset, size)
+        try:
+            return await self._disk.read(pack, offset, size)
+        except OSError as error:
+            await self.doubt(pack, offset, size)
+            raise UnavailableError(f"{self.name} cannot read its disk: {error}") from error
+
+    async def doubt(self, pack: str, offset: int, size: int) -> None:
+        packs.check_place(pack, offset, size)
+        if spans.common(((offset, offset + size),), self.copy(pack).good):
+            self.doubted[pack] = None
+
+    async def inventory(self, run: str, cursor: int) -> Inventory:
+        await self.open()
+        since = cursor if run == self.run else 0
+        changed = list(itertools.takewhile(lambda it: it[1] > since, reversed(self._changed_at.items())))
+        page, more = changed[::-1][:INVENTORY_PAGE], len(changed) > INVENTORY_PAGE
+        copies = {pack: self.copies[pack] for pack, _ in page}
+        return Inventory(self.run, page[-1][1] if page else since, copies, more, self.writable)
+
+    async def examine(self, pack: str, where: Spans) -> AsyncIterator[int]:
+        """Read from the disk itself, and correct what is known. Yields the bytes read, for pacing."""
+
+        async def read(offset: int, size: int) -> bytes:
+            try:
+                return await self._disk.read(pack, offset, size, cached=False)
+            except OSError as error:
+                if error.errno in (errno.EBUSY, errno.EMFILE, errno.ENFILE, errno.ENOMEM):
+                    raise UnavailableError(f"{self.name} cannot read its disk now: {error}") from error
+                self.unreadable[pack] = spans.union(self.unreadable.get(pack, ()), where)
+                return b""
+
+        trusted = self.copy(pack).good
+        for span in where:
+            async for window in packs.walk(pack, span, read):
+                self._lose(pack, spans.minus(spans.common((window.span,), trusted), window.good))
+                for found in spans.minus(window.good, self.copy(pack).good):
+                    with self._watching():  # It takes no new space, so it may go on when the disk is full.
+                        await self._store(pack, found[0], window.part(found))
+                yield len(window.data)
+
+    async def relist(self) -> None:
+        """Notice files that were deleted or cut short while the server ran."""
+        before = dict(self.copies)
+        with self._watching():
+            sizes = await self._disk.sizes()
+        for pack, copy in before.items():
+            self._notice_size(pack, copy, sizes.get(pack, 0))
+
+    async def expire(self, expiry: Expiry) -> None:
+        """A pack is forgotten before it is deleted, so that nothing takes its absence for damage."""
+        if expiry == self._expiry and self._swept:
+            return
+        await self.open()
+        self._expiry, self._swept = expiry, True
+        for pack in list(filter(expiry.covers, self.copies)):
+            self.stored_bytes -= spans.length(self.copies.pop(pack).good)
+            del self._changed_at[pack]
+            self._changes += 1
+        for doubtful in (self.unread, self.unreadable):
+            for pack in list(filter(expiry.covers, doubtful)):
+                del doubtful[pack]
+        try:
+            for pack in filter(expiry.covers, filter(packs.is_name, await self._disk.sizes())):
+                await self._disk.delete(pack)
+        except OSError as error:
+            self._swept = False
+            raise UnavailableError(f"{self.name} cannot delete expired packs: {error}") from error
+
+    async def measure(self) -> None:
+        with self._watching():
+            space = await self._disk.space()
+        self._measured_s = asyncio.get_running_loop().time()
+        self.free_bytes = space.free_bytes
+        self._reserve_bytes = min(MAX_RESERVE_BYTES, space.total_bytes // 10)
+        self.full |= self.free_bytes < self._reserve_bytes
+
+    async def save(self) -> None:
+        state = (self._changes, self.scrubbed)
+        if self._opened and state != self._saved:
+            saved = index.Index(sequence=self._sequence + 1, scrubbed=self.scrubbed, copies=self.copies)
+            with self._watching():
+                await index.save(self._disk, saved)
+            self._sequence, self._saved = saved.sequence, state
+
+    async def _claim(self, shelf: Shelf, size: int) -> None:
+        if asyncio.get_running_loop().time() - self._measured_s > SPACE_AGE_S:
+            await self.measure()
+        self._claimed_bytes[shelf] = size
+        self._require_room(shelf, size)
+        self.free_bytes -= size
+
+    def _require_room(self, shelf: Shelf, size: int) -> None:
+        left_bytes = self._reserve_bytes // (METADATA_SHARE if shelf == "kept" else 1)
+        if self.free_bytes - size < left_bytes:
+            raise OSError(errno.ENOSPC, f"the disk is full ({left_bytes >> 20} MiB are kept free)")
+
+    async def _store(self, pack: str, offset: int, frames: bytes) -> None:
+        before = self.copy(pack)
+        try:
+            self._notice_size(pack, before, await self._disk.write(pack, offset, frames))
+        except OSError:
+            if before.good:  # A failed write can take the rest of its pages with it.
+                self.doubted[pack] = None
+            raise
+        copy, span = self.copy(pack), spans.union(((offset, offset + len(frames)),))
+        self._set(pack, Copy(spans.union(copy.good, span), spans.minus(copy.damaged, span)))
+
+    def _notice_size(self, pack: str, before: Copy, size: int) -> None:
+        """The cut may be inside a frame, so the whole of a file that has shrunk is read again."""
+        if size < spans.end_of(before.good):
+            self._lose(pack, before.good)
+            if size:
+                self.unread[pack] = spans.union(self.unread.get(pack, ()), before.good)
+
+    def _lose(self, pack: str, where: Spans) -> None:
+        copy = self.copy(pack)
+        if lost := spans.common(copy.good, where):
+            log.warning("%s: %d bytes of %s are damaged or gone", self.name, spans.length(lost), pack)
+            self._set(pack, Copy(spans.minus(copy.good, lost), spans.union(copy.damaged, lost)))
+
+    def _set(self, pack: str, copy: Copy) -> None:
+        if self._expiry.covers(pack):  # A writer that is behind. It cannot commit this.
+            self._swept = False
+            return
+        self.stored_bytes += spans.length(copy.good) - spans.length(self.copy(pack).good)
+        self.copies[pack] = copy
+        self._changes += 1
+        self._changed_at.pop(pack, None)
+        self._changed_at[pack] = self._changes
+
+    @contextlib.contextmanager
+    def _watching(self) -> Iterator[None]:
+        """Remember a failure of the disk, and report it as UnavailableError."""
+        try:
+            yield
+        except OSError as error:
+            reason = error.strerror or str(error)
+            if self.writable:
+                log.warning("%s cannot store segments: %s", self.name, reason)
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                self.full = True
+                raise DiskFullError(f"{self.name} cannot store segments: {reason}") from error
+            self.failure = reason
+            raise UnavailableError(f"{self.name} cannot store segments: {reason}") from error

@@ -1,0 +1,40 @@
+"""The SegmentStore of a worker, which has no disk. It writes to its own server and two more."""
+
+import functools
+import random
+from collections.abc import Callable, Sequence
+
+from switchback.segments.replicated.disks import CLOSE_GRACE_S, first_good_copy, read_checked
+from switchback.segments.replicated.transport import Replica, Transport
+from switchback.segments.replicated.writer import Writer
+from switchback.segments.store import Peer, Ref, Shelf
+
+
+class RemoteSegments:
+    def __init__(
+        self, home: str, peers: Callable[[], Sequence[Peer]], copies_needed: int, transport: Transport
+    ) -> None:
+        self._peers = peers
+        self._transport = transport
+        self._writer = Writer(home, self._live, copies_needed, random.SystemRandom())
+        self._last_source = home
+
+    async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
+        return await self._writer.put(shelf, segments, era)
+
+    async def get(self, ref: Ref) -> bytes:
+        peers = sorted(self._peers(), key=lambda peer: (not peer.live, peer.name != self._last_source))
+        winner, segment = await first_good_copy(
+            ref, [functools.partial(self._read, peer, ref) for peer in peers]
+        )
+        self._last_source = peers[winner].name
+        return segment
+
+    async def close(self) -> None:
+        await self._writer.close(CLOSE_GRACE_S)
+
+    def _live(self) -> dict[str, Replica]:
+        return {peer.name: self._transport.to(peer) for peer in self._peers() if peer.live}
+
+    async def _read(self, peer: Peer, ref: Ref) -> bytes:
+        return await read_checked(self._transport.to(peer), peer.name, ref)

@@ -1,0 +1,173 @@
+"""The background work that keeps three good copies of every pack, with no operator.
+
+Four loops share only what `LocalPacks` and the `Survey` know, so a long one delays no other:
+the survey finds what is missing, the refill fetches it, the scrub finds damage that nobody reads, and the
+upkeep watches the disk and saves the index.
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import math
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+
+from switchback import spans
+from switchback.errors import UnavailableError
+from switchback.segments import pack as packs
+from switchback.segments.replicated.inventory import Survey
+from switchback.segments.replicated.local import LocalPacks
+from switchback.segments.replicated.transport import Replica
+from switchback.segments.replicated.writer import SLOWEST_BYTES_PER_S
+from switchback.spans import Spans
+
+ROUND_S = 2.0
+FETCH_TIMEOUT_S = 4.0
+REFILL_BYTES_PER_S = 128 << 20
+REFILL_PLAN_S = 30.0
+"""After this long the refill chooses again, in case some pack has become more urgent."""
+SCRUB_BYTES_PER_S = 32 << 20
+SCRUB_MEAN_BYTES_PER_S = 1 << 20
+"""The rest after a scrub is what it would have taken at this rate, within the two bounds below."""
+MIN_SCRUB_REST_S = 60.0
+MAX_SCRUB_REST_S = 7 * 86400.0
+REREAD_S = 30.0
+RELIST_S_PER_PACK = 0.005
+MIN_SAVE_S = 15.0
+SAVE_S_PER_PACK = 0.001
+
+log = logging.getLogger(__name__)
+
+
+class Repair:
+    def __init__(self, local: LocalPacks, survey: Survey, live: Callable[[], Mapping[str, Replica]]) -> None:
+        self._local = local
+        self._survey = survey
+        self._live = live
+        self._scrub_due_s = self._relist_due_s = self._save_due_s = self._reread_due_s = -math.inf
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for step in (self._survey.round, self._refill, self._scrub, self._upkeep):
+                group.create_task(self._repeat(step))
+
+    async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
+        while True:
+            try:
+                await self._local.open()
+                await step()
+            except UnavailableError as error:
+                log.debug("repair will try again: %s", error)
+            await asyncio.sleep(ROUND_S)
+
+    async def _salvage(self) -> None:
+        """Find the frames that are on this disk already."""
+        local = self._local
+        if _now_s() >= self._reread_due_s:
+            self._reread_due_s = _now_s() + REREAD_S
+            for pack, where in local.unreadable.items():
+                local.unread[pack] = spans.union(local.unread.get(pack, ()), where)
+            local.unreadable.clear()
+        for pack, where in list(local.unread.items()):
+            with contextlib.suppress(UnavailableError):
+                unknown = spans.minus(where, local.copy(pack).good)
+                await _paced(local.examine(pack, unknown), REFILL_BYTES_PER_S)
+                if local.unread.get(pack) is where:
+                    del local.unread[pack]
+
+    async def _refill(self) -> None:
+        await self._salvage()
+        wanted = self._survey.wanted
+        sources = [(name, replica) for name, replica in self._live().items() if name != self._local.name]
+        until_s = _now_s() + REFILL_PLAN_S
+        # The fewest copies first, and among those the seals, whose shelf sorts first.
+        for pack in sorted(wanted, key=lambda pack: (wanted[pack][0], pack)):
+            if not self._local.writable or _now_s() > until_s:
+                return
+            sources = sources[1:] + sources[:1]
+            for name, source in list(sources):
+                view = self._survey.views.get(name)
+                if pack not in wanted or view is None or not view.present:
+                    continue
+                missing = spans.minus(wanted[pack][1], self._local.copy(pack).good)
+                try:
+                    fetched = self._fetch(source, pack, spans.common(missing, view.good(pack)))
+                    await _paced(fetched, REFILL_BYTES_PER_S)
+                except (TimeoutError, UnavailableError) as error:
+                    log.debug("cannot refill %s from %s: %r", pack, name, error)
+                    if isinstance(error, TimeoutError):
+                        sources.remove((name, source))
+
+    async def _fetch(self, source: Replica, pack: str, where: Spans) -> AsyncIterator[int]:
+        read = functools.partial(_read, source, pack)
+        for span in where:
+            async for window in packs.walk(pack, span, read):
+                for good in window.good:
+                    await self._local.write(pack, good[0], window.part(good))
+                for start, end in spans.minus((window.span,), window.good)[:1]:
+                    async with asyncio.timeout(FETCH_TIMEOUT_S):
+                        await source.doubt(pack, start, end - start)
+                yield len(window.data)
+
+    async def _scrub(self) -> None:
+        local = self._local
+        await self._check_doubted()
+        if _now_s() < self._scrub_due_s:
+            return
+        resumed = bool(local.scrubbed)
+        for pack in sorted(pack for pack in local.copies if pack > local.scrubbed):
+            await self._check(pack)
+            local.scrubbed = pack
+            await self._check_doubted()
+        local.scrubbed = ""
+        if not resumed:
+            rest_s = local.stored_bytes / SCRUB_MEAN_BYTES_PER_S
+            self._scrub_due_s = _now_s() + min(max(rest_s, MIN_SCRUB_REST_S), MAX_SCRUB_REST_S)
+
+    async def _check_doubted(self) -> None:
+        for pack in list(self._local.doubted):
+            del self._local.doubted[pack]
+            if await self._check(pack):
+                self._scrub_due_s = -math.inf  # Damage seldom comes alone.
+
+    async def _check(self, pack: str) -> bool:
+        """Return whether there was new damage. Old damage is read again too."""
+        before = self._local.copy(pack)
+        found = False
+
+        async def steps() -> AsyncIterator[int]:
+            nonlocal found
+            async for size in self._local.examine(pack, spans.union(before.good, before.damaged)):
+                found |= bool(spans.minus(self._local.copy(pack).damaged, before.damaged))
+                yield size
+
+        await _paced(steps(), SCRUB_BYTES_PER_S)
+        return found
+
+    async def _upkeep(self) -> None:
+        local = self._local
+        if _now_s() >= self._relist_due_s:
+            await local.relist()
+            self._relist_due_s = _now_s() + len(local.copies) * RELIST_S_PER_PACK
+        if _now_s() >= self._save_due_s:
+            self._save_due_s = _now_s() + max(MIN_SAVE_S, len(local.copies) * SAVE_S_PER_PACK)
+            await local.save()
+        await (local.measure() if local.writable else local.probe("raw"))
+
+
+async def _read(source: Replica, pack: str, offset: int, size: int) -> bytes:
+    async with asyncio.timeout(FETCH_TIMEOUT_S + size / SLOWEST_BYTES_PER_S):
+        return await source.read(pack, offset, size)
+
+
+async def _paced(steps: AsyncIterator[int], bytes_per_s: int) -> None:
+    """Keep under the rate, and rest for as long as each step took: a busy disk or link is left half free."""
+    began_s = _now_s()
+    async for size in steps:
+        took_s = _now_s() - began_s
+        await asyncio.sleep(max(min(took_s, ROUND_S), size / bytes_per_s - took_s))
+        began_s = _now_s()
+
+
+def _now_s() -> float:
+    return asyncio.get_running_loop().time()

@@ -1,0 +1,187 @@
+"""Putting segments: one write and one sync on each of three servers, of which the first two count.
+
+Writes to a pack need no order, since every frame has its own place. A server that fails a write, or falls
+too far behind, is left with a hole that repair fills. It is then sent no data until it answers a probe. So
+a dead server costs a put nothing, and when too few servers work, the rest do not fill up with segments that
+nobody will acknowledge. That is judged for each shelf, since a disk may have room for only one.
+"""
+
+import asyncio
+import random
+from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from blake3 import blake3
+
+from switchback.errors import DiskFullError, UnavailableError
+from switchback.segments import pack as packs
+from switchback.segments.replicated.transport import Replica
+from switchback.segments.store import Ref, Shelf
+
+COPIES = 3
+PACK_BYTES = 256 << 20
+WRITE_BYTES = 8 << 20
+"""A larger put is made of several writes, unless it is one segment."""
+WRITE_TIMEOUT_S = 4.0
+SLOWEST_BYTES_PER_S = 2 << 20
+"""Large transfers get this much longer."""
+PROBE_TIMEOUT_S = 2.0
+MAX_BACKLOG_BYTES = 64 << 20
+MAX_BACKLOG_WRITES = 256
+"""To one server."""
+
+
+def affinity(pack: str, server: str) -> bytes:
+    """Rendezvous hashing: all servers agree on an order for each pack, and a change moves few packs."""
+    return blake3(f"{pack}/{server}".encode()).digest(8)
+
+
+@dataclass
+class _Link:
+    backlog_bytes: int = 0
+    backlog_writes: int = 0
+    failures: dict[Shelf, str] = field(default_factory=dict)
+    full: set[Shelf] = field(default_factory=set)
+    """Those whose last probe found no room."""
+    probing: set[Shelf] = field(default_factory=set)
+
+    @property
+    def behind(self) -> bool:
+        return self.backlog_bytes >= MAX_BACKLOG_BYTES or self.backlog_writes >= MAX_BACKLOG_WRITES
+
+
+class Writer:
+    def __init__(
+        self, name: str, live: Callable[[], Mapping[str, Replica]], copies_needed: int, rng: random.Random
+    ) -> None:
+        self._name = name
+        self._live = live
+        self._needed = copies_needed
+        self._rng = rng
+        self._ends: dict[Shelf, tuple[str, int]] = {}
+        self._links: dict[str, _Link] = {}
+        self._progress = asyncio.Event()
+        self._tasks: dict[asyncio.Task[None], None] = {}
+
+    async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
+        packs.check_sizes(segments)
+        if not segments:
+            await self._ready(shelf)
+        refs: list[Ref] = []
+        for part in _split(segments):
+            refs += await self._put(shelf, part, era)
+        return refs
+
+    async def close(self, grace_s: float) -> None:
+        """Give third copies a moment to land. Repair makes up for those that do not."""
+        if self._tasks:
+            await asyncio.wait(self._tasks, timeout=grace_s)
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _put(self, shelf: Shelf, segments: Sequence[bytes], era: int) -> list[Ref]:
+        ready = await self._ready(shelf)
+        pack, offset = self._ends.get(shelf, ("", PACK_BYTES))
+        if offset >= PACK_BYTES or packs.era_of(pack) != era:
+            pack, offset = packs.new_name(shelf, self._rng, era), 0
+        frames, refs = packs.encode(pack, offset, segments)
+        self._ends[shelf] = (pack, offset + len(frames))
+
+        targets = sorted(ready, key=lambda name: (name != self._name, affinity(pack, name)))[:COPIES]
+        failures: asyncio.Queue[str] = asyncio.Queue(COPIES)
+        for name in targets:
+            link = self._links[name]
+            link.backlog_bytes += len(frames)
+            link.backlog_writes += 1
+            self._start(self._write(name, ready[name], pack, offset, frames, failures))
+        synced, reasons = 0, []
+        while synced < self._needed:
+            if failure := await failures.get():
+                reasons.append(failure)
+                if len(targets) - len(reasons) < self._needed:
+                    raise self._too_few(reasons)
+            else:
+                synced += 1
+        return refs
+
+    async def _ready(self, shelf: Shelf) -> dict[str, Replica]:
+        """The servers that can take a write. With too few, wait for probes and backlogs to end."""
+        live = self._live()
+        links = {name: self._links.setdefault(name, _Link()) for name in live}
+        for name, link in links.items():
+            if shelf in link.failures and shelf not in link.probing:
+                link.probing.add(shelf)
+                self._start(self._probe(link, live[name], shelf))
+        deadline = asyncio.get_running_loop().time() + WRITE_TIMEOUT_S
+        while True:
+            others = {name: link for name, link in links.items() if shelf in link.failures or link.behind}
+            if len(links) - len(others) >= self._needed:
+                return {name: live[name] for name in links if name not in others}
+            hopeless = sum(shelf in link.failures and shelf not in link.probing for link in others.values())
+            if len(links) - hopeless < self._needed or asyncio.get_running_loop().time() > deadline:
+                reasons = [link.failures.get(shelf, f"{n} is too far behind") for n, link in others.items()]
+                full = len(links) >= self._needed and all(shelf in link.full for link in others.values())
+                raise self._too_few(reasons or [f"only {', '.join(live)} is live"], full)
+            await self._progress.wait()
+
+    async def _write(
+        self, name: str, replica: Replica, pack: str, offset: int, frames: bytes, results: asyncio.Queue[str]
+    ) -> None:
+        link = self._links[name]
+        failure = f"the write to {name} was cut short"
+        try:
+            async with asyncio.timeout(WRITE_TIMEOUT_S + len(frames) / SLOWEST_BYTES_PER_S):
+                await replica.write(pack, offset, frames)
+            failure = ""
+        except TimeoutError:
+            failure = f"{name} did not answer in time"
+        except UnavailableError as error:
+            failure = str(error) or failure
+        finally:
+            link.backlog_bytes -= len(frames)
+            link.backlog_writes -= 1
+            if failure:
+                link.failures[packs.shelf_of(pack)] = failure
+            results.put_nowait(failure)
+            self._wake()
+
+    async def _probe(self, link: _Link, replica: Replica, shelf: Shelf) -> None:
+        full = False
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                await replica.probe(shelf)
+            del link.failures[shelf]
+        except TimeoutError:
+            pass
+        except UnavailableError as error:
+            link.failures[shelf] = str(error) or link.failures[shelf]
+            full = isinstance(error, DiskFullError)
+        finally:
+            link.full = link.full | {shelf} if full else link.full - {shelf}
+            link.probing.remove(shelf)
+            self._wake()
+
+    def _wake(self) -> None:
+        self._progress.set()
+        self._progress.clear()
+
+    def _start(self, work: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks[task] = None
+        task.add_done_callback(self._tasks.pop)
+
+    def _too_few(self, reasons: Sequence[str], full: bool = False) -> UnavailableError:
+        kind = DiskFullError if full else UnavailableError
+        return kind(f"cannot sync segments on {self._needed} server(s): {'; '.join(reasons)}")
+
+
+def _split(segments: Sequence[bytes]) -> Iterator[Sequence[bytes]]:
+    first = size = 0
+    for at, segment in enumerate(segments):
+        size += packs.HEADER.size + len(segment)
+        if size > WRITE_BYTES and at > first:
+            yield segments[first:at]
+            first, size = at, packs.HEADER.size + len(segment)
+    if segments:
+        yield segments[first:]

@@ -1,0 +1,234 @@
+"""Segments in an S3-compatible store, which keeps the copies. Each put is one object: a small, whole pack.
+
+An object's name is never used for other bytes, so a request may be repeated or raced against itself, and
+one that lands after its writer gave up is only litter. The log's heads stay in the metadata, so the store
+needs no conditional write, and only expiry lists it. It must be able to serve whatever it has acknowledged.
+"""
+
+import asyncio
+import contextlib
+import math
+import os
+import random
+import re
+import time
+from collections.abc import AsyncIterator, Iterator, Sequence
+from datetime import timedelta
+
+from switchback.errors import InputError, UnavailableError
+from switchback.hedge import first_answer
+from switchback.log.expiry import Expiry
+from switchback.segments import pack as packs
+from switchback.segments.bucket import Bucket
+from switchback.segments.replicated.disks import USUAL_BYTES_PER_S, DiskHealth
+from switchback.segments.replicated.writer import SLOWEST_BYTES_PER_S
+from switchback.segments.store import Ref, Shelf
+
+try:
+    from obstore.exceptions import BaseError, PermissionDeniedError, UnauthenticatedError
+    from obstore.store import S3Store
+except ModuleNotFoundError as error:
+    raise InputError("An S3 store needs a library: pip install '.[s3]' in Switchback's source.") from error
+
+PATIENCE_S = 0.7
+"""Then the same request is sent again, beside the first."""
+TIMEOUT_S = 4.0
+PROBE_EVERY_S = 10.0
+SWEEP_TIMEOUT_S = 60.0
+"""To list and delete a thousand objects."""
+_PROBE = "probe"
+_PROBE_BYTES = b"Switchback writes this to test the store.\n"
+_FAILURES = (BaseError, OSError)
+
+
+class S3Segments:
+    def __init__(self, bucket: Bucket, install: str) -> None:
+        self._url = bucket.url
+        self._store = _open(bucket, install, timeout_s=TIMEOUT_S + packs.MAX_PACK_BYTES / SLOWEST_BYTES_PER_S)
+        self._failure = ""
+        self._written_s = -math.inf
+        self._swept = Expiry()
+
+    async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
+        packs.check_sizes(segments)
+        pack = packs.new_name(shelf, random.SystemRandom(), era)
+        data, refs = packs.encode(pack, 0, segments)
+        if refs:
+            packs.check_place(pack, refs[-1].offset, refs[-1].size)
+            await self._write(key_of(pack), data)
+        return refs
+
+    async def put_pack(self, pack: str, data: bytes) -> None:
+        """Store a pack from a backup under its own name."""
+        await self._write(key_of(pack), data)
+
+    async def get(self, ref: Ref) -> bytes:
+        packs.check_place(ref.pack, ref.offset, ref.size)
+        key = key_of(ref.pack)
+
+        async def ask() -> bytes:
+            with _unavailable():
+                data = await self._store.get_range_async(key, start=ref.offset, length=ref.size)
+            if not packs.matches(ref, segment := bytes(data)):
+                raise UnavailableError("the bytes there are damaged")
+            return segment
+
+        if packs.matches(ref, b""):  # HTTP has no empty range.
+            return b""
+        try:
+            return (await first_answer([ask, ask], *_waits_s(ref.size)))[1]
+        except UnavailableError as error:
+            raise UnavailableError(f"cannot read {key} from {self._url}: {error}") from error
+
+    async def expire(self, expiry: Expiry) -> None:
+        """Every server sweeps, so that none is special. They list only the folders of expired eras."""
+        if expiry == self._swept or not expiry.before_era:
+            return
+        refusal = ""
+        try:
+            async with asyncio.timeout(SWEEP_TIMEOUT_S) as deadline:
+                async for keys in self._expired_keys(expiry):
+                    try:
+                        await self._store.delete_async(keys)
+                    except BaseError as error:  # One object under a legal hold must not keep all the rest.
+                        refusal = _reason(error)
+                    deadline.reschedule(asyncio.get_running_loop().time() + SWEEP_TIMEOUT_S)
+        except _FAILURES as error:
+            refusal = _reason(error)
+        if refusal:
+            raise UnavailableError(f"cannot delete from {self._url}: {refusal}")
+        self._swept = expiry
+
+    async def run(self, server: str) -> None:
+        """Keep `health` true while there is nothing to write. Some stores limit the writes to one key."""
+        while True:
+            if time.monotonic() - self._written_s > PROBE_EVERY_S:
+                with contextlib.suppress(UnavailableError):
+                    await self._write(f"probes/{server}", _PROBE_BYTES)
+            await asyncio.sleep(PROBE_EVERY_S)
+
+    def health(self) -> DiskHealth:
+        return DiskHealth(
+            stored_bytes=0,
+            free_bytes=0,
+            packs=0,
+            short_packs=0,
+            lost_bytes=0,
+            full=False,
+            failure=self._failure,
+            bucket=self._url,
+        )
+
+    async def _expired_keys(self, expiry: Expiry) -> AsyncIterator[list[str]]:
+        """A thousand at most at a time, which is what S3 lists or deletes in one request."""
+        for folder in (await self._store.list_with_delimiter_async("raw"))["common_prefixes"]:
+            era = folder.removeprefix("raw/")
+            if era.isdecimal() and int(era) < expiry.before_era:
+                async for page in self._store.list(folder, chunk_size=1000):
+                    keys = (item["path"] for item in page)
+                    yield [key for key in keys if (pack := _pack_at(key)) and expiry.covers(pack)]
+
+    async def _write(self, key: str, data: bytes) -> None:
+        async def ask() -> None:
+            with _unavailable():
+                await self._store.put_async(key, data, use_multipart=False)
+
+        try:
+            await first_answer([ask, ask], *_waits_s(len(data)))
+        except UnavailableError as error:
+            self._failure = f"cannot write to {self._url}: {error}"
+            raise UnavailableError(self._failure) from error
+        self._failure, self._written_s = "", time.monotonic()
+
+
+def key_of(pack: str) -> str:
+    """`kept/<id>` or `raw/<era>/<id>`."""
+    shelf, *_, name = pack.split("-")
+    return f"raw/{packs.era_of(pack)}/{name}" if shelf == "raw" else f"{shelf}/{name}"
+
+
+def _pack_at(key: str) -> str | None:
+    pack = key.replace("raw/0/", "raw/").replace("/", "-")
+    return pack if packs.is_name(pack) and key_of(pack) == key else None
+
+
+def check_bucket(bucket: Bucket, install: str) -> None:
+    """Write an object, read part of it back and find it in a list, or say what to fix. It blocks."""
+    try:
+        store = _open(bucket, install, timeout_s=2 * TIMEOUT_S)
+        store.put(_PROBE, _PROBE_BYTES, use_multipart=False)
+        if bytes(store.get_range(_PROBE, start=1, length=5)) != _PROBE_BYTES[1:6]:
+            raise InputError(f"{bucket.url} returned other bytes than were written. Is it an S3 store?")
+        if not _lists_probe(store):
+            raise InputError(
+                f"{bucket.url} does not list what was written. The bucket goes after the host, and not in "
+                "it: https://s3.REGION.amazonaws.com/BUCKET."
+            )
+    except FileNotFoundError as error:
+        raise InputError(f"{bucket.endpoint} has no bucket {bucket.name}. Create it first.") from error
+    except (PermissionDeniedError, UnauthenticatedError) as error:
+        if _reason(error) == "RequestTimeTooSkewed":
+            raise InputError(f"{bucket.url} refused the time of day. Set this machine's clock.") from error
+        raise InputError(
+            f"{bucket.url} refused the keys ({_reason(error)}). Check AWS_ACCESS_KEY_ID and "
+            "AWS_SECRET_ACCESS_KEY, and that the bucket exists and lets them write and read."
+        ) from error
+    except (*_FAILURES, ValueError) as error:
+        raise InputError(
+            f"Cannot use {bucket.url}: {_reason(error)}. Check the address, AWS_REGION ({bucket.region}) "
+            "and, for a private certificate authority, AWS_CA_BUNDLE."
+        ) from error
+
+
+def _lists_probe(store: S3Store) -> bool:
+    try:
+        return any(item["path"] == _PROBE for item in store.list_with_delimiter()["objects"])
+    except _FAILURES as error:
+        return _reason(error) != "NoSuchKey"  # Only retention needs the right to list, and it says so.
+
+
+def _open(bucket: Bucket, install: str, timeout_s: float) -> S3Store:
+    os.environ.setdefault("TOKIO_WORKER_THREADS", "2")  # The library would start one for each core.
+    # It also reads these, and a stray one could send segments or keys elsewhere.
+    plain = bucket.endpoint.startswith("http:")
+    names = [n for n in os.environ if n.startswith("AWS_") or (plain and n.lower().endswith("_proxy"))]
+    hidden = {name: os.environ.pop(name) for name in names}
+    try:
+        return S3Store(
+            bucket.name,
+            prefix=f"{bucket.prefix}/{install}".lstrip("/"),
+            endpoint=bucket.endpoint,
+            region=bucket.region,
+            access_key_id=bucket.access_key_id,  # With keys, it never asks a metadata service for any.
+            secret_access_key=bucket.secret_access_key,
+            client_options={
+                "allow_http": plain,
+                "timeout": timedelta(seconds=timeout_s),
+                **({"root_certificate": bucket.authority} if bucket.authority else {}),
+            },
+            retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=TIMEOUT_S)},
+        )
+    finally:
+        os.environ.update(hidden)
+
+
+def _waits_s(size: int) -> tuple[float, float]:
+    return PATIENCE_S + size / USUAL_BYTES_PER_S, TIMEOUT_S + size / SLOWEST_BYTES_PER_S
+
+
+@contextlib.contextmanager
+def _unavailable() -> Iterator[None]:
+    try:
+        yield
+    except _FAILURES as error:
+        raise UnavailableError(_reason(error)) from error
+
+
+def _reason(error: Exception) -> str:
+    """The library's message is a page long. Keep the store's own code, or else the innermost cause."""
+    text = str(error)
+    if causes := re.findall(r"<Code>(\w+)</Code>|\(code: (\w+)\)", text) or re.findall(
+        r'InvalidCertificate\(\s*(\w+)|message: "([^"]+)"|(TimedOut)', text
+    ):
+        return "".join(causes[-1])
+    return text.partition("\n")[0][:300] or type(error).__name__

@@ -1,0 +1,1 @@
+"""Experiments, credentials and the record of who changed them."""

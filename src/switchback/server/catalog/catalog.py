@@ -1,0 +1,367 @@
+"""A server's copy of the experiments and credentials, and the only code that writes them.
+
+Every write under `experiments/` or `credentials/` also writes the key `catalog`. So one small read tells
+whether the copy is current, and one compare tells whether a decision made from the copy still stands,
+however many keys it looked at. Reads and writes may overlap freely: an answer is taken only if it is at
+least as new as the copy.
+"""
+
+import itertools
+import logging
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from switchback.clock import SECOND_US, Interval
+from switchback.errors import FormatError, InputError, NotFoundError, UnavailableError
+from switchback.metadata import audit_trail
+from switchback.metadata.coalescer import Carpool
+from switchback.metadata.store import MAX_OPERATIONS, MetaStore, Outcome
+from switchback.schedule import changes, rules
+from switchback.schedule.changes import MAX_HISTORY_BYTES, Change
+from switchback.schedule.experiment import Experiment
+from switchback.schedule.grants import Schedule, frozen
+from switchback.schedule.plan import BlockPlan
+from switchback.schedule.versions import History, Trip, decode_history
+from switchback.server.catalog.change_list import RecentWrites
+from switchback.server.catalog.credentials import (
+    Access,
+    Credential,
+    decode_credential,
+    describe,
+    first_credentials,
+)
+from switchback.server.catalog.restore_state import RESTORE, UNFINISHED, Restoration, restoration_in
+from switchback.wire.messages import ExperimentGrant
+
+CATALOG = "catalog"
+EXPERIMENTS = "experiments/"
+CREDENTIALS = "credentials/"
+MAX_MOVES = MAX_OPERATIONS // 2 - 1
+"""In one transaction, which writes and reads each of them and `catalog`."""
+MAX_PARTIAL_READS = 2
+MAX_CONFLICTS = 50
+MAX_TIMEOUTS = 2
+REQUESTS_LAST_US = 60 * SECOND_US
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+
+class Catalog:
+    def __init__(
+        self,
+        meta: MetaStore,
+        now: Callable[[], Interval | None],
+        first_tokens: Mapping[str, str] | None = None,
+    ) -> None:
+        self._meta = meta
+        self.now = now
+        self._first_tokens = first_tokens or {}
+        self.access = Access(now)
+        self.revision = 0
+        """Of the store, at the last read. It rises across a restore too."""
+        self.restoration = Restoration(done=True)
+        self.changes = 0
+        """Moves when connected nodes need a new grant at once. A horizon's move is no such change."""
+        self.histories: Mapping[str, History] = {}
+        self.broken: Mapping[str, str] = {}
+        """Keys that cannot be used, and why. They are left out of everything else."""
+        self._catalog_revision = -1
+        self._recent = RecentWrites()
+        self._items: dict[str, Schedule | Credential | str] = {}
+        self._by_cluster: dict[str, dict[str, Schedule]] = {}
+        self._grants: dict[str, tuple[ExperimentGrant, ...]] = {}
+        self._halting: frozenset[str] = frozenset()
+        self._tickets = itertools.count(1)
+        self._written_us: int | None = None
+        """No earlier than the last write that the copy holds."""
+        self._read_ticket = 0
+        self._read_us: int | None = None
+        """The copy holds every write made before this time."""
+
+    @property
+    def guard(self) -> dict[str, int]:
+        """Expect this in a transaction that is right only while the copy is current."""
+        return {CATALOG: max(self._catalog_revision, 0)}
+
+    def known_now(self) -> Interval:
+        if (now := self.now()) is None:
+            raise UnavailableError("This server does not know fleet time: it cannot reach a majority.")
+        return now
+
+    def history(self, name: str) -> History:
+        self._check_usable(name)
+        if name not in self.histories:
+            hint = rules.suggestion(name, self.histories) or " `switchback list` shows those that exist."
+            raise NotFoundError(f"There is no experiment named {name[:160]!r}.{hint}")
+        return self.histories[name]
+
+    def at_rest_since(self, time_us: int) -> bool:
+        """No block has run since then, and no request that the present time decided can be in flight."""
+        now_us = self.known_now().high_us
+        if self._written_us is None:
+            self._written_us = now_us
+        return (
+            self._catalog_revision >= 0
+            and now_us - self._written_us > REQUESTS_LAST_US
+            and not any(
+                h.experiment.start_us <= now_us and time_us < h.end_us for h in self.histories.values()
+            )
+        )
+
+    def clusters(self) -> set[str]:
+        return set(self._by_cluster)
+
+    def grants(self, cluster: str) -> tuple[ExperimentGrant, ...] | None:
+        """None until there has been a read with fleet time."""
+        if self._read_us is None:
+            return None
+        if cluster not in self._by_cluster:
+            return ()
+        if cluster not in self._grants:
+            read_us = self._read_us
+            live = (one for one in self._by_cluster[cluster].values() if read_us < one.granted_until_us)
+            grants = filter(None, (schedule.grant(cluster, read_us) for schedule in live))
+            self._grants[cluster] = tuple(
+                msgspec.structs.replace(grant, halted=True) if grant.name in self._halting else grant
+                for grant in sorted(grants, key=lambda grant: grant.name)
+            )
+        return self._grants[cluster]
+
+    def treat_as_halted(self, names: Collection[str]) -> None:
+        """In grants, whatever is stored. This replaces the last call's names."""
+        self._halting, self._grants = frozenset(names), {}
+
+    def plans(
+        self, cluster: str, opened: Mapping[str, int], now_us: int, limit: int | None = None
+    ) -> list[BlockPlan] | None:
+        """The first `limit` blocks after `opened` that have begun. None if one is not frozen yet."""
+        if self._catalog_revision < 0:
+            return None
+        plans: list[BlockPlan] = []
+        for name, schedule in self._by_cluster.get(cluster, {}).items():
+            if (first_block := opened.get(name, -1) + 1) < schedule.blocks:
+                due = schedule.plans(cluster, first_block, now_us, limit)
+                if due is None:
+                    return None
+                plans += due
+        return sorted(plans, key=lambda plan: (plan.start_us, plan.experiment))[:limit]
+
+    async def refresh(self, carpool: Carpool | None = None) -> None:
+        """Read, then move the horizons that need it. Of servers that race to do so, any one may win."""
+        await self.read(carpool)
+        for _ in range(MAX_CONFLICTS):
+            if not ((now := self.now()) and (put := self._horizon_moves(now.high_us))):
+                return
+            await self._transact(put)
+
+    async def read(self, carpool: Carpool | None = None) -> None:
+        """Afterwards the copy holds every write that finished before this call."""
+        ticket, asked = next(self._tickets), self.now()
+        reading = carpool.ride({}, [CATALOG]) if carpool else self._meta.transact(read=[CATALOG])
+        await self._catch_up(await reading, set())
+        if asked and ticket > self._read_ticket:
+            self._read_ticket, self._read_us, self._grants = ticket, asked.low_us, {}
+        while self._first_tokens and not any(key.startswith(CREDENTIALS) for key in self._items):
+            first = first_credentials(self._first_tokens, asked.middle_us if asked else 0)
+            await self._transact(_credential_puts(first))
+
+    async def create(
+        self, experiment: Experiment, author: str = "", request: str = "", webhook: str = ""
+    ) -> Change:
+        rules.check(experiment)
+
+        def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
+            self._check_usable(experiment.name)
+            history, change = changes.create(self.histories, experiment, now_us, author, request)
+            if experiment.name not in self.histories:
+                history = msgspec.structs.replace(history, webhook=webhook)
+            elif webhook != history.webhook and not change.changed:
+                raise rules.refuse("webhook", f"{history.name} exists with another. Use `switchback edit`.")
+            return self._history_put(history), change
+
+        return await self._write(decide)
+
+    async def edit(
+        self, experiment: Experiment, author: str = "", request: str = "", webhook: str | None = None
+    ) -> Change:
+        """A `webhook` takes effect at once. With None, it stays as it is."""
+        rules.check(experiment)
+
+        def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
+            history = self.history(experiment.name)
+            moves_webhook = webhook is not None and webhook != history.webhook
+            if moves_webhook and history.experiment.canonical() == experiment.canonical():
+                change = Change.of(history.versions[-1], changed=False)  # Even after a halt.
+            else:
+                history, change = changes.edit(self.histories, experiment, now_us, author, request)
+            if moves_webhook:
+                history = msgspec.structs.replace(history, webhook=webhook)
+                change = msgspec.structs.replace(change, webhook_changed=True)
+            return self._history_put(history), change
+
+        return await self._write(decide)
+
+    async def halt(
+        self, name: str, author: str = "", trip: Trip | None = None, asked_us: int | None = None
+    ) -> History:
+        def decide(now_us: int) -> tuple[dict[str, bytes], History]:
+            history = changes.halt(self.history(name), now_us, author, trip, asked_us)
+            return self._history_put(history), history
+
+        return await self._write(decide)
+
+    async def change_credentials(
+        self, decide: Callable[[int], Sequence[Credential]], author: str = ""
+    ) -> None:
+        """Store what `decide` makes of fleet time and `self.access`. It may be asked more than once."""
+
+        def recorded(now_us: int) -> tuple[dict[str, bytes], None]:
+            changed = decide(now_us)
+            done = [
+                audit_trail.Act(now_us, author, "credentials", last.id, describe(changed))
+                for last in changed[-1:]
+            ]
+            return _credential_puts(changed) | audit_trail.puts("install", done), None
+
+        await self._write(recorded)
+
+    def check_restored(self) -> None:
+        if not self.restoration.done:
+            raise InputError(UNFINISHED)
+
+    async def _write(self, decide: Callable[[int], tuple[dict[str, bytes], T]]) -> T:
+        """Decide from the current copy, and store the result if the copy was still current.
+
+        A refusal, and a decision to write nothing, write `catalog` too. An earlier try that timed out, here
+        or on another server, can then no longer land and make the answer untrue.
+        """
+        await self.read()
+        timeouts = 0
+        for _ in range(MAX_CONFLICTS):
+            answer: T | InputError
+            self.check_restored()
+            try:
+                put, answer = decide(self.known_now().high_us)
+            except InputError as refusal:
+                put, answer = {}, refusal
+            try:
+                if not await self._transact(put):
+                    continue
+            except UnavailableError:
+                if (timeouts := timeouts + 1) == MAX_TIMEOUTS:
+                    raise
+                await self.read()
+                continue
+            if isinstance(answer, InputError):
+                raise answer
+            return answer
+        raise UnavailableError("Too many changes are being made at once. Try again.")
+
+    async def _transact(self, put: Mapping[str, bytes]) -> bool:
+        """Write, if the copy is current. It is brought up to date either way."""
+        guard = self.guard
+        keys = [key for key in put if not key.startswith(audit_trail.ACTS)]
+        put_all = {**put, CATALOG: self._recent.encode_with(guard[CATALOG], keys)}
+        outcome = await self._meta.transact(expect=guard, put=put_all, read=[*keys, CATALOG])
+        await self._catch_up(outcome, set(keys))
+        return outcome.succeeded
+
+    async def _catch_up(self, outcome: Outcome, keys: set[str]) -> None:
+        """Make the copy at least as new as `outcome`, which read `catalog` and `keys`."""
+        for attempt in itertools.count():
+            if outcome.revision_of(CATALOG) <= self._catalog_revision:
+                break
+            changed = RecentWrites.of(outcome.entries.get(CATALOG)).keys_since(self._catalog_revision)
+            if changed is not None and changed <= keys:
+                self._load(outcome, changed)
+            elif changed is not None and attempt < MAX_PARTIAL_READS:
+                outcome, keys = await self._meta.transact(read=[CATALOG, *sorted(changed)]), changed
+            else:
+                outcome = await self._meta.transact(read=[CATALOG, RESTORE, EXPERIMENTS, CREDENTIALS])
+                if outcome.revision_of(CATALOG) > self._catalog_revision:
+                    self._load_all(outcome)
+        self.revision = max(self.revision, self.restoration.revisions_before + outcome.revision)
+
+    def _load_all(self, outcome: Outcome) -> None:
+        """A restore lists no keys in `catalog`, so every server comes here when it begins and ends."""
+        self.restoration = restoration_in(outcome)
+        self.access.admits_nodes = self.restoration.done
+        shown = (CREDENTIALS, EXPERIMENTS) if self.restoration.done else CREDENTIALS
+        self._load(outcome, {key for key in (*outcome.entries, *self._items) if key.startswith(shown)})
+
+    def _check_usable(self, name: str) -> None:
+        if problem := self.broken.get(EXPERIMENTS + name):
+            raise InputError(f"The experiment {name} cannot be used, and its nodes run control: {problem}.")
+
+    def _history_put(self, history: History) -> dict[str, bytes]:
+        return (
+            {}
+            if history is self.histories.get(history.name)
+            else {EXPERIMENTS + history.name: history.encode()}
+        )
+
+    def _horizon_moves(self, now_us: int) -> dict[str, bytes]:
+        """As many as one transaction takes."""
+        put: dict[str, bytes] = {}
+        for name, history in self.histories.items():
+            if (moved := frozen(history, now_us)) is not history:
+                value = moved.encode()
+                size_bytes = len(value) + sum(map(len, put.values()))
+                if put and (size_bytes > MAX_HISTORY_BYTES // 2 or len(put) == MAX_MOVES):
+                    break
+                put[EXPERIMENTS + name] = value
+        return put
+
+    def _load(self, outcome: Outcome, keys: set[str]) -> None:
+        """`keys` are all that differ between the copy and `outcome`."""
+        for key in sorted(keys):
+            if isinstance(old := self._items.pop(key, None), Schedule):
+                for cluster in old.end_blocks:
+                    del self._by_cluster[cluster][old.name]
+            if key in outcome.entries:
+                self._items[key] = new = _decode(key, outcome.entries[key].value)
+                if isinstance(new, Schedule):
+                    for cluster in new.end_blocks:
+                        self._by_cluster.setdefault(cluster, {})[new.name] = new
+        self._by_cluster = {cluster: held for cluster, held in self._by_cluster.items() if held}
+        self._catalog_revision = outcome.revision_of(CATALOG)
+        self._recent = RecentWrites.of(outcome.entries.get(CATALOG))
+        self._grants, self._written_us = {}, None
+
+        items = dict(sorted(self._items.items()))
+        self.broken = {key: item for key, item in items.items() if isinstance(item, str)}
+        self.access.load(item for item in items.values() if isinstance(item, Credential))
+        histories = {item.name: item.history for item in items.values() if isinstance(item, Schedule)}
+        self.changes += _edits(histories) != _edits(self.histories)
+        self.histories = histories
+
+
+def restoration_puts(restoration: Restoration) -> dict[str, bytes]:
+    return {RESTORE: msgspec.msgpack.encode(restoration), CATALOG: msgspec.json.encode(RecentWrites())}
+
+
+def _edits(histories: Mapping[str, History]) -> set[tuple[str, int | None]]:
+    return {(history.versions[-1].digest, history.halted_us) for history in histories.values()}
+
+
+def _credential_puts(credentials: Sequence[Credential]) -> dict[str, bytes]:
+    return {CREDENTIALS + credential.id: msgspec.json.encode(credential) for credential in credentials}
+
+
+def _decode(key: str, value: bytes) -> Schedule | Credential | str:
+    """What the key holds, or else why it cannot be used."""
+    try:
+        if key.startswith(CREDENTIALS):
+            return decode_credential(value)
+        history = decode_history(value)
+        if key != EXPERIMENTS + history.name:
+            raise FormatError(f"it holds the history of {history.name}")
+        for version in history.versions:
+            rules.check(version.experiment)
+        return Schedule(history)
+    except (FormatError, InputError) as error:
+        log.error("Leaving out %s: %s", key, error)
+        return str(error)

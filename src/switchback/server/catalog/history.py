@@ -1,0 +1,59 @@
+"""The record of who did what, as `switchback history` and the web page show it."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+
+from switchback.errors import UnavailableError
+from switchback.metadata import audit_trail
+from switchback.metadata.audit_trail import Act, Action, Event
+from switchback.metadata.store import MetaStore
+from switchback.schedule.versions import History
+from switchback.server.catalog.catalog import Catalog
+
+TRIM_EVERY_S = 60
+
+
+async def events(meta: MetaStore, catalog: Catalog, history: History | None, admin: bool) -> list[Event]:
+    """Oldest first: all, or those that touch one experiment. Only an admin sees credentials change."""
+    stored = [act for act in await audit_trail.read_acts(meta) if admin or act.action != "credentials"]
+    if history is None:
+        found = [*stored, *(act for each in catalog.histories.values() for act in _acts_in(each))]
+    else:
+        found = [*_acts_in(history), *_touching(history, stored)]
+    names = {credential.id: credential.name for credential in catalog.access.credentials.values()}
+    return [
+        Event(act.at_us, act.by, names.get(act.by, act.by), act.action, act.subject, act.detail)
+        for act in sorted(found, key=lambda act: act.at_us)
+    ]
+
+
+async def keep_trimmed(meta: MetaStore) -> None:
+    while True:
+        await asyncio.sleep(TRIM_EVERY_S)
+        with contextlib.suppress(UnavailableError):
+            await audit_trail.trim(meta)
+
+
+def _acts_in(history: History) -> Iterator[Act]:
+    name = history.name
+    for version in history.versions:
+        action: Action = "edit" if version.previous else "create"
+        detail = f"version {version.number}, from block {version.first_block}"
+        yield Act(version.created_us, version.author, action, name, detail)
+    if (halted_us := history.loss.halted_us if history.loss else history.halted_us) is not None:
+        by, why = ("switchback", str(history.trip)) if history.trip else (history.halted_by, "")
+        yield Act(halted_us, by, "halt", name, why)
+
+
+def _touching(history: History, stored: list[Act]) -> Iterator[Act]:
+    """A mark can matter for as long as a block can wait."""
+    clusters, experiment = history.clusters(), history.experiment
+    until_us = history.end_us + experiment.missing_after_us
+    restored_us = history.loss and history.loss.restored_us
+    for act in stored:
+        marked = act.action == "mark" and act.subject in clusters
+        if (marked and history.versions[0].created_us <= act.at_us <= until_us) or (
+            act.action == "restore" and act.at_us == restored_us
+        ):
+            yield act

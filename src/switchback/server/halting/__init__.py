@@ -1,0 +1,1 @@
+"""Halts, by hand or by rule, and telling others about verdicts."""

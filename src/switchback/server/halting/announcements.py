@@ -1,0 +1,128 @@
+"""What has been said about each recent experiment: its last verdict, and the events that its webhook is owed.
+
+Each experiment has one key, changed by compare-and-swap. An event enters it in the same write that notes its
+cause, so there is one for each cause, whichever servers die.
+"""
+
+import html
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+
+from switchback.analysis.report import Verdict
+from switchback.metadata.store import MetaStore
+from switchback.schedule.durations import format_instant
+from switchback.schedule.versions import History, Trip
+
+ANNOUNCEMENTS = "announcements/"
+MAX_UNDELIVERED = 32
+"""Past this, the oldest change of verdict that is not being sent is dropped."""
+
+Kind = Literal["halted", "verdict", "finished"]
+
+
+class WebhookEvent(msgspec.Struct, frozen=True, kw_only=True):
+    id: str
+    """The same on every try."""
+    event: Kind
+    experiment: str
+    at: str
+    verdict: Verdict
+    trip: Trip | None
+    text: str
+    """For a chat channel, so `&`, `<` and `>` are escaped."""
+
+
+class Announced(msgspec.Struct, frozen=True, kw_only=True):
+    format: Literal[1] = 1
+    verdict: Verdict = "undecided"
+    judged: str = ""
+    """Stands for the history and the seals that the verdict is about."""
+    halted: bool = False
+    finished: bool = False
+    events: int = 0
+    undelivered: tuple[WebhookEvent, ...] = ()
+    tries: int = 0
+    """Of the first undelivered event."""
+    next_try_us: int = 0
+
+    def after_halt(self, history: History, now_us: int) -> "Announced":
+        if self.halted or history.halted_us is None:
+            return self
+        after = msgspec.structs.replace(
+            self, halted=True, verdict="harmful" if history.trip else self.verdict
+        )
+        how = "was ended by a restore" if history.loss else "was halted"
+        how = f"halted itself, because {history.trip}" if history.trip else how
+        return after._owing("halted", history, now_us, f"{history.name} {how}. Its nodes run control.")
+
+    def after_results(
+        self, history: History, now_us: int, judged: str, verdict: Verdict, headline: str, all_sealed: bool
+    ) -> "Announced":
+        before = self.after_halt(history, now_us)
+        if before.halted and history.halted_us is None:
+            return before  # The halt came while these results were worked out.
+        finished = all_sealed and history.halted_us is None
+        after = msgspec.structs.replace(
+            before, verdict=verdict, judged=judged, finished=finished or self.finished
+        )
+        if finished and not self.finished:
+            return after._owing("finished", history, now_us, f"{history.name} has finished. {headline}")
+        if verdict != before.verdict:
+            return after._owing("verdict", history, now_us, f"{history.name}: {headline}")
+        return after
+
+    def _owing(self, kind: Kind, history: History, now_us: int, text: str) -> "Announced":
+        if not history.webhook:
+            return self
+        event = WebhookEvent(
+            id=f"{history.name}/{now_us}/{self.events + 1}",
+            event=kind,
+            experiment=history.name,
+            at=format_instant(now_us),
+            verdict=self.verdict,
+            trip=history.trip,
+            text=html.escape(text, quote=False),
+        )
+        owed = [*self.undelivered, event]
+        if len(owed) > MAX_UNDELIVERED:
+            owed.remove(next(old for old in owed[1:] if old.event == "verdict"))
+        return msgspec.structs.replace(self, events=self.events + 1, undelivered=tuple(owed))
+
+
+class Announcements:
+    def __init__(self, meta: MetaStore) -> None:
+        self._meta = meta
+        self.by_name: dict[str, Announced] = {}
+        """As last read."""
+
+    def of(self, name: str) -> Announced:
+        return self.by_name.get(name, Announced())
+
+    async def read(self) -> None:
+        entries = (await self._meta.transact(read=[ANNOUNCEMENTS])).entries
+        self.by_name = {
+            key.removeprefix(ANNOUNCEMENTS): msgspec.json.decode(entry.value, type=Announced)
+            for key, entry in entries.items()
+        }
+
+    async def change(self, name: str, decide: Callable[[Announced], Announced]) -> Announced | None:
+        """Return what was written, or None if `decide` changed nothing. It may be asked more than once."""
+        key = ANNOUNCEMENTS + name
+        outcome = await self._meta.transact(read=[key])
+        while True:
+            entry = outcome.entries.get(key)
+            old = self.by_name[name] = (
+                msgspec.json.decode(entry.value, type=Announced) if entry else Announced()
+            )
+            if (new := decide(old)) == old:
+                return None
+            expect, put = {key: outcome.revision_of(key)}, {key: msgspec.json.encode(new)}
+            if (outcome := await self._meta.transact(expect=expect, put=put, read=[key])).succeeded:
+                self.by_name[name] = new
+                return new
+
+    async def forget(self, name: str) -> None:
+        await self._meta.transact(delete=[ANNOUNCEMENTS + name])
+        self.by_name.pop(name, None)

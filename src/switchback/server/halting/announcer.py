@@ -1,0 +1,125 @@
+"""Works out each recent experiment's verdict with nobody asking, and sees that its events are delivered.
+
+The senior server does the work. The others only read its outcome, for their Prometheus metrics.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import cast, get_args
+
+from switchback.analysis.report import Results, Verdict
+from switchback.analysis.results import results
+from switchback.errors import UnavailableError
+from switchback.metadata.store import MetaStore
+from switchback.schedule.versions import History
+from switchback.server.core import Core
+from switchback.server.halting.announcements import Announced, Announcements
+from switchback.server.halting.harm_watch import is_senior
+from switchback.server.halting.webhook import try_delivery
+from switchback.server.results.model import ReadModel, Snapshot
+from switchback.server.results.panels import RECENT_US, Panels
+from switchback.service.exposition import Scrape
+
+JUDGE_EVERY_S = 15
+_READ_EVERY_S = 5
+_DELIVER_EVERY_S = 0.5
+
+log = logging.getLogger(__name__)
+
+
+class Announcer:
+    def __init__(self, core: Core, meta: MetaStore, model: ReadModel, panels: Panels) -> None:
+        self._core = core
+        self._model = model
+        self._panels = panels
+        self._announcements = Announcements(meta)
+        self._deliveries: dict[str, asyncio.Task[None]] = {}
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(_repeat(_READ_EVERY_S, self._read))
+            tasks.create_task(_repeat(JUDGE_EVERY_S, self._judge_all))
+            tasks.create_task(_repeat(_DELIVER_EVERY_S, partial(self._deliver_all, tasks)))
+
+    def add_gauges(self, scrape: Scrape) -> None:
+        waiting = len(self._core.halts.uncommitted)
+        scrape.gauge("uncommitted_halts", "Halts that hold on this server and wait for a quorum.", waiting)
+        for name, history in self._recent().items():
+            announced, gauge = self._announcements.of(name), partial(scrape.gauge, experiment=name)
+            present = "harmful" if history.trip else announced.verdict
+            for verdict in get_args(Verdict):
+                gauge("experiment_verdict", "1 for its present verdict.", verdict == present, verdict=verdict)
+            gauge("experiment_halted_itself", "1 if it was halted automatically.", history.trip is not None)
+            gauge("webhook_undelivered_events", "That its webhook has not taken.", len(announced.undelivered))
+
+    def _recent(self) -> dict[str, History]:
+        now, histories = self._core.time.now(), self._core.catalog.histories
+        return {name: one for name, one in histories.items() if now and one.end_us > now.low_us - RECENT_US}
+
+    def _now_us(self) -> int:
+        return self._core.catalog.known_now().middle_us
+
+    async def _read(self) -> None:
+        await self._announcements.read()
+        if is_senior(self._core.membership) and self._core.healthy:
+            for name in self._announcements.by_name.keys() & self._core.catalog.histories.keys():
+                if self._core.catalog.histories[name].end_us <= self._now_us() - RECENT_US:
+                    await self._announcements.forget(name)
+
+    async def _deliver_all(self, tasks: asyncio.TaskGroup) -> None:
+        self._deliveries = {name: task for name, task in self._deliveries.items() if not task.done()}
+        if not is_senior(self._core.membership):
+            return
+        for name, history in self._recent().items():
+            if history.halted_us is not None and not self._announcements.of(name).halted:
+                halted = partial(Announced.after_halt, history=history, now_us=self._now_us())
+                await self._announcements.change(name, halted)
+            announced = self._announcements.of(name)
+            if (
+                announced.undelivered
+                and announced.next_try_us <= self._now_us()
+                and name not in self._deliveries
+            ):
+                delivery = partial(try_delivery, name, self._core.catalog, self._announcements)
+                self._deliveries[name] = tasks.create_task(_contained(delivery))
+
+    async def _judge_all(self) -> None:
+        for name in self._recent():
+            if is_senior(self._core.membership):
+                await _contained(partial(self._judge, name))
+
+    async def _judge(self, name: str) -> None:
+        async def count(snapshot: Snapshot) -> tuple[int, int]:
+            sealings = [published.sealing for published in snapshot.clusters.values()]
+            return sum(one.count() for one in sealings), sum(sum(one.late.values()) for one in sealings)
+
+        history = self._core.catalog.history(name)
+        seals, late = await self._model.read(name, history.clusters(), count)
+        judged = f"{len(history.versions)} {history.halted_us} {seals} {late}"
+        if not seals or judged == self._announcements.of(name).judged:
+            return
+        found = cast(Results, await self._panels.analyze(history, results))
+        planned = sum(len(blocks) * len(version.experiment.weights) for version, blocks in history.spans())
+        await self._announcements.change(
+            name,
+            lambda old: old.after_results(
+                history, self._now_us(), judged, found.verdict, found.headline, all_sealed=seals >= planned
+            ),
+        )
+
+
+async def _repeat(pause_s: float, step: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        await asyncio.sleep(pause_s)
+        await _contained(step)
+
+
+async def _contained(step: Callable[[], Awaitable[None]]) -> None:
+    try:
+        await step()
+    except UnavailableError as error:
+        log.debug("announcing must wait: %s", error)
+    except Exception:  # A fault on the read side must not take ingest down with it.
+        log.exception("Failed to announce a verdict or an event")

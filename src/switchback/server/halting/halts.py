@@ -1,0 +1,126 @@
+"""Halts that take effect before they are committed, so that stopping needs no quorum.
+
+Control and excluded is always safe, and a halt is final. So a server may act on one alone: it marks the
+experiment as halted in its grants, and names it to the nodes that it has to turn away. It tries to commit the
+halt until that works. The commit is dated when it happens, since until then other servers may extend leases.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Mapping
+
+import msgspec
+
+from switchback.clock import Interval
+from switchback.errors import InputError, UnavailableError
+from switchback.schedule.versions import History, Trip
+from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.credentials import Access, Credential
+from switchback.wire.limits import MAX_EXPERIMENTS
+
+MAX_UNKNOWN_NAMES = MAX_EXPERIMENTS
+"""Halts that wait, of experiments that this server has not heard of. They may be newer than its last read."""
+_RETRY_S = 0.25
+
+log = logging.getLogger(__name__)
+
+
+class AskedHalt(msgspec.Struct, frozen=True):
+    asked_us: int
+    by: str
+    """A credential's id. Empty if the halt is automatic."""
+    trip: Trip | None = None
+
+
+class KnownExperiment(msgspec.Struct, frozen=True):
+    clusters: frozenset[str]
+    halted: bool
+
+
+class LastRead(msgspec.Struct, frozen=True):
+    """As much of the catalog as it takes to halt, and to tell nodes so."""
+
+    credentials: tuple[Credential, ...] = ()
+    experiments: dict[str, KnownExperiment] = {}
+    """Those that have not ended."""
+
+
+class Halts:
+    def __init__(self, catalog: Catalog, regrant: Callable[[], None] = lambda: None) -> None:
+        """`regrant` gives every connected node a new grant."""
+        self.uncommitted: Mapping[str, AskedHalt] = {}
+        self._catalog = catalog
+        self._regrant = regrant
+        self._last_read, self._guard = LastRead(), catalog.guard
+        # Without fleet time a token's grace cannot be judged, and its node must still hear of a halt.
+        self._access = Access(lambda: catalog.now() or Interval(0, 0))
+
+    @property
+    def last_read(self) -> LastRead:
+        catalog = self._catalog
+        if self._guard != catalog.guard and (now := catalog.now()):
+            self._guard = catalog.guard
+            experiments = {
+                name: KnownExperiment(frozenset(history.clusters()), history.halted_us is not None)
+                for name, history in catalog.histories.items()
+                if history.end_us > now.low_us
+            }
+            credentials = tuple(one for one in catalog.access.credentials.values() if one.works(now))
+            self._last_read = LastRead(credentials, experiments)
+            self._access.load(credentials)
+        return self._last_read
+
+    def recall(self, last_read: LastRead) -> None:
+        """Before the catalog's first read, which replaces all of this."""
+        self._last_read = last_read
+        self._access.load(last_read.credentials)
+        self._catalog.access.load(last_read.credentials)
+
+    def obey(self, uncommitted: Mapping[str, AskedHalt]) -> None:
+        """From now on, these are the halts that wait."""
+        added = uncommitted.keys() - self.uncommitted.keys()
+        self.uncommitted = uncommitted
+        self._catalog.treat_as_halted(uncommitted.keys())
+        if added:
+            self._regrant()
+
+    def ask(self, name: str, halt: AskedHalt) -> None:
+        """It holds on this process at once."""
+        known = self.last_read.experiments
+        if name not in known and len(self.uncommitted.keys() - known.keys()) >= MAX_UNKNOWN_NAMES:
+            raise UnavailableError(f"This server has no quorum, and knows no experiment named {name}.")
+        self.obey({name: halt, **self.uncommitted})
+
+    async def commit(self, name: str) -> History:
+        """Of a halt that waits. On UnavailableError it goes on waiting."""
+        halt = self.uncommitted[name]
+        try:
+            history = await self._catalog.halt(name, halt.by, halt.trip, halt.asked_us)
+        except InputError:
+            self._forget(name)
+            raise
+        self._forget(name)
+        return history
+
+    def news_for(self, token: str, cluster: str) -> tuple[str, ...]:
+        """The halted experiments to name to a node that gets no grant."""
+        known = self.last_read.experiments
+        halted = self.uncommitted.keys() | {name for name, one in known.items() if one.halted}
+        if not (halted and self._access.admit(token, cluster)):
+            return ()
+        return tuple(sorted(name for name in halted if name not in known or cluster in known[name].clusters))
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(_RETRY_S)
+            for name in list(self.uncommitted):
+                try:
+                    with contextlib.suppress(UnavailableError):
+                        if name in self.uncommitted:
+                            await self.commit(name)
+                except InputError as error:
+                    log.warning("dropping the halt of %s: %s", name, error)
+
+    def _forget(self, name: str) -> None:
+        self.obey({other: halt for other, halt in self.uncommitted.items() if other != name})

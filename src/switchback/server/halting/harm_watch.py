@@ -1,0 +1,160 @@
+"""Halts experiments that do harm. One server looks at every running experiment every few seconds.
+
+It takes sealed blocks from its read model, and asks every server for the open ones. A server asks its
+workers. Those answers pass only between the servers, and nothing is made of them but a halt. A server that
+takes over starts afresh, and needs four looks before a limit can trip.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterable, Mapping
+from itertools import islice
+
+import msgspec
+from aiohttp import web
+
+from switchback.analysis.recent import BlockTotals, RecentBlocks
+from switchback.errors import UnavailableError
+from switchback.segments.replicated.https import ROOT, HttpsTransport
+from switchback.segments.store import Peer
+from switchback.server.core import Core
+from switchback.server.halting.halts import AskedHalt
+from switchback.server.placement.membership import Beat, Membership
+from switchback.server.results.model import ReadModel, Snapshot
+
+LOOK_EVERY_S = 5
+_WORKER_TIMEOUT_S = 2
+_TIMEOUT_S = 3
+_SEALS_AT_ONCE = 200
+_PATH = "open-blocks"
+
+ByExperiment = dict[str, list[BlockTotals]]
+
+log = logging.getLogger(__name__)
+
+
+def is_senior(membership: Membership) -> bool:
+    """Whether this server has been up the longest. For a moment, two may think so."""
+    beats = [member.beat for member in membership.servers.values() if member.live and member.beat.has_time]
+    senior = min(beats, key=lambda beat: beat.since_revision, default=None)
+    return membership.fresh and senior is not None and senior.name == membership.name
+
+
+class OpenBlocks:
+    """Each call takes the first block that is wanted, by experiment."""
+
+    def __init__(self, core: Core, transport: HttpsTransport) -> None:
+        self._core = core
+        self._transport = transport
+
+    def routes(self) -> list[web.RouteDef]:
+        async def answer(request: web.Request) -> web.Response:
+            wanted = msgspec.msgpack.decode(await request.read(), type=dict[str, int])
+            return web.Response(body=msgspec.msgpack.encode(await self._of_server(wanted)))
+
+        return [web.post(f"{ROOT}/{_PATH}", answer)]
+
+    async def of_install(self, wanted: Mapping[str, int]) -> ByExperiment:
+        """Without those of any process that does not answer."""
+        membership = self._core.membership
+        others = [beat for beat in membership.live() if not beat.worker_of and beat.name != membership.name]
+        asks = (self._ask(beat, wanted, _TIMEOUT_S) for beat in others)
+        return _merged(await asyncio.gather(self._of_server(wanted), *asks))
+
+    async def _of_server(self, wanted: Mapping[str, int]) -> ByExperiment:
+        membership = self._core.membership
+        workers = [beat for beat in membership.live() if beat.worker_of == membership.name and beat.shards]
+        asks = (self._ask(beat, wanted, _WORKER_TIMEOUT_S) for beat in workers)
+        return _merged(await asyncio.gather(self._of_process(wanted), *asks))
+
+    async def _of_process(self, wanted: Mapping[str, int]) -> ByExperiment:
+        found: ByExperiment = {name: [] for name in wanted}
+        for shard in list(self._core.placement.shards.values()):
+            if shard.held:
+                ledger = shard.held[1]
+                for plan in [tally.plan for tally in ledger.state.tallies]:
+                    if plan.experiment in wanted and plan.block >= wanted[plan.experiment]:
+                        tally = ledger.tally(plan.experiment, plan.block)
+                        found[plan.experiment].append(BlockTotals.of_tally(shard.cluster, tally))
+            await asyncio.sleep(0)
+        return found
+
+    async def _ask(self, beat: Beat, wanted: Mapping[str, int], timeout_s: float) -> ByExperiment:
+        peer = Peer(beat.name, beat.api_url, True)
+        try:
+            async with asyncio.timeout(timeout_s):
+                answer = await self._transport.call(peer, "POST", _PATH, msgspec.msgpack.encode(wanted))
+        except (UnavailableError, TimeoutError) as error:
+            log.warning("cannot watch the clusters of %s for harm: %r", beat.name, error)
+            return {}
+        return msgspec.msgpack.decode(answer, type=ByExperiment)
+
+
+def _merged(answers: Iterable[ByExperiment]) -> ByExperiment:
+    merged: ByExperiment = {}
+    for answer in answers:
+        for name, blocks in answer.items():
+            merged.setdefault(name, []).extend(blocks)
+    return merged
+
+
+class HarmWatch:
+    def __init__(self, core: Core, open_blocks: OpenBlocks, model: ReadModel) -> None:
+        self._core = core
+        self._open_blocks = open_blocks
+        self._model = model
+        self._watched: dict[str, tuple[RecentBlocks, dict[str, int]]] = {}
+        """With each, by cluster, the first block whose seal it has not had."""
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.gather(asyncio.sleep(LOOK_EVERY_S), self._look_at_all())
+
+    async def _look_at_all(self) -> None:
+        now, before, self._watched = self._core.time.now(), self._watched, {}
+        if now is None or not is_senior(self._core.membership):
+            return
+        for name, history in self._core.catalog.histories.items():
+            if history.state(now.low_us) == "running":
+                version = history.version_at(history.experiment.block_at(now.low_us))
+                same = name in before and before[name][0].version.digest == version.digest
+                self._watched[name] = before[name] if same else (RecentBlocks(version), {})
+        wanted = {
+            name: one.first_block(now.low_us) for name, (one, _) in self._watched.items() if one.has_rules
+        }
+        if wanted:
+            open_blocks = asyncio.create_task(self._open_blocks.of_install(wanted))
+            await asyncio.gather(*(self._look(name, open_blocks, now.low_us) for name in wanted))
+
+    async def _look(self, name: str, open_blocks: "asyncio.Task[ByExperiment]", now_us: int) -> None:
+        recent, unread = self._watched[name]
+        try:
+            blocks = [*(await open_blocks)[name], *await self._new_seals(recent, unread, now_us)]
+            if trip := await asyncio.to_thread(recent.look, blocks, now_us):
+                log.warning("halting %s: %s", name, trip)
+                self._core.halts.ask(name, AskedHalt(now_us, "", trip))
+        except Exception:  # A fault here must take down neither ingest nor the watch over other experiments.
+            log.exception("Failed to watch %s for harm", name)
+
+    async def _new_seals(
+        self, recent: RecentBlocks, unread: dict[str, int], now_us: int
+    ) -> list[BlockTotals]:
+        """As many as can be had in time. A limit must not wait for a read model that is catching up."""
+        experiment, first, found = recent.version.experiment, recent.first_block(now_us), []
+
+        async def use(snapshot: Snapshot) -> None:
+            places = (
+                (cluster, block)
+                for cluster, published in snapshot.clusters.items()
+                for block in published.sealing.blocks(max(first, unread.get(cluster, 0)))
+            )
+            while some := list(islice(places, _SEALS_AT_ONCE)):
+                for row in await self._model.rows(experiment.name, some):
+                    found.append(BlockTotals.of_seal(row.seal))
+                    unread[row.seal.cluster] = row.seal.plan.block + 1
+
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(_TIMEOUT_S):
+                await self._model.read(experiment.name, experiment.weights, use)
+        return found

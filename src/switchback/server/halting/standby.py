@@ -1,0 +1,54 @@
+"""A server that only takes halts, and tells nodes of them.
+
+Its launcher runs this while no quorum can say whether the machine is still part of the install. So it never
+touches etcd, and sends no heartbeat.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping, Sequence
+
+from aiohttp import web
+
+from switchback.errors import UnavailableError
+from switchback.metadata.store import Outcome
+from switchback.segments.replicated.remote import RemoteSegments
+from switchback.server.halting.halt_store import HaltDisk
+from switchback.server.http import experiments
+from switchback.server.http.base import public
+from switchback.server.process import Process, identity
+from switchback.server.settings import ServerSettings
+from switchback.service.listener import bind
+
+_WAITING = "This server waits for a quorum of etcd. Until then it only takes halts."
+
+
+class _NoMeta:
+    async def transact(
+        self,
+        *,
+        expect: Mapping[str, int] | None = None,
+        put: Mapping[str, bytes] | None = None,
+        delete: Sequence[str] = (),
+        read: Sequence[str] = (),
+    ) -> Outcome:
+        raise UnavailableError(_WAITING)
+
+    async def close(self) -> None:
+        pass
+
+
+@public
+async def _refuse(_: web.Request) -> web.Response:
+    raise UnavailableError(_WAITING)
+
+
+async def stand_by(settings: ServerSettings) -> None:
+    async with contextlib.AsyncExitStack() as cleanup:
+        process = Process(settings, identity(settings), cleanup, _NoMeta())
+        core = process.core(RemoteSegments(settings.name, list, process.copies_needed, process.transport))
+        disk = HaltDisk(core.halts, settings.data)
+        routes = [*experiments.routes(core.catalog, core.halts, disk), web.route("*", "/{path:.*}", _refuse)]
+        await process.serve_api(core, routes, bind(settings.bind, settings.api_port))
+        process.serve_nodes(core)
+        await asyncio.gather(core.sweep(), disk.keep_saved())

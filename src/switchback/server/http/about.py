@@ -1,0 +1,53 @@
+"""What a server says about itself: whether it lives, whether it can work, and what its API is."""
+
+import functools
+from typing import Any
+
+from aiohttp import web
+
+from switchback.server.core import Core
+from switchback.server.http.base import Failure, public, works_offline
+from switchback.server.http.routes import get
+from switchback.service.http import Health, json_response
+from switchback.service.openapi import Operation, described, document
+
+_ABOUT = (
+    "Every server gives the same answers. GET takes a reader's or an admin's token, and POST an admin's. "
+    "Every request is safe to repeat. Fields that end in `_us` are microseconds, or fleet time since 1970."
+)
+
+
+def routes(core: Core) -> list[web.RouteDef]:
+    @public
+    async def live(_: web.Request) -> Health:
+        """Answers whenever the process does. Restart a server only if this fails."""
+        return Health(True)
+
+    def readiness(path: str, name: str) -> web.RouteDef:
+        @public
+        async def ready(_: web.Request) -> web.Response:
+            return json_response(Health(core.healthy), 200 if core.healthy else 503)
+
+        summary = "200 while the server has the metadata store and fleet time."
+        answers = {200: Health, 503: Health}
+        return described(web.get(path, ready), Operation(name, summary, answers, public=True))
+
+    return [
+        get("/health/live", live),
+        readiness("/health/ready", "about_ready"),
+        readiness("/health", "about_health"),
+    ]
+
+
+def with_description(routes: list[web.RouteDef]) -> list[web.RouteDef]:
+    @functools.cache
+    def description() -> dict[str, Any]:
+        return document("Switchback server", _ABOUT, whole, Failure)
+
+    @works_offline
+    async def openapi(_: web.Request) -> dict[str, Any]:
+        """This description."""
+        return description()
+
+    whole = [*routes, get("/openapi.json", openapi)]
+    return whole

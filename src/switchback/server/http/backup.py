@@ -1,0 +1,88 @@
+"""Routes behind `switchback backup`, which needs an admin, and `switchback restore`, which needs a server."""
+
+import asyncio
+import contextlib
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from switchback.errors import InputError, UnavailableError
+from switchback.log.chain import HEADS
+from switchback.log.retention import RETENTION
+from switchback.metadata.audit_trail import ACTS
+from switchback.metadata.store import MetaStore
+from switchback.metadata.transaction import Transaction
+from switchback.segments import pack as packs
+from switchback.segments.replicated.https import ROOT
+from switchback.segments.store import Ref, SegmentStore
+from switchback.server.backup_views import MAX_BYTES, Snapshot, Wanted
+from switchback.server.catalog.catalog import CATALOG, CREDENTIALS, EXPERIMENTS, Catalog, restoration_puts
+from switchback.server.catalog.restore_state import RESTORE, UNFINISHED, Restoration, restoration_in
+from switchback.server.http.base import require_admin
+from switchback.server.http.routes import get, post
+from switchback.service.openapi import Media
+from switchback.wire.frames import decode
+
+REQUESTS_AT_ONCE = 4
+READS_AT_ONCE = 8
+"""A backup shares the disks' threads with takeovers, so it may queue only a few reads ahead of them."""
+
+_transactions = msgspec.msgpack.Decoder(Transaction)
+
+
+def routes(catalog: Catalog, meta: MetaStore, store: SegmentStore, install: str) -> list[web.RouteDef]:
+    requests, reads = asyncio.Semaphore(REQUESTS_AT_ONCE), asyncio.Semaphore(READS_AT_ONCE)
+
+    async def snapshot(request: web.Request) -> Snapshot:
+        """The metadata at one revision. It needs an admin."""
+        require_admin(request)
+        outcome = await meta.transact(read=[RESTORE, RETENTION, EXPERIMENTS, CREDENTIALS, HEADS, ACTS])
+        if not (restoration := restoration_in(outcome)).done:
+            raise InputError(UNFINISHED)
+        return Snapshot(
+            install=install,
+            restored_us=restoration.at_us,
+            revision=restoration.revisions_before + outcome.revision,
+            at_us=catalog.known_now().high_us,
+            entries={key: entry.value for key, entry in outcome.entries.items() if key != RESTORE},
+        )
+
+    async def read(ref: Ref) -> bytes:
+        async with reads:
+            return await store.get(ref)
+
+    async def segments(
+        _: web.Request, body: Wanted
+    ) -> Annotated[web.StreamResponse, Media("application/octet-stream")]:
+        """The segments with these references, end to end."""
+        sizes = [ref.size for ref in body.segments]
+        if min(sizes) < 0 or sum(sizes) > MAX_BYTES or not all(packs.is_name(r.pack) for r in body.segments):
+            raise InputError(f"Ask for segments that a log leads to, and for at most {MAX_BYTES:,} bytes.")
+        async with requests:
+            reading = [asyncio.create_task(read(ref)) for ref in body.segments]
+            try:
+                return web.Response(body=b"".join(await asyncio.gather(*reading)))
+            finally:
+                for task in reading:
+                    task.cancel()
+
+    async def metadata(request: web.Request) -> web.Response:
+        asked = decode(_transactions, await request.read(), "transaction")
+        outcome = await meta.transact(expect=asked.expect, put=asked.put, read=asked.read)
+        return web.Response(body=msgspec.msgpack.encode(outcome))
+
+    return [
+        get("/v1/backup/snapshot", snapshot),
+        post("/v1/backup/segments", segments),
+        web.post(ROOT + "/metadata", metadata),
+    ]
+
+
+async def await_restore(meta: MetaStore) -> None:
+    """Close an install that has never run. Any other is left as it is."""
+    while True:
+        with contextlib.suppress(UnavailableError):
+            await meta.transact(expect={CATALOG: 0}, put=restoration_puts(Restoration()))
+            return
+        await asyncio.sleep(0.1)

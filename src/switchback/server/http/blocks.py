@@ -1,0 +1,226 @@
+"""Routes about an experiment's blocks: seals, results, audits and exports."""
+
+import asyncio
+import contextlib
+import re
+from collections.abc import Awaitable
+from typing import Annotated, Literal, TypeVar, cast
+
+import msgspec
+from aiohttp import web
+
+from switchback.analysis.pilot import Pilot
+from switchback.analysis.report import Results
+from switchback.analysis.results import pilot, results
+from switchback.errors import InputError, NotFoundError, UnavailableError
+from switchback.schedule.rules import suggestion
+from switchback.schedule.versions import History
+from switchback.server.catalog.catalog import Catalog
+from switchback.server.http.routes import get
+from switchback.server.results.blocks import block_page, sealed_story
+from switchback.server.results.model import ReadModel, Snapshot
+from switchback.server.results.owners import Owners, awaited
+from switchback.server.results.panels import Panels
+from switchback.server.results.views import BlockPage, Story, Waits
+from switchback.server.scans.events import Event, Failed
+from switchback.server.scans.pool import ScanPool
+from switchback.server.scans.scan import Scan
+from switchback.service.openapi import Media
+
+T = TypeVar("T")
+
+PATIENCE_S = 10
+"""A read that is not ready by then fails, so that the client tries another server. The work goes on."""
+KEEP_ALIVE_S = 2
+_DIGESTS_AT_ONCE = 1000
+_LINES = Media("application/x-ndjson", Event)
+_Events = Annotated[web.StreamResponse, _LINES]
+
+
+class _Clusters(msgspec.Struct, frozen=True):
+    cluster: list[str] = []
+
+
+class _Span(msgspec.Struct, frozen=True):
+    first_block: int = 0
+    end_block: int | None = None
+
+    def of(self, history: History) -> range:
+        return range(
+            self.first_block, history.experiment.blocks if self.end_block is None else self.end_block
+        )
+
+
+class _Page(_Span, frozen=True):
+    cluster: list[str] = []
+    after: str | None = None
+
+
+def routes(
+    catalog: Catalog, model: ReadModel, panels: Panels, owners: Owners, scans: ScanPool
+) -> list[web.RouteDef]:
+    def history_of(request: web.Request) -> History:
+        return catalog.history(request.match_info["name"])
+
+    async def blocks(request: web.Request, query: _Page) -> BlockPage:
+        """Up to 1,000 sealed blocks, by cluster and number."""
+        history = history_of(request)
+        clusters = _clusters(history, query.cluster)
+        return await patiently(block_page(model, history.name, clusters, query.of(history), _after(query)))
+
+    async def clusters(request: web.Request, query: _Clusters) -> list[str]:
+        """The clusters that have a block."""
+        return sorted(_clusters(history_of(request), query.cluster))
+
+    async def waiting(request: web.Request, query: _Clusters) -> Waits:
+        """Each cluster's first block that has ended and is not sealed."""
+        history = history_of(request)
+        clusters = _clusters(history, query.cluster)
+        reports = await owners.reports()
+        blocks = [
+            block
+            for report in reports
+            for block in report.waiting
+            if block.experiment == history.name and block.cluster in clusters
+        ]
+        unknown = clusters - {cluster for report in reports for cluster in report.server.shards}
+        return Waits(sorted(blocks, key=lambda block: block.cluster), sorted(unknown))
+
+    async def story(request: web.Request) -> Story:
+        """One block: whom it waits for, or its seal and what came late."""
+        cluster, block = request.match_info["cluster"], int(request.match_info["block"])
+        return await story_of(catalog, model, owners, history_of(request), cluster, block)
+
+    async def verdict(request: web.Request) -> Results:
+        """The verdict, with effects, intervals and checks."""
+        return cast(Results, await patiently(panels.analyze(history_of(request), results)))
+
+    async def as_pilot(request: web.Request) -> Pilot:
+        """The run as history to plan another from."""
+        return cast(Pilot, await patiently(panels.analyze(history_of(request), pilot)))
+
+    async def audit(request: web.Request, query: _Span) -> _Events:
+        """Recompute seals from the raw measurements. Lines of JSON, which end with `audited`."""
+        return await scanned(request, "audit", query)
+
+    async def export(request: web.Request, query: _Span) -> _Events:
+        """Raw measurements and seals as Parquet. Lines of JSON, which end with `exported`."""
+        return await scanned(request, "export", query)
+
+    async def scanned(
+        request: web.Request, kind: Literal["audit", "export"], span: _Span
+    ) -> web.StreamResponse:
+        history, cluster = history_of(request), request.match_info["cluster"]
+        _clusters(history, [cluster])
+        wanted = span.of(history)
+
+        async def use(snapshot: Snapshot) -> Scan:
+            head, sealing = snapshot.clusters[cluster]
+            places = [(cluster, block) for block in sealing.blocks(wanted.start, wanted.stop)]
+            digests = {}
+            for at in range(0, len(places), _DIGESTS_AT_ONCE):
+                for row in await model.rows(history.name, places[at : at + _DIGESTS_AT_ONCE]):
+                    digests[row.seal.plan.block] = row.digest
+            late = {block: count for block, count in sealing.late.items() if block in digests}
+            expiry = (await scans.retention.policy()).expiry
+            lost = tuple(filter(None, (each.lost_span_us(cluster) for each in catalog.histories.values())))
+            return Scan(kind, history_of(request), cluster, head, wanted.start, digests, late, expiry, lost)
+
+        return await _stream(request, scans, await patiently(model.read(history.name, [cluster], use)))
+
+    root = "/v1/experiments/{name}"
+    return [
+        get(root + "/blocks", blocks),
+        get(root + "/clusters", clusters),
+        get(root + "/waiting", waiting),
+        get(root + "/clusters/{cluster}/blocks/{block:[0-9]{1,15}}", story),
+        get(root + "/results", verdict),
+        get(root + "/pilot", as_pilot),
+        get(root + "/clusters/{cluster}/audit", audit, allow_head=False),
+        get(root + "/clusters/{cluster}/export", export, allow_head=False),
+    ]
+
+
+async def story_of(
+    catalog: Catalog, model: ReadModel, owners: Owners, history: History, cluster: str, block: int
+) -> Story:
+    _clusters(history, [cluster])
+    if block >= history.blocks or cluster not in history.clusters_at(block):
+        raise NotFoundError(
+            f"{cluster} has no block {block} in {history.name}. `switchback schedule` lists them."
+        )
+    story = await patiently(sealed_story(model, history.name, cluster, block))
+    return story or await patiently(_unsealed_story(catalog, model, owners, history, cluster, block))
+
+
+async def _unsealed_story(
+    catalog: Catalog, model: ReadModel, owners: Owners, history: History, cluster: str, block: int
+) -> Story:
+    start_us, end_us = history.experiment.start_of(block), history.experiment.start_of(block + 1)
+    story = Story(
+        experiment=history.name,
+        cluster=cluster,
+        block=block,
+        state="waiting",
+        start_us=start_us,
+        end_us=end_us,
+    )
+    if history.is_lost(cluster, block):
+        return msgspec.structs.replace(story, state="lost")
+    if (now_us := catalog.known_now().middle_us) < end_us:
+        return msgspec.structs.replace(story, state="future" if now_us < start_us else "running")
+    view = await owners.view(cluster)
+    for waiting in view.waiting:
+        if (waiting.experiment, waiting.block) == (history.name, block):
+            return msgspec.structs.replace(story, waiting_for=awaited(view, waiting.streams))
+    return await sealed_story(model, history.name, cluster, block) or story
+
+
+async def patiently(work: Awaitable[T]) -> T:
+    try:
+        async with asyncio.timeout(PATIENCE_S):
+            return await work
+    except TimeoutError:
+        raise UnavailableError("This server is still catching up on sealed blocks. Try again.") from None
+
+
+async def _stream(request: web.Request, scans: ScanPool, scan: Scan) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": _LINES.content_type})
+    await response.prepare(request)
+
+    async def relay() -> None:
+        try:
+            async with contextlib.aclosing(scans.lines(scan)) as lines:
+                async for line in lines:
+                    await response.write(line)
+        except UnavailableError as error:
+            await response.write(msgspec.json.encode(Failed(str(error))) + b"\n")
+
+    relaying = asyncio.create_task(relay())
+    try:
+        while not (await asyncio.wait([relaying], timeout=KEEP_ALIVE_S))[0]:
+            if not (request.transport and request.transport.get_write_buffer_size()):
+                await response.write(b"\n")  # Tells the client that we live, and us whether it does.
+        await relaying
+    except ConnectionError:
+        pass
+    finally:
+        relaying.cancel()
+    return response
+
+
+def _clusters(history: History, named: list[str]) -> set[str]:
+    known = history.clusters()
+    for cluster in named:
+        if cluster not in known:
+            hint = suggestion(cluster, known) or " `switchback schedule` lists those that it has."
+            raise NotFoundError(f"{history.name} has no cluster named {cluster[:160]!r}.{hint}")
+    return set(named) or known
+
+
+def _after(page: _Page) -> tuple[str, int] | None:
+    if (text := page.after) is None:
+        return None
+    if not (match := re.fullmatch(r"(.+)/([0-9]{1,15})", text)):
+        raise InputError("`after` must be the `next` of the page before.")
+    return match[1], int(match[2])

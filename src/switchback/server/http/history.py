@@ -1,0 +1,22 @@
+"""Routes that show who did what."""
+
+from aiohttp import web
+
+from switchback.metadata.audit_trail import Event
+from switchback.metadata.store import MetaStore
+from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.history import events
+from switchback.server.http.base import caller
+from switchback.server.http.routes import get
+
+
+def routes(catalog: Catalog, meta: MetaStore) -> list[web.RouteDef]:
+    async def install(request: web.Request) -> list[Event]:
+        """Who did what, oldest first. Only an admin sees changes to credentials."""
+        return await events(meta, catalog, None, caller(request).role == "admin")
+
+    async def experiment(request: web.Request) -> list[Event]:
+        """Who created, edited and halted the experiment, marked its nodes, or ended it with a restore."""
+        return await events(meta, catalog, catalog.history(request.match_info["name"]), admin=False)
+
+    return [get("/v1/history", install), get("/v1/experiments/{name}/history", experiment)]

@@ -1,0 +1,109 @@
+"""Other servers' calls to this server's packs. `segments/replicated/https.py` makes them."""
+
+import asyncio
+import contextlib
+import re
+from collections.abc import Awaitable, Callable
+from typing import cast
+
+import msgspec
+from aiohttp import web
+
+from switchback.errors import DiskFullError, FormatError, UnavailableError
+from switchback.segments.pack import check_place
+from switchback.segments.replicated.channel import UPGRADE, Channel, Place
+from switchback.segments.replicated.https import ROOT
+from switchback.segments.replicated.local import LocalPacks
+from switchback.wire.frames import decode
+
+BODY_TIMEOUT_S = 60.0
+_PLACE = msgspec.msgpack.Decoder(Place)
+_NUMBER = re.compile(r"[0-9]{1,18}")
+
+
+def routes(local: LocalPacks) -> list[web.RouteDef]:
+    serving: set[asyncio.Task[None]] = set()
+
+    def guarded(
+        call: Callable[[web.Request], Awaitable[bytes | web.Response | None]],
+    ) -> Callable[[web.Request], Awaitable[web.Response]]:
+        async def handle(request: web.Request) -> web.Response:
+            if request.query.get("server") != local.name:
+                return web.Response(status=421, text=f"this address belongs to the server {local.name}")
+            try:
+                answer = await call(request)
+                return answer if isinstance(answer, web.Response) else web.Response(body=answer)
+            except FormatError as error:
+                return web.Response(status=400, text=str(error))
+            except UnavailableError as error:
+                return web.Response(status=507 if isinstance(error, DiskFullError) else 503, text=str(error))
+
+        return handle
+
+    async def write(request: web.Request) -> None:
+        pack, offset, size = request.match_info["pack"], _number(request, "offset"), request.content_length
+        if not size:
+            raise FormatError("a write needs frames, and their Content-Length")
+        check_place(pack, offset, size)
+        try:
+            async with asyncio.timeout(BODY_TIMEOUT_S):
+                frames = await request.content.readexactly(size)
+        except (OSError, asyncio.IncompleteReadError, web.RequestPayloadError) as error:
+            raise FormatError("the frames did not all arrive") from error
+        await local.write(pack, offset, frames)
+
+    async def channel(request: web.Request) -> web.Response:
+        if request.transport is None or request.headers.get("Upgrade") != UPGRADE["Upgrade"]:
+            raise FormatError("a channel needs an Upgrade header")
+        serving.add(task := asyncio.create_task(_serve(Channel(request.transport), request.protocol, local)))
+        task.add_done_callback(serving.discard)
+        return web.Response(status=101, headers=UPGRADE)
+
+    async def probe(request: web.Request) -> None:
+        await local.probe("kept" if request.query.get("shelf") == "kept" else "raw")
+
+    async def inventory(request: web.Request) -> bytes:
+        changes = await local.inventory(request.query.get("run", ""), _number(request, "cursor"))
+        return msgspec.msgpack.encode(changes)
+
+    return [
+        web.put(ROOT + "/packs/{pack}", guarded(write)),
+        web.get(ROOT + "/packs/{pack}", guarded(lambda request: local.read(*_place(request)))),
+        web.post(ROOT + "/packs/{pack}/doubt", guarded(lambda request: local.doubt(*_place(request)))),
+        web.get(ROOT + "/channel", guarded(channel)),
+        web.post(ROOT + "/probe", guarded(probe)),
+        web.get(ROOT + "/inventory", guarded(inventory)),
+    ]
+
+
+async def _serve(channel: Channel, former: web.RequestHandler, local: LocalPacks) -> None:
+    try:
+        with contextlib.suppress(TimeoutError, UnavailableError, FormatError):
+            while True:
+                await _take_write(channel, former, local)
+    finally:
+        channel.abort()
+
+
+async def _take_write(channel: Channel, former: web.RequestHandler, local: LocalPacks) -> None:
+    async with asyncio.timeout(2 * BODY_TIMEOUT_S):
+        place = decode(_PLACE, await channel.receive(), "place")
+        former.keep_alive(False)  # Or it would close the connection for bringing no HTTP request.
+        frames = await channel.receive()
+    try:
+        await local.write(place.pack, place.offset, cast(bytes, frames))  # Nothing changes them any more.
+    except (FormatError, UnavailableError) as error:
+        channel.send(str(error).encode() or b"failed")
+    else:
+        channel.send(b"")
+
+
+def _number(request: web.Request, name: str) -> int:
+    text = request.query.get(name, "")
+    if not _NUMBER.fullmatch(text):
+        raise FormatError(f"{name} must be a whole number")
+    return int(text)
+
+
+def _place(request: web.Request) -> tuple[str, int, int]:
+    return request.match_info["pack"], _number(request, "offset"), _number(request, "size")

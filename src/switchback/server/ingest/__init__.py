@@ -1,0 +1,1 @@
+"""The write path: from a node's socket to a committed segment and its answer."""

@@ -1,0 +1,230 @@
+"""Turning what nodes sent into one step of a shard's log, and the answers that are owed once it commits.
+
+The ledger is changed here, before the commit, because the step must hold the seals that its batches
+complete. Nothing leaves the server until `Intake.answer`. If the commit fails, the ledger is thrown away.
+"""
+
+from collections.abc import Callable
+from itertools import chain
+
+import msgspec
+
+from switchback.errors import FormatError
+from switchback.ledger.dedupe import DedupeMark, answer_bytes
+from switchback.ledger.ledger import Ledger
+from switchback.ledger.records import Deliver, Join, Leave, Record, Sealed
+from switchback.ledger.seal import LateNote, Report, Seal
+from switchback.schedule.plan import BlockPlan
+from switchback.server.ingest import limits
+from switchback.server.ingest.archiver import NO_ANSWERS, Archiver, OldAnswers
+from switchback.server.ingest.connection import Connection
+from switchback.server.ingest.flow_control import Credit
+from switchback.wire.batch import decode_batch, unpack_payload
+from switchback.wire.limits import MAX_STREAMS
+from switchback.wire.messages import Ack, Close, Closed, Hello, LateAnswer, Refuse, Send, Welcome
+
+_MESSAGE_COST_BYTES = 2048
+_COLUMN_COST_BYTES = 4096
+"""A batch with many small groups costs far more to fold than its size suggests."""
+_FREE_GROUPS = 4
+_NOTE_COST_BYTES = 1024
+
+
+class _Owed(msgspec.Struct, gc=False):
+    from_seq: int | None = None
+    """The first batch whose late answer, if it has one, must be sent."""
+    old: OldAnswers = NO_ANSWERS
+    mark: DedupeMark = msgspec.field(default_factory=DedupeMark)
+    answered_bytes: int = 0
+    late_bytes: int = 0
+    welcome: bool = False
+    last: Closed | Refuse | None = None
+
+
+class Intake:
+    def __init__(self, ledger: Ledger, archiver: Archiver) -> None:
+        self.records: list[Record] = []
+        self.reports: list[Report] = []
+        self.delivered = self.late = 0
+        """Measurements in new batches, and how many of those were late."""
+        self._ledger = ledger
+        self._archiver = archiver
+        self._owed: dict[Connection, _Owed] = {}
+
+    @property
+    def senders(self) -> int:
+        return len(self._owed)
+
+    def apply(self, record: Record) -> None:
+        self.records.append(record)
+        self.reports += self._ledger.apply(record)
+
+    def seal(self, plan: BlockPlan) -> Seal:
+        seal = self._ledger.seal(plan.experiment, plan.block)
+        self.records.append(Sealed(plan.experiment, plan.block, seal.digest()))
+        self.reports.append(seal)
+        return seal
+
+    def take(self, connection: Connection) -> int | None:
+        """Apply the connection's next message, and return the work that it was, in bytes.
+
+        None if the message stays where it is, since it needs something from the archive, or its Ack is full.
+        """
+        owed = self._owed.get(connection) or self._owed.setdefault(connection, _Owed())
+        message, work_bytes = connection.inbox[0], 0
+        if owed.late_bytes >= limits.TURN_ANSWERS_BYTES:
+            return None
+        if owed.last is None:
+            if (mark := self._archiver.recall_mark(self._ledger, connection.hello.stream)) is None:
+                return None
+            owed.mark = mark
+            if isinstance(message, Send):
+                if (delivered_bytes := self._deliver(connection, message, owed)) is None:
+                    return None
+                work_bytes = delivered_bytes
+            elif isinstance(message, Close):
+                self._close(connection, message, owed)
+            elif not self._greet(connection, message, owed):
+                return None
+        connection.take()
+        return _MESSAGE_COST_BYTES + work_bytes
+
+    def greet_again(self, connection: Connection) -> None:
+        """Take the next message only if it is a Hello that needs no record: its stream is on the roster."""
+        hello, state = connection.inbox[0], self._ledger.state
+        if isinstance(hello, Hello) and not hello.courier and state.roster.active(hello.stream):
+            owed = _Owed(mark=state.progress[hello.stream], welcome=True)
+            if self._owe_answers(connection, owed, hello.unanswered_seq):
+                self._owed[connection] = owed
+                connection.take()
+
+    def merged_reports(self) -> list[Report]:
+        """With one late note for each block and stream, however many batches were late."""
+        notes: dict[tuple[str, int, str], LateNote] = {}
+        reports: list[Report] = []
+        for report in self.reports:
+            if isinstance(report, LateNote):
+                key = report.experiment, report.block, report.stream
+                earlier = notes[key].count if key in notes else 0
+                notes[key] = msgspec.structs.replace(report, count=earlier + report.count)
+            else:
+                reports.append(report)
+        return [*reports, *notes.values()]
+
+    def answer(self, credit: Credit, welcome: Welcome, send_grant: Callable[[Connection], None]) -> None:
+        """Call only after the step is committed."""
+        for connection, owed in self._owed.items():
+            if not connection.open:
+                continue
+            if owed.welcome:
+                connection.send(welcome)
+                connection.welcomed = True
+            if owed.from_seq is not None:
+                credit_bytes = credit.grant(connection, owed.answered_bytes)
+                connection.allow(credit_bytes)
+                connection.send(self._ack(connection.hello.stream, owed, owed.from_seq, credit_bytes))
+            if owed.welcome:
+                send_grant(connection)
+            if owed.last is not None:
+                connection.finish(owed.last)
+
+    def _ack(self, stream: str, owed: _Owed, from_seq: int, credit_bytes: int) -> Ack:
+        """With too many late answers, it stops short of them, and the sender must call again for the rest."""
+        state = self._ledger.state
+        mark = state.progress.get(stream, owed.mark)
+        if not owed.old.answers and stream not in state.late:
+            return Ack(mark.next_seq, credit_bytes, (), mark.checksum, mark.unbroken_from)
+        late: list[LateAnswer] = []
+        room_bytes, complete = limits.ACK_ANSWERS_BYTES, owed.old.complete
+        for answer in chain(owed.old.answers, state.late.get(stream, ()) if complete else ()):
+            if answer.seq >= from_seq:
+                if room_bytes <= 0:
+                    complete = False
+                    break
+                late.append(answer)
+                room_bytes -= answer_bytes(answer)
+        if complete:
+            return Ack(mark.next_seq, credit_bytes, tuple(late), mark.checksum, mark.unbroken_from)
+        owed.last = Refuse("unavailable", "call again for the rest of the late answers")
+        return Ack(late[-1].seq + 1, credit_bytes, tuple(late), None, mark.unbroken_from)
+
+    def _owe_answers(self, connection: Connection, owed: _Owed, from_seq: int) -> bool:
+        """False until the archive has given those that it holds."""
+        if owed.from_seq is None or from_seq < owed.from_seq:
+            old = self._archiver.recall_answers(connection, connection.hello.stream, owed.mark, from_seq)
+            if old is None:
+                return False
+            owed.from_seq, owed.old = from_seq, old
+        return True
+
+    def _greet(self, connection: Connection, hello: Hello, owed: _Owed) -> bool:
+        """A closed stream stays off the roster, unless it turns out to have more to say."""
+        if not self._owe_answers(connection, owed, hello.unanswered_seq):
+            return False
+        owed.welcome = hello.courier or owed.mark.closed or self._join(connection, owed)
+        if not owed.welcome:
+            owed.from_seq = None
+        return True
+
+    def _close(self, connection: Connection, close: Close, owed: _Owed) -> None:
+        if not owed.mark.closed and self._enrol(connection, owed):
+            self.apply(Leave(connection.hello.stream, close.lost_until_us))
+        owed.last = owed.last or Closed()
+
+    def _enrol(self, connection: Connection, owed: _Owed) -> bool:
+        roster, hello = self._ledger.state.roster, connection.hello
+        listed = hello.stream in roster.streams if hello.courier else roster.active(hello.stream)
+        return listed or self._join(connection, owed)
+
+    def _join(self, connection: Connection, owed: _Owed) -> bool:
+        hello, state = connection.hello, self._ledger.state
+        if len(state.roster.streams) >= MAX_STREAMS and hello.stream not in state.roster.streams:
+            owed.last = Refuse("limit", f"cluster {hello.cluster} has {MAX_STREAMS} streams, the limit")
+            return False
+        recalled = None if hello.stream in state.progress or owed.mark == DedupeMark() else owed.mark
+        born_us = min(connection.born_us, state.at_us)
+        self.apply(Join(hello.stream, hello.node, hello.role, born_us, hello.courier, recalled))
+        return True
+
+    def _deliver(self, connection: Connection, send: Send, owed: _Owed) -> int | None:
+        hello, mark = connection.hello, owed.mark
+        seq = mark.next_seq
+        try:
+            batch = decode_batch(send.batch)
+            seq = batch.seq
+            if batch.stream != hello.stream:
+                raise FormatError("the batch is of another stream")
+            planes = unpack_payload(batch) if seq >= mark.next_seq else b""
+        except FormatError as error:
+            owed.last = Refuse("bad_batch", str(error), seq)
+            return len(send.batch)
+        if refusal := _out_of_line(hello, send, seq, mark):
+            owed.last = refusal
+            return len(send.batch)
+        if not self._owe_answers(connection, owed, seq):
+            return None
+        owed.answered_bytes += len(send.batch)
+        cost_bytes = len(send.batch) + len(planes)
+        if seq >= mark.next_seq and self._enrol(connection, owed):
+            record = Deliver(send.batch, send.shift_us, send.after_gap, hello.courier, send.clock_in_doubt)
+            self.records.append(record)
+            connection.groups = batch.groups
+            self.delivered += batch.count
+            if notes := self._ledger.deliver(record, batch, planes):
+                self.reports += notes
+                answer = self._ledger.state.late[hello.stream][-1]
+                self.late += answer.count
+                owed.late_bytes += answer_bytes(answer)
+                cost_bytes += len(notes) * _NOTE_COST_BYTES
+        if len(batch.groups) > _FREE_GROUPS:
+            cost_bytes += sum(1 + len(g.metrics) for g in batch.groups[_FREE_GROUPS:]) * _COLUMN_COST_BYTES
+        return cost_bytes
+
+
+def _out_of_line(hello: Hello, send: Send, seq: int, mark: DedupeMark) -> Refuse | None:
+    """A courier may skip nothing, since the stream's own process may still have what the copy lacks."""
+    if seq > mark.next_seq and (hello.courier or not send.after_gap):
+        return Refuse("protocol", f"batch {seq} came before batch {mark.next_seq}")
+    if seq == mark.next_seq and None not in (send.follows, mark.checksum) and send.follows != mark.checksum:
+        return Refuse("forked", f"batch {seq} follows another batch than the one that is stored")
+    return None

@@ -1,0 +1,269 @@
+"""What only a shard's owner knows: its roster, and whom its unsealed blocks wait for. None of it is a metric.
+
+`Here` answers for this process. `Owners` answers for the install, by asking the server that knows, which asks
+its worker if need be.
+"""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import Callable, Iterator
+from itertools import groupby
+from operator import attrgetter
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+import psutil
+
+from switchback.config import TLS_NAME
+from switchback.errors import NotFoundError, UnavailableError
+from switchback.ledger.caches import CacheTrouble
+from switchback.segments.replicated.disks import DiskHealth
+from switchback.segments.replicated.https import ROOT
+from switchback.server.core import Core
+from switchback.server.ingest.shard import Shard, ShardView
+from switchback.server.placement.membership import Beat
+from switchback.server.results.views import Marked, MarkRequest, Node, ServerStatus, Storage, WaitingBlock
+
+T = TypeVar("T")
+
+ASK_TIMEOUT_S = 1.5
+WORKER_TIMEOUT_S = 1.0
+MARK_TIMEOUT_S = 8
+NAMED_STREAMS = 10
+
+
+class RosterSummary(msgspec.Struct, frozen=True):
+    cluster: str
+    streams: int
+    away: int
+    """How many are not connected."""
+    longest_away: list[Node]
+    slowest: Node
+    """Its watermark is the oldest."""
+
+
+class SelfReport(msgspec.Struct, frozen=True):
+    server: ServerStatus
+    waiting: list[WaitingBlock] = []
+    rosters: list[RosterSummary] = []
+    caches: list[CacheTrouble] = []
+    faults: list[str] = []
+    """Of shards, as sentences."""
+
+
+class Here:
+    def __init__(self, core: Core, identity: Beat, health: Callable[[], DiskHealth] | None = None) -> None:
+        self._core = core
+        self.identity = identity
+        self._health = health
+
+    def view(self, cluster: str) -> ShardView:
+        return self._shard(cluster).view()
+
+    async def mark(self, cluster: str, request: MarkRequest, by: str) -> Marked:
+        shard, wanted = self._shard(cluster), set(request.streams)
+        nodes = [node for node in nodes_of(shard.view()) if node.stream in wanted]
+
+        async def mark(node: Node) -> None:
+            with contextlib.suppress(NotFoundError):  # It has closed meanwhile.
+                await shard.mark(node.stream, request.gone, by)
+
+        await asyncio.gather(*map(mark, nodes))
+        return Marked(nodes, sorted(wanted - {node.stream for node in nodes}), request.gone)
+
+    async def report(self) -> SelfReport:
+        shards, waiting, streams, load = [], list[WaitingBlock](), 0, 0.0
+        rosters, caches = list[RosterSummary](), list[CacheTrouble]()
+        for cluster, shard in sorted(self._core.placement.shards.items()):
+            with contextlib.suppress(UnavailableError):
+                view = shard.view()
+                shards.append(cluster)
+                waiting += _first_waiting(view)
+                rosters += [_roster_summary(view)] if view.streams else []
+                caches += shard.cache_troubles()
+                streams += sum(stream.connected for stream in view.streams)
+                load += shard.load_bytes_per_s
+            await asyncio.sleep(0)
+        folder, pids = self.identity.data_dir, [self.identity.pid]
+        if not self.identity.worker_of:
+            folder, pids = await asyncio.to_thread(_footprint, folder)
+        now = self._core.time.now()
+        server = ServerStatus(
+            name=self.identity.name,
+            up=True,
+            dir=folder,
+            pids=pids,
+            api=self.identity.api_url,
+            problem="" if self._core.healthy else "it lacks the metadata store or fleet time",
+            shards=shards,
+            load_bytes_per_s=int(load),
+            streams=streams,
+            time_error_us=now and (now.high_us - now.low_us + 1) // 2,
+            storage=msgspec.convert(self._health(), Storage, from_attributes=True) if self._health else None,
+        )
+        return SelfReport(server, waiting, rosters, caches, self._core.placement.faults())
+
+    def _shard(self, cluster: str) -> Shard:
+        if cluster not in self._core.placement.shards:
+            raise UnavailableError(f"The shard of {cluster} is changing owners.")
+        return self._core.placement.shards[cluster]
+
+
+class Owners:
+    def __init__(self, core: Core, here: Here, tls: ssl.SSLContext, server_token: str) -> None:
+        self._core = core
+        self._here = here
+        self._tls = tls
+        self._token = server_token
+
+    async def view(self, cluster: str, *, own: bool = False) -> ShardView:
+        """With `own`, ask no other server: one has already been asked."""
+        if (owner := self._other_owner(cluster, own)) is None:
+            return self._here.view(cluster)
+        return await self._call(owner, f"shards/{cluster}", ShardView)
+
+    async def mark(self, cluster: str, request: MarkRequest, by: str, *, own: bool = False) -> Marked:
+        if (owner := self._other_owner(cluster, own)) is not None:
+            return await self._call(owner, f"shards/{cluster}/marks", Marked, request, MARK_TIMEOUT_S, by=by)
+        try:
+            async with asyncio.timeout(MARK_TIMEOUT_S):
+                return await self._here.mark(cluster, request, by)
+        except TimeoutError:
+            raise UnavailableError("The mark is not committed yet. It may still be.") from None
+
+    async def own_report(self) -> SelfReport:
+        """A worker that does not answer is left out, so its shards show as having no owner."""
+
+        async def ask(worker: Beat) -> SelfReport | None:
+            with contextlib.suppress(UnavailableError):
+                return await self._call(worker, "status", SelfReport, timeout_s=WORKER_TIMEOUT_S)
+            return None
+
+        workers = [b for b in self._core.membership.live() if b.worker_of == self._here.identity.name]
+        own, answers = await asyncio.gather(self._here.report(), asyncio.gather(*map(ask, workers)))
+        parts = [own, *filter(None, answers)]
+        server = msgspec.structs.replace(
+            own.server,
+            shards=sorted({cluster for part in parts for cluster in part.server.shards}),
+            load_bytes_per_s=sum(part.server.load_bytes_per_s for part in parts),
+            streams=sum(part.server.streams for part in parts),
+        )
+        return SelfReport(
+            server,
+            [block for part in parts for block in part.waiting],
+            [roster for part in parts for roster in part.rosters],
+            [cache for part in parts for cache in part.caches],
+            [fault for part in parts for fault in part.faults],
+        )
+
+    async def reports(self) -> list[SelfReport]:
+        """From every server. One that does not answer gets a report that says so."""
+
+        async def ask(beat: Beat) -> SelfReport:
+            if beat.name == self._here.identity.name:
+                return await self.own_report()
+            try:
+                return await self._call(beat, "status", SelfReport)
+            except UnavailableError as error:
+                return SelfReport(
+                    ServerStatus(
+                        name=beat.name,
+                        up=False,
+                        dir=beat.data_dir,
+                        pids=[],
+                        api=beat.api_url,
+                        problem=str(error),
+                    )
+                )
+
+        beats = {name: member.beat for name, member in self._core.membership.servers.items()}
+        beats[self._here.identity.name] = self._here.identity
+        return await asyncio.gather(*(ask(beats[name]) for name in sorted(beats)))
+
+    def _other_owner(self, cluster: str, own: bool) -> Beat | None:
+        """Whom to ask. None if it is this process."""
+        placement, name = self._core.placement, self._here.identity.name
+        owner = None if cluster in placement.shards else placement.owner_of(cluster)
+        if owner and owner.beat.worker_of == name:
+            return owner.beat
+        if own or cluster in placement.shards or (owner and owner.beat.name == name):
+            return None
+        if owner and (server := self._core.membership.servers.get(owner.beat.worker_of or owner.beat.name)):
+            return server.beat
+        if cluster in self._core.catalog.clusters():
+            raise UnavailableError(f"The shard of {cluster} is changing owners.")
+        raise NotFoundError(f"No experiment covers a cluster named {cluster[:160]!r}, and it has no nodes.")
+
+    async def _call(
+        self,
+        server: Beat,
+        path: str,
+        shape: type[T],
+        body: object = None,
+        timeout_s: float = ASK_TIMEOUT_S,
+        **query: str,
+    ) -> T:
+        """These calls are rare, so each has its own connection, and never queues behind replication."""
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                aiohttp.ClientSession(headers={"Authorization": f"Bearer {self._token}"}) as session,
+                session.request(
+                    "GET" if body is None else "POST",
+                    f"{server.api_url}{ROOT}/{path}",
+                    params=query,
+                    data=None if body is None else msgspec.json.encode(body),
+                    ssl=self._tls,
+                    server_hostname=TLS_NAME,
+                    allow_redirects=False,
+                ) as response,
+            ):
+                answer = await response.read()
+            if response.status != 200:
+                raise UnavailableError(f"{server.name} says: {msgspec.json.decode(answer)['error']}")
+            return msgspec.json.decode(answer, type=shape)
+        except TimeoutError:
+            raise UnavailableError(f"{server.name} gave no answer in {timeout_s} s") from None
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"{server.name} cannot be reached: {error}") from error
+
+
+def _footprint(data_dir: str) -> tuple[str, list[int]]:
+    """This server's folder and processes. Under a launcher they are the launcher's, which take in etcd."""
+    root = psutil.Process()
+    with contextlib.suppress(psutil.Error):
+        match (parent := root.parent()) and parent.cmdline():
+            case [_, "-m", "switchback.deploy", _, str(folder), *_] if parent:
+                root, data_dir = parent, folder
+    return data_dir, sorted(process.pid for process in (root, *root.children(recursive=True)))
+
+
+def nodes_of(view: ShardView) -> list[Node]:
+    return sorted(
+        msgspec.convert(view.streams, list[Node], from_attributes=True), key=attrgetter("node", "stream")
+    )
+
+
+def awaited(view: ShardView, streams: list[str]) -> list[Node]:
+    """The longest silent come first."""
+    wanted = set(streams)
+    nodes = [node for node in nodes_of(view) if node.stream in wanted] if wanted else []
+    return sorted(nodes, key=lambda node: -node.silent_us)
+
+
+def _roster_summary(view: ShardView) -> RosterSummary:
+    away = sorted((stream for stream in view.streams if not stream.connected), key=lambda s: -s.silent_us)
+    named = [min(view.streams, key=attrgetter("watermark_us")), *away[:NAMED_STREAMS]]
+    slowest, *longest_away = msgspec.convert(named, list[Node], from_attributes=True)
+    return RosterSummary(view.cluster, len(view.streams), len(away), longest_away, slowest)
+
+
+def _first_waiting(view: ShardView) -> Iterator[WaitingBlock]:
+    waiting = sorted(view.waiting, key=attrgetter("experiment", "block"))
+    for experiment, (first, *later) in groupby(waiting, attrgetter("experiment")):
+        named = awaited(view, first.streams)[:NAMED_STREAMS]
+        yield WaitingBlock(
+            experiment, view.cluster, first.block, first.end_us, len(later), len(first.streams), named
+        )

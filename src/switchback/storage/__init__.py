@@ -1,1 +1,0 @@
-"""Metadata, segments, and the log that is built from them."""

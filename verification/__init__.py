@@ -1,0 +1,1 @@
+"""The rigs that test the promises and the verdicts. None of this is installed."""

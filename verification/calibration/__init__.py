@@ -1,0 +1,1 @@
+"""Judges the analysis on simulated experiments whose truth is known."""

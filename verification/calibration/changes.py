@@ -1,0 +1,112 @@
+"""Changes whose short blocks mislead, and sound ones to set beside them.
+
+A change turns the arms, by cluster and minute, into its effect as a share of latency. Its sizes and times
+are drawn anew for every run, so nothing can be tuned to one of them. The truth is its effect once every
+cluster has run it for ever.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from scipy.signal import lfilter
+
+from verification.calibration.layout import Floats, traffic_shares
+
+HOUR = 60
+
+
+class Response(NamedTuple):
+    served: Floats
+    launched: Floats | float
+
+
+Change = Callable[[Floats, Floats, np.random.Generator], Response]
+"""Takes the arms by cluster and minute, the treated share of traffic by minute, and a random generator."""
+
+
+def lagged(array: Floats, minutes: Floats | float) -> Floats:
+    """Exponentially smoothed. `minutes` may differ by cluster."""
+    kept = np.broadcast_to(np.exp(-1 / np.ravel(minutes)), len(array))
+    return np.array([lfilter([1 - each], [1, -each], row) for each, row in zip(kept, array, strict=True)])
+
+
+def _each(arms: Floats, random: np.random.Generator) -> Floats:
+    """A column of factors near 1, by which clusters differ."""
+    return random.uniform(0.7, 1.3, (len(arms), 1))
+
+
+def _minutes_on(arms: Floats) -> Floats:
+    """Since the cluster last ran control."""
+    clock = np.arange(arms.shape[1])
+    return np.asarray(clock - np.maximum.accumulate(np.where(arms == 0, clock, -1), axis=1), np.float64)
+
+
+def plain(size: float, arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """It settles within a minute."""
+    return Response(size * lagged(arms, 0.5), size)
+
+
+def shared_database(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Every cluster gains, and a database that they share slows with the treated share, not always evenly."""
+    gain, cost = -random.uniform(0.01, 0.02), random.uniform(0.035, 0.055) * _each(arms, random)
+    load = lagged(share, random.uniform(0.2, 3)) ** random.uniform(1, 3)
+    return Response(gain * arms + cost * load, gain + cost)
+
+
+def slightly_shared(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """The same, but the database takes back only a little more than the gain."""
+    return Response(-0.01 * arms + 0.015 * share, 0.005)
+
+
+def autoscaler(gain: float, arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Spare capacity gives a gain, until an autoscaler has removed it over some hours."""
+    taken = (gain + 0.005) * lagged(arms, random.uniform(2, 4) * HOUR * _each(arms, random))
+    return Response(taken - gain * arms, 0.005)
+
+
+def cautious_autoscaler(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """It waits for one to three calm hours, scales down over the next two, and scales up at once."""
+    gain, wait = random.uniform(0.01, 0.03), random.uniform(1, 3) * HOUR
+    removed = ((_minutes_on(arms) - wait) / (2 * HOUR)).clip(0, 1)
+    return Response((gain + 0.005) * removed - gain * arms, 0.005)
+
+
+def big_clusters_autoscale(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Only the busiest quarter of the clusters, which carry two thirds of the traffic, have an autoscaler."""
+    taken = 0.0225 * (np.arange(len(arms)) < len(arms) / 4)[:, None] * (1 if len(arms) > 4 else 1.4)
+    return Response(taken * lagged(arms, random.uniform(2, 4) * HOUR) - 0.01 * arms, taken - 0.01)
+
+
+def biggest_cluster_autoscales(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Only the busiest cluster has one, and there it costs more than the whole fleet gains."""
+    taken = 0.015 / traffic_shares(len(arms))[0] * (np.arange(len(arms)) == 0)[:, None]
+    return Response(taken * lagged(arms, random.uniform(2, 4) * HOUR) - 0.01 * arms, taken - 0.01)
+
+
+def shared_autoscaler(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """One pool serves every cluster, and its autoscaler takes hours to turn the gain into a loss."""
+    gain, loss = random.uniform(0.01, 0.02), random.uniform(0.01, 0.03)
+    return Response((gain + loss) * lagged(share, random.uniform(1, 3) * HOUR) - gain * arms, loss)
+
+
+def slow_cache(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Worse at first, and better once it has warmed."""
+    warm = lagged(arms, random.uniform(1, 3) * HOUR * _each(arms, random))
+    return Response(0.01 * arms - 0.02 * warm, -0.01)
+
+
+def hourly_job(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """A gain, except in the first minutes of every hour."""
+    minutes = int(random.choice([4, 5, 10, 15, 20]))
+    harm = random.uniform(0.02, 0.04) * HOUR / minutes
+    effect = np.where(np.arange(arms.shape[1]) % HOUR < minutes, harm, 0.0) - 0.01
+    return Response(effect * arms, effect[None])
+
+
+def costly_flip(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Turning the change off, and sometimes on, has a cost that fades slowly and makes control look worse."""
+    flips = np.diff(arms, prepend=0)
+    kicks = (flips < 0) + random.uniform(0, 0.4) * (flips > 0)
+    minutes = random.uniform(15, 90)
+    return Response(0.005 * arms + random.uniform(0.02, 0.05) * minutes * lagged(kicks, minutes), 0.005)

@@ -1,0 +1,111 @@
+"""The only door to the analysis. The rest makes data or keeps score, and shares no code with it."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+
+from switchback.analysis import planning
+from switchback.analysis.decision import analyze
+from switchback.analysis.harm import RECENT_BLOCKS, KeptWindows, twice_as_bad
+from switchback.analysis.limits import RECENT_READINGS, broken_limit
+from switchback.analysis.panel import Panel
+from switchback.analysis.quantiles import merge_blocks
+from switchback.analysis.recognise import recognise
+from switchback.analysis.report import Results
+from switchback.analysis.results import results
+from switchback.analysis.table import NO_ARM, Schedule, Series, Table
+from switchback.ledger.seal import Seal
+from switchback.schedule.experiment import Experiment
+from switchback.schedule.plan import KEPT, WASHOUT_SLICES
+from switchback.schedule.versions import History
+from verification.calibration import latency
+from verification.calibration.layout import Floats, Ints
+from verification.calibration.world import Run
+
+__all__ = [
+    "RECENT_BLOCKS",
+    "RECENT_READINGS",
+    "KeptWindows",
+    "Panel",
+    "Results",
+    "broken_limit",
+    "twice_as_bad",
+]
+
+
+def at_end(run: Run) -> Results:
+    return analyze(_table(run))
+
+
+def after_every_pair(run: Run, step: int = 1) -> Iterator[Results]:
+    table = _table(run)
+    return (analyze(table.first(pairs)) for pairs in range(step, table.pairs + 1, step))
+
+
+def as_file(run: Run) -> Results:
+    """From what a file holds: no block length, no exclusions, and only the arms to tell the schedule by."""
+    table = _table(run)
+    schedule, _ = recognise(np.where(run.counts.any(axis=2), run.arms, NO_ARM).astype(np.int8))
+    return analyze(
+        replace(table, schedule=schedule, block_us=None, washout_us=None, excluded=None, missing=None)
+    )
+
+
+def panel_of(seals: Iterable[Seal]) -> Panel:
+    panel = Panel()
+    for seal in seals:
+        panel.add(seal)
+    return panel
+
+
+def from_panel(panel: Panel, experiment: Experiment) -> Results:
+    return results(panel, msgspec.structs.replace(History.begin(experiment), horizon=experiment.blocks))
+
+
+def planned_pairs(counts: Ints, sums: Floats, row_us: int, effect: float, experiment: Experiment) -> int:
+    """For 80% power, from untreated history by cluster and row."""
+    return planning.plan(counts.astype(np.float64), sums, row_us, _question(experiment, effect=effect)).pairs
+
+
+def detectable(counts: Floats, sums: Floats, row_us: int, experiment: Experiment) -> float:
+    """The smallest effect for which the plan gives this experiment 80% power."""
+    return planning.plan(
+        counts, sums, row_us, _question(experiment, duration_us=experiment.end_us)
+    ).detectable
+
+
+def _question(
+    experiment: Experiment, effect: float | None = None, duration_us: int | None = None
+) -> planning.Question:
+    return planning.Question(
+        block_us=experiment.block_us,
+        washout_us=experiment.washout_us,
+        effect=effect,
+        duration_us=duration_us,
+        coin=experiment.coin,
+        settles_within_us=experiment.settles_within_us,
+    )
+
+
+def _table(run: Run) -> Table:
+    experiment = run.experiment
+    schedule = replace(Schedule.of(experiment.design), arms=run.arms)
+    counts = run.counts.astype(np.float64)
+    series = {name: Series(counts, run.sums[name], metric) for name, metric in experiment.metrics.items()}
+    if run.histograms is not None:
+        merged = merge_blocks(latency.KEYS, run.histograms.astype(np.float64), schedule)
+        series["latency_ms"] = replace(series["latency_ms"], histograms=merged)
+    return Table(
+        clusters=tuple(experiment.weights),
+        schedule=schedule,
+        washout_slices=WASHOUT_SLICES,
+        primary=experiment.primary,
+        series=series,
+        excluded=run.excluded[..., KEPT].sum(axis=2, dtype=np.float64),
+        missing=run.missing,
+        block_us=experiment.block_us,
+        washout_us=experiment.washout_us,
+        settles_within_us=experiment.settles_within_us,
+    )

@@ -1,0 +1,79 @@
+"""What a fleet does when nobody experiments on it, minute by minute.
+
+A metric's noise is in units of the slow wandering of one cluster, and each metric scales it to its own. It
+does not shrink as a cluster grows, so the busiest cluster is as noisy as any and a weighted estimate pays in
+full for an uneven fleet. No day repeats the one before.
+"""
+
+import math
+
+import numpy as np
+from scipy.signal import lfilter
+
+from verification.calibration.layout import DAY_MINUTES, Floats
+
+LEVELS = 3.0
+DAILY = 2.0
+SLOW_MINUTES = 180
+SHARED, SHARED_MINUTES = 1.0, 60
+FAST = 0.3
+INCIDENT_EVERY_MINUTES, INCIDENT_MINUTES = 3 * DAY_MINUTES, 15
+INCIDENT_LEAST, INCIDENT_TAIL = 2.0, 3.0
+"""Sizes are Pareto: they have a variance, and no third moment."""
+
+LOAD_DAILY, LOAD_SLOW, LOAD_MISSTATED = 0.3, 0.04, 0.1
+
+
+def daily_cycle(shape: tuple[int, int], random: np.random.Generator) -> Floats:
+    """About -1 at night and 1 at the peak. Clusters peak hours apart, and each day has its own height."""
+    clusters, minutes = shape
+    days = (np.arange(minutes) + random.uniform(0, DAY_MINUTES)) / DAY_MINUTES
+    height = 1 + 0.15 * wander((1, minutes), DAY_MINUTES, random)
+    waves = np.stack([np.sin(2 * np.pi * days), np.cos(2 * np.pi * days)]) * height
+    phases = random.normal(0, 2 * np.pi / 24, clusters)
+    cycle = np.stack([np.cos(phases), np.sin(phases)], axis=1) @ waves
+    return np.asarray(cycle + 0.2 * np.sin(4 * np.pi * days))
+
+
+def load(cycle: Floats, random: np.random.Generator) -> Floats:
+    """Traffic over what the experiment's weights say it is."""
+    misstated = random.lognormal(0, LOAD_MISSTATED, (len(cycle), 1))
+    slow = wander((len(cycle), cycle.shape[1]), SLOW_MINUTES, random)
+    return np.asarray(misstated * (1 + LOAD_DAILY * cycle + LOAD_SLOW * slow).clip(min=0.05))
+
+
+def strain(cycle: Floats, random: np.random.Generator, correlated: bool = True) -> Floats:
+    """Higher is worse. Without `correlated`, what a cluster does by itself is new every minute."""
+    clusters, minutes = shape = len(cycle), cycle.shape[1]
+    shared = SHARED * wander((1, minutes), SHARED_MINUTES, random) + incidents((1, minutes), random)
+    field = random.normal(0, LEVELS, (clusters, 1)) + random.normal(1, 0.2, (clusters, 1)) * shared
+    if not correlated:
+        return np.asarray(field + DAILY * cycle.mean(axis=0) + 4 * random.standard_normal(shape))
+    field += DAILY * cycle + wander(shape, SLOW_MINUTES, random) + incidents(shape, random)
+    return np.asarray(field + FAST * random.standard_normal(shape, np.float32))
+
+
+def rough_strain(cycle: Floats, random: np.random.Generator) -> Floats:
+    """Each cluster is noisier, both within the hour and over days, and the fleet shares less."""
+    clusters, minutes = shape = len(cycle), cycle.shape[1]
+    shared = 0.5 * wander((1, minutes), SHARED_MINUTES, random) + incidents((1, minutes), random)
+    own = 1.25 * wander(shape, random.uniform(45, 90), random) + 0.4 * wander(shape, 2 * DAY_MINUTES, random)
+    field = random.normal(0, LEVELS, (clusters, 1)) + DAILY * cycle + shared + own + incidents(shape, random)
+    return np.asarray(field + 2 * FAST * random.standard_normal(shape, np.float32))
+
+
+def wander(shape: tuple[int, int], memory_minutes: float, random: np.random.Generator) -> Floats:
+    """A stationary first-order autoregression with a standard deviation of 1."""
+    kept = math.exp(-1 / memory_minutes)
+    steps = random.standard_normal(shape)
+    steps[:, 1:] *= math.sqrt(1 - kept**2)
+    return np.asarray(lfilter([1.0], [1.0, -kept], steps), np.float64)
+
+
+def incidents(shape: tuple[int, int], random: np.random.Generator) -> Floats:
+    field = np.zeros(shape)
+    for _ in range(random.poisson(field.size / INCIDENT_EVERY_MINUTES)):
+        cluster, start = random.integers(shape[0]), random.integers(shape[1])
+        end = start + math.ceil(random.exponential(INCIDENT_MINUTES))
+        field[cluster, start:end] += INCIDENT_LEAST * (1 + random.pareto(INCIDENT_TAIL))
+    return field

@@ -1,0 +1,36 @@
+"""Every case, one module for each promise."""
+
+from verification.calibration.suites import (
+    caches,
+    coverage,
+    halting,
+    launch,
+    looks,
+    loss,
+    mishaps,
+    peak,
+    peer,
+    pool,
+    power,
+    rare_loss,
+    recorded,
+    speed,
+)
+
+SUITES = (
+    launch,
+    halting,
+    coverage,
+    looks,
+    power,
+    peak,
+    caches,
+    loss,
+    rare_loss,
+    mishaps,
+    pool,
+    recorded,
+    peer,
+    speed,
+)
+CASES = [case for suite in SUITES for case in suite.CASES]

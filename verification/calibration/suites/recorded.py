@@ -1,0 +1,88 @@
+"""`plan` and the verdict on real series, which are not in the repository.
+
+Set RECORDED_SERIES to a folder of CSV files with a header and the columns time and value, in steps of five
+minutes. Each file that lasts two weeks becomes a cluster. A plan is made from the very days on which the
+experiment then runs, so this tests the method against real noise, and not how well the past foretells it.
+"""
+
+import os
+from collections.abc import Sequence
+from functools import cache, partial
+from pathlib import Path
+
+import numpy as np
+
+from switchback.schedule.experiment import MINUTE_US, Experiment
+from verification.calibration import estimator, layout
+from verification.calibration.harness import Case, Figure, new_seed, share
+from verification.calibration.layout import Floats
+from verification.calibration.scoring import Answer
+from verification.calibration.world import Run
+
+FOLDER = os.environ.get("RECORDED_SERIES", "")
+DAYS, ROW_MINUTES, REQUESTS = 14, 5, 1000
+ROWS = DAYS * layout.DAY_MINUTES // ROW_MINUTES
+
+
+@cache
+def _series() -> Floats:
+    """By file and row, each over its own mean."""
+    files = (
+        np.loadtxt(path, delimiter=",", skiprows=1, usecols=1) for path in sorted(Path(FOLDER).glob("*.csv"))
+    )
+    return np.array([values[:ROWS] / values[:ROWS].mean() for values in files if len(values) >= ROWS])
+
+
+def _run(experiment: Experiment, values: Floats, effect: float) -> Run:
+    arms = layout.scheduled_arms(experiment)
+    means = layout.slice_means(values.repeat(ROW_MINUTES, axis=1), experiment) + effect * arms[..., None]
+    counts = np.rint(REQUESTS * np.diff(layout.slice_edges_minutes(experiment)) + 0 * means).astype(np.int64)
+    sums, truths = {"latency_ms": counts * means}, {("latency_ms", "mean"): effect}
+    return Run(experiment, arms, counts, 0 * counts, np.zeros(arms.shape), sums, truths)
+
+
+def _trial(
+    clusters: int, settles_within_us: int | None, random: np.random.Generator
+) -> tuple[Answer, Answer]:
+    """With the smallest effect that the plan expects to find, and with none."""
+    values = random.permutation(_series())[:clusters]
+    experiment = layout.experiment(
+        len(values),
+        (20, 5),
+        DAYS,
+        new_seed(random),
+        ("latency_ms",),
+        even=True,
+        settles_within_us=settles_within_us,
+    )
+    effect = estimator.detectable(np.ones(values.shape), values, ROW_MINUTES * MINUTE_US, experiment)
+    treated, untreated = (_run(experiment, values, each) for each in (-effect, 0.0))
+    return Answer.of(estimator.at_end(treated), treated), Answer.of(estimator.at_end(untreated), untreated)
+
+
+def _score(runs: Sequence[tuple[Answer, Answer]]) -> list[Figure]:
+    return [
+        Figure(
+            "power when 80% was planned",
+            share(one.verdict == "better" for one, _ in runs),
+            least=0.75,
+            most=0.85,
+        ),
+        Figure("coverage", share(one.comes_within(0) for one, _ in runs if not one.withheld), least=0.94),
+        Figure(
+            "false verdict with no effect",
+            share(one.verdict in ("better", "worse") for _, one in runs),
+            most=0.05,
+        ),
+    ]
+
+
+CASES = [
+    Case(
+        f"recorded/{clusters}c{'' if within is None else '-declared'}",
+        partial(_trial, clusters, within),
+        _score,
+    )
+    for clusters in ((1, 4, 16) if FOLDER else ())
+    for within in (None, 0)
+]

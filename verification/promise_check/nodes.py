@@ -1,0 +1,60 @@
+"""Starts and ends the SDK processes."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+from .network import CLUSTER_GROUPS
+
+
+class Nodes:
+    def __init__(self, folder: Path, config: Path, seed: int, rate: int, first_us: int, last_us: int) -> None:
+        self.folder, self.seed = folder, seed
+        self.numbers = count(1)
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.defaults = {
+            "folder": str(folder),
+            "config": str(config),
+            "rate": rate,
+            "from": first_us,
+            "until": last_us,
+            "skew_us": 0,
+            "cache": False,
+            "small_spool": False,
+            "lone_spool": False,
+            "spool": "spool",
+            "fork_at": None,
+            "jobs": False,  # It forks a child for each job.
+            "unaware": False,  # It never flushes or closes.
+            "drains": False,  # It has a handler of its own for SIGTERM.
+            "parent": None,
+            "short_lived": False,  # It stands for all the children of `parent`.
+        }
+
+    def start(self, cluster: str, group: int | None = None, **traits: Any) -> int:
+        number = next(self.numbers)
+        spec = {**self.defaults, "cluster": cluster, "number": number, **traits}
+        spec["seed"] = self.seed * 10_000 + 2 * number
+        with open(self.folder / f"node-{number}.log", "wb") as log:
+            self.processes[number] = subprocess.Popen(
+                [sys.executable, "-m", "verification.promise_check.worker", json.dumps(spec)],
+                stderr=log,
+                group=group or CLUSTER_GROUPS[cluster],
+                start_new_session=True,
+            )
+        return number
+
+    def wait(self) -> dict[int, int]:
+        return {number: process.wait(120) for number, process in list(self.processes.items())}
+
+    def kill_all(self) -> None:
+        for process in self.processes.values():
+            if process.poll() is None:
+                with suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)

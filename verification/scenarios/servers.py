@@ -1,0 +1,90 @@
+"""Three real servers, each on its own host, with a wall clock that can be stepped."""
+
+import contextlib
+import struct
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from switchback.cli.client import Client
+from switchback.deploy.install import Install
+from switchback.deploy.remote import fetch, not_ready
+from switchback.errors import UnavailableError
+from switchback.segments.replicated.https import ROOT
+from switchback.server.fleet_time import Reading
+from switchback.server.results.views import ServerStatus, Status
+from verification.scenarios import network
+from verification.scenarios.findings import BUSIEST
+from verification.scenarios.network import SERVERS
+
+_SHIM = Path(__file__).with_name("clock_shim")
+
+
+class Servers(Install):
+    def __init__(self, folder: Path) -> None:
+        self.volumes: dict[str, Path] = {}
+        """Set before `boot`, to keep servers' data on file systems of their own."""
+        self._clocks = {name: folder / f"clock-{name}" for name in SERVERS}
+        prefixes = {}
+        for name, clock in self._clocks.items():
+            clock.write_bytes(bytes(8))
+            shim = ["env", f"PYTHONPATH={_SHIM}", f"SCENARIO_CLOCK_FILE={clock}"]
+            prefixes[name] = [*network.prefix(name), *shim]
+        super().__init__(folder / "install", prefixes)
+
+    def data(self, name: str) -> Path:
+        return self.volumes[name] / "data" if name in self.volumes else super().data(name)
+
+    def boot(self) -> None:
+        self.up(len(SERVERS), hosts=[network.address(name) for name in SERVERS])
+
+    def status(self) -> dict[str, ServerStatus]:
+        return {each.name: each for each in Client(self.config).get("/v1/status", type=Status).servers}
+
+    def ready(self, name: str) -> bool:
+        return not_ready(self.bundle(name).tls(), self.manifest().server(name)) is None
+
+    def redundant(self) -> bool:
+        """Every server is ready, its etcd member votes, and none knows of a pack that lacks a copy."""
+        return all(map(self.ready, SERVERS)) and all(
+            each.storage and each.storage.short_packs == 0 and not each.storage.lost_bytes
+            for each in self.status().values()
+        )
+
+    def worst_to_lose(self) -> str:
+        """The owner of the busiest cluster, which this also makes etcd's leader."""
+        owner = next((name for name, each in self.status().items() if BUSIEST in each.shards), None)
+        if owner is None:
+            raise UnavailableError(f"{BUSIEST} has no owner")
+        states = {name: self._etcd(name, "status") for name in SERVERS}
+        for name, state in states.items():
+            if name != owner and state.get("leader") == state["header"]["member_id"]:
+                self._etcd(name, "transfer-leadership", targetID=states[owner]["header"]["member_id"])
+        return owner
+
+    def etcd_answers(self) -> bool:
+        """Whether some member serves a read that needs a quorum."""
+        for name in SERVERS:
+            with contextlib.suppress(UnavailableError):
+                url = f"{self.manifest().server(name).etcd_url}/v3/kv/range"
+                return bool(fetch(self.bundle(name).tls(), url, {"key": "AA=="}))
+        return False
+
+    def set_clock(self, name: str, offset_s: float) -> None:
+        with self._clocks[name].open("r+b") as file:
+            file.write(struct.pack("q", round(offset_s * 1e9)))
+
+    def clocks(self, name: str) -> Reading:
+        manifest = self.manifest()
+        url = f"{manifest.server(name).api_url}{ROOT}/time"
+        answer = fetch(self.bundle(name).tls(), url, token=manifest.server_token)
+        return msgspec.json.decode(answer, type=Reading)
+
+    def _etcd(self, name: str, call: str, **body: object) -> Any:
+        url = f"{self.manifest().server(name).etcd_url}/v3/maintenance/{call}"
+        return msgspec.json.decode(fetch(self.bundle(name).tls(), url, body))
+
+
+def others(name: str) -> list[str]:
+    return [other for other in SERVERS if other != name]

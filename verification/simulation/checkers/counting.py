@@ -1,0 +1,113 @@
+"""Promise 3: an acknowledged measurement survives, and is counted in exactly one block, once."""
+
+import math
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from switchback.ledger.seal import Seal
+from switchback.schedule.plan import KEPT, SLICES
+from switchback.wire.stamp import Status
+from verification.simulation.evidence import Client, Evidence
+from verification.simulation.rawlog import Log, Row, Stored
+from verification.simulation.story import seconds
+
+
+def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
+    for cluster in sorted({*stored.logs, *(client.cluster for client in evidence.clients.values())}):
+        log = stored.logs.get(cluster, Log())
+        yield from (f"{cluster}: {problem}" for problem in log.broken)
+        for ref in log.refs:
+            if (syncs := evidence.syncs.get(ref, 0)) < stored.copies_needed:
+                yield f"{cluster} committed a segment that was synced on {syncs} disks"
+        for n, copies in Counter(row.n for row in log.rows).items():
+            if copies > 1:
+                yield f"measurement {n} is in the log of {cluster} {copies} times"
+        yield from _times(evidence, log)
+        late: list[tuple[Row, Seal]] = []
+        for seal in log.seals:
+            opened, sealed = log.span_of(seal)
+            rows = [row for row in log.rows if seal.plan.start_us <= row.time_us < seal.plan.end_us]
+            late += [(row, seal) for row in rows if row.position > sealed]
+            yield from _recount(seal, [row for row in rows if opened < row.position < sealed])
+        noted: Counter[tuple[str, str, int]] = Counter()
+        for note in log.late:
+            noted[note.stream, note.experiment, note.block] += note.count
+        if noted != Counter((row.stream, seal.plan.experiment, seal.plan.block) for row, seal in late):
+            yield f"the late notes of {cluster} are not the measurements that came after their seals"
+        batches = {data for _, _, data in log.batches}
+        for client in evidence.clients.values():
+            if client.cluster == cluster and not batches.issuperset(client.acknowledged):
+                yield f"{client.name} counts a batch as acknowledged that is not logged"
+            if client.cluster == cluster and not client.lineage:
+                yield from _answers(client, log, [pair for pair in late if pair[0].stream == client.stream])
+
+
+def _times(evidence: Evidence, log: Log) -> Iterator[str]:
+    """A measurement belongs to the block in which it finished, as nearly as its node could know."""
+    for row in log.rows:
+        served = evidence.requests[row.n]
+        when = evidence.finished(served)
+        if evidence.time_was_steady and when and not when.low_us <= row.time_us <= when.high_us:
+            yield f"measurement {row.n} finished at {seconds(served.finished_us)}, not {seconds(row.time_us)}"
+
+
+def _recount(seal: Seal, rows: list[Row]) -> Iterator[str]:
+    plan, edges_us = seal.plan, seal.plan.edges_us()
+    values: list[list[float]] = [[] for _ in range(SLICES)]
+    excluded: defaultdict[str, list[int]] = defaultdict(lambda: [0] * SLICES)
+    for row in rows:
+        piece = bisect_right(edges_us, row.time_us) - 1
+        stamp = next((stamp for stamp in row.stamps if stamp.experiment == plan.experiment), None)
+        if stamp is None:
+            excluded["no_stamp"][piece] += 1
+        elif stamp.status is not Status.CONFIRMED:
+            excluded[stamp.status.name.lower()][piece] += 1
+        elif row.clock_in_doubt:
+            excluded["clock"][piece] += 1
+        elif stamp.block != plan.block:
+            excluded["mixed"][piece] += 1
+        else:
+            values[piece].append(row.value)
+    kept = [value for piece in values[KEPT] for value in piece]
+    metric = seal.metrics["value"]
+    for what, sealed, counted in (
+        ("confirmed", list(seal.confirmed), list(map(len, values))),
+        ("excluded", {reason: list(counts) for reason, counts in seal.excluded.items()}, dict(excluded)),
+        ("sums by slice", list(metric.slice_sums), list(map(math.fsum, values))),
+        ("count and sum", (metric.count, metric.sum), (len(kept), math.fsum(kept))),
+        ("histogram size", sum(metric.bucket_counts), len(kept)),
+    ):
+        if sealed != counted:
+            yield f"{seal.cluster} {plan.experiment} {plan.block}: {what} {sealed}, recounted {counted}"
+
+
+def _answers(client: Client, log: Log, late: list[tuple[Row, Seal]]) -> Iterator[str]:
+    logged = {
+        batch.seq: (position, data) for position, batch, data in log.batches if batch.stream == client.stream
+    }
+    for seq, (answered_us, data) in client.answered.items():
+        position, stored = logged.get(seq, (0, b""))
+        if stored != data:
+            yield f"batch {seq} of {client.name} was answered at {seconds(answered_us)}, but is not logged"
+        elif log.records[position].committed_us > answered_us:
+            yield f"batch {seq} of {client.name} was answered at {seconds(answered_us)}, before its commit"
+    rows: defaultdict[int, set[int]] = defaultdict(set)
+    by_experiment: defaultdict[int, Counter[str]] = defaultdict(Counter)
+    for row, seal in late:
+        rows[row.seq].add(row.n)
+        by_experiment[row.seq][seal.plan.experiment] += 1
+    for ack, answered in client.acks:
+        told = {answer.seq: (answer.count, answer.by_experiment) for answer in ack.late}
+        for seq in {*answered, *told}:
+            if told.get(seq, (0, {})) != (len(rows[seq]), dict(by_experiment[seq])):
+                yield f"batch {seq} of {client.name} has {len(rows[seq])} late, and was told {told.get(seq)}"
+    if stats := client.last_stats:
+        late_rows = sum(map(len, rows.values()))
+        in_log = sum(row.stream == client.stream for row in log.rows)
+        if (stats.acknowledged, stats.late, stats.dropped) != (
+            in_log - late_rows,
+            late_rows,
+            stats.recorded - in_log,
+        ):
+            yield f"{client.name} closed with {stats}, but the log has {in_log} rows, {late_rows} late"

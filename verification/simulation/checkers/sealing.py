@@ -1,0 +1,106 @@
+"""Promise 5: a block publishes only when every node has reported or is named missing, and never changes."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from switchback.clock import Interval
+from switchback.ledger.records import Join, Mark, Sealed
+from switchback.ledger.seal import Seal
+from verification.simulation.evidence import Evidence, Served
+from verification.simulation.rawlog import Log, Row, Stored
+from verification.simulation.story import seconds
+
+
+def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
+    final = {_name(seal): seal for log in stored.logs.values() for seal in log.seals}
+    for at_us, seal in evidence.seen:
+        if final.get(_name(seal)) != seal:
+            yield f"{_name(seal)} is no longer what a reader saw at {seconds(at_us)}"
+    recorded: defaultdict[str, list[tuple[int, Served]]] = defaultdict(list)
+    for n, served in enumerate(evidence.requests):
+        # A clone declares what it gives up under its new id, which may not have been on the roster yet.
+        if served.finished_us is not None and not served.client.lineage:
+            recorded[served.client.stream].append((n, served))
+    for cluster, log in stored.logs.items():
+        for name, times in Counter(map(_name, log.seals)).items():
+            if times > 1:
+                yield f"{name} was sealed {times} times"
+        records = [(r.experiment, r.block, r.digest) for r, _, _ in log.records if isinstance(r, Sealed)]
+        if records != [(seal.plan.experiment, seal.plan.block, seal.digest()) for seal in log.seals]:
+            yield f"the seals that {cluster} published are not those in its log"
+        rows = {row.n: row for row in log.rows}
+        for seal in log.seals:
+            problems = *_complete(evidence, log, seal, recorded, rows), *_justified(evidence, log, seal)
+            yield from (f"{_name(seal)}: {problem}" for problem in problems)
+
+
+def _name(seal: Seal) -> str:
+    return f"{seal.cluster} {seal.plan.experiment} {seal.plan.block}"
+
+
+def _complete(
+    evidence: Evidence,
+    log: Log,
+    seal: Seal,
+    recorded: dict[str, list[tuple[int, Served]]],
+    rows: dict[int, Row],
+) -> Iterator[str]:
+    """What a registered stream recorded in the block is in the seal, or in a span named missing."""
+    plan = seal.plan
+    opened, sealed = log.span_of(seal)
+    if (
+        sealed < len(log.records)
+        and evidence.fleet_time(log.records[sealed].committed_us).high_us < plan.end_us
+    ):
+        yield "it was sealed before its end"
+    roster = {member.stream for member in seal.roster}
+    until_us: dict[str, float] = {}
+    for record, at_us, _ in log.records[:sealed]:
+        if isinstance(record, Join) and not record.courier:
+            until_us[record.stream] = math.inf
+        elif isinstance(record, Mark) and record.gone:
+            until_us[record.stream] = at_us
+    for stream, gone_us in until_us.items():
+        from_us = max(plan.start_us, evidence.fleet_time(evidence.clients[stream].announced_us).high_us)
+        to_us = min(plan.end_us, gone_us)
+        gaps = [gap for gap in seal.missing if gap.stream in (stream, "")]
+        for n, served in recorded[stream]:
+            row = rows.get(n)
+            if row and opened < row.position < sealed:
+                if plan.start_us <= row.time_us < plan.end_us and stream not in roster:
+                    yield f"it counts measurement {n} of {served.client.name}, which is not on its roster"
+                continue
+            when = evidence.finished(served)
+            if when and row and evidence.time_was_steady:
+                when = Interval(row.time_us, row.time_us)
+            if not (when and from_us <= when.low_us and when.high_us < to_us):
+                continue
+            if not any(gap.from_us <= when.high_us and when.low_us < gap.to_us for gap in gaps):
+                how = f"stored at {seconds(row.time_us)}" if row else "never stored"
+                yield (
+                    f"it lacks measurement {n} of {served.client.name} (finished at "
+                    f"{seconds(served.finished_us)}, {how}), and does not say so"
+                )
+
+
+def _justified(evidence: Evidence, log: Log, seal: Seal) -> Iterator[str]:
+    """Only an operator or a long silence makes a stream missing."""
+    _, sealed = log.span_of(seal)
+    for gap in seal.missing:
+        if gap.reason == "operator" and not any(
+            c.marked and c.owns(gap.stream) for c in evidence.clients.values()
+        ):
+            yield f"it says that an operator marked {gap.node}"
+        if gap.reason == "silent" and sealed < len(log.records):
+            heard = [position for position, batch, _ in log.batches if batch.stream == gap.stream]
+            heard += [
+                at
+                for at, (r, _, _) in enumerate(log.records)
+                if isinstance(r, Join) and r.stream == gap.stream
+            ]
+            heard = [at for at in heard if not getattr(log.records[at].record, "courier", False)]
+            heard_us = log.records[max(position for position in heard if position < sealed)].at_us
+            silence_us = evidence.fleet_time(log.records[sealed].committed_us).high_us - heard_us
+            if silence_us + evidence.time_spread_us < seal.plan.missing_after_us:
+                yield f"it gave up on {gap.node} after {silence_us} us of silence"

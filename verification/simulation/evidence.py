@@ -1,0 +1,143 @@
+"""What the clients did and were told, and what readers saw. With the raw log, it is all a checker may use."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from switchback.clock import SECOND_US, Fix, Interval
+from switchback.ledger.seal import Seal
+from switchback.node.stream import Stats
+from switchback.schedule.changes import Change
+from switchback.schedule.experiment import Experiment
+from switchback.segments.store import Ref
+from switchback.wire.messages import Ack, Grant
+from switchback.wire.stamp import Stamp
+from verification.simulation.clocks import EPOCH_US, true_us
+
+_SLACK_US = 2000
+_SLACK_PPM = 500
+
+
+@dataclass(slots=True)
+class Served:
+    """One request. Its place in `Evidence.requests` is its metric `n`. Times are true time."""
+
+    client: "Client"
+    began_us: int
+    grants_seen: int
+    arms: dict[str, str]
+    """What `arm()` returned, for every experiment that anyone has tried to create."""
+    settings: dict[str, dict[str, Any]]
+    in_force: dict[str, Any] | None
+    """The settings that a cache really had."""
+    first_stamps: tuple[Stamp, ...]
+    stamps: tuple[Stamp, ...] = ()
+    """After any merge."""
+    value: float = 0.0
+    finished_us: int | None = None
+    knew_time: bool = False
+    """Whether its node had fleet time when it finished."""
+    clock_was_true: bool = True
+    """When it began, its node's clock had never been frozen or slewed."""
+
+
+@dataclass(eq=False)
+class Client:
+    """One stream, whoever sends it."""
+
+    stream: str
+    name: str
+    cluster: str
+    born_us: int
+    grants: list[Grant] = field(default_factory=list)
+    sent: dict[int, bytes] = field(default_factory=dict)
+    answered: dict[int, tuple[int, bytes]] = field(default_factory=dict)
+    """By batch: when it was first answered, and the bytes that had been sent."""
+    acks: list[tuple[Ack, list[int]]] = field(default_factory=list)
+    """Each with the batches that it answers on its connection."""
+    clock_error_us: int | None = None
+    """The widest bound on fleet time that the node or an adopter has held. None if it never had one."""
+    announced_us: int = 0
+    """Its birth as a server can know it: late by the time that its slowest Hello took."""
+    rebooted: bool = False
+    last_stats: Stats | None = None
+    """After a clean close."""
+    marked: bool = False
+    """An operator has asked to mark it."""
+    abandoned: bool = False
+    """Its process and its spool are both gone."""
+    copied_away: bool = False
+    """Another machine has had a copy of its spool."""
+    clock_lied: bool = False
+    """Its monotonic clock has been frozen or slewed."""
+    lineage: set[str] = field(default_factory=set)
+    """If its process was cloned, or is a clone: every stream id that it has had."""
+    acknowledged: list[bytes] = field(default_factory=list)
+    """The batches that its own process took to be stored."""
+
+    def owns(self, stream: str) -> bool:
+        return stream == self.stream or stream in self.lineage
+
+    def see_fix(self, fix: Fix) -> None:
+        self.clock_error_us = max(self.clock_error_us or 0, fix.then.high_us - fix.then.low_us)
+
+
+class Asked(NamedTuple):
+    """A create or an edit. With neither a change nor a refusal, nobody answered."""
+
+    request: str
+    experiment: Experiment
+    asked_us: int
+    change: Change | None
+    refused: bool
+
+
+class Evidence:
+    def __init__(self) -> None:
+        self.requests: list[Served] = []
+        self.clients: dict[str, Client] = {}
+        self.asked: list[Asked] = []
+        self.halts: list[tuple[int, str]] = []
+        """Those that were answered, and when."""
+        self.seen: list[tuple[int, Seal]] = []
+        self.syncs: dict[Ref, int] = {}
+        """On how many disks each segment had been synced when its put returned."""
+        self.counts: Counter[str] = Counter()
+        self.trace: list[tuple[int, str]] = []
+        self._error: Interval | None = None
+
+    def note(self, text: str) -> None:
+        self.trace.append((true_us(), text))
+
+    def see_fleet_time(self, now: Interval | None) -> None:
+        if now:
+            low_us, high_us = now.low_us - true_us(), now.high_us - true_us()
+            old = self._error or Interval(low_us, high_us)
+            self._error = Interval(min(old.low_us, low_us), max(old.high_us, high_us))
+
+    def fleet_time(self, at_us: int) -> Interval:
+        """What any server of this run could have called that true instant."""
+        low_us, high_us = self._error or (0, 0)
+        slack_us = _SLACK_US + (at_us - EPOCH_US) * _SLACK_PPM // 1_000_000
+        return Interval(at_us + low_us - slack_us, at_us + high_us + slack_us)
+
+    def finished(self, served: Served) -> Interval | None:
+        """Bounds on the time that its node may give a measurement. None if only a wall clock can date it."""
+        if served.finished_us is None or (error_us := served.client.clock_error_us) is None:
+            return None
+        if served.client.clock_lied or served.client.lineage:  # A clone may date it, by its own clock.
+            return None
+        if not served.knew_time:
+            if served.client.rebooted or served.client.copied_away:
+                return None
+            error_us += (true_us() - served.finished_us) * _SLACK_PPM // 1_000_000  # It was dated later.
+        low_us, high_us = self.fleet_time(served.finished_us)
+        return Interval(low_us - error_us, high_us + error_us)
+
+    @property
+    def time_spread_us(self) -> int:
+        return self._error.high_us - self._error.low_us if self._error else 0
+
+    @property
+    def time_was_steady(self) -> bool:
+        return self.time_spread_us < SECOND_US // 2

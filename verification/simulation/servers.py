@@ -1,0 +1,258 @@
+"""Production servers on simulated machines, with a trap at every step of a commit, a seal and a takeover."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Coroutine, Sequence
+from functools import partial
+from random import Random
+from typing import Any, TypeVar, cast
+
+import msgspec
+
+from switchback.errors import UnavailableError
+from switchback.ledger.seal import Seal
+from switchback.log.chain import HEADS, Chapter, Reports
+from switchback.log.parts import parts_in
+from switchback.metadata.transaction import Transaction
+from switchback.segments.replicated.disks import DiskSegments
+from switchback.segments.replicated.transport import Replica
+from switchback.segments.store import Peer, Ref, Shelf
+from switchback.server.catalog.credentials import token_hash
+from switchback.server.core import Core
+from switchback.server.fleet_time import Reading
+from switchback.server.ingest.connection import Connection
+from switchback.server.placement.membership import Beat, Membership
+from verification.simulation.clocks import SimulatedClock, true_us
+from verification.simulation.disk import SimulatedDisk
+from verification.simulation.evidence import Evidence
+from verification.simulation.loop import Process
+from verification.simulation.meta import MetaClient, Metadata
+from verification.simulation.network import Network, Socket
+
+T = TypeVar("T")
+
+TOKEN = "node-token"
+_WRITE_STEPS = ("drafted", "one_sync", "stored", "sent", "applied", "answered", "answering")
+STEPS = (
+    *(f"{kind}.{step}" for kind in ("commit", "seal", "checkpoint") for step in _WRITE_STEPS),
+    *(f"{kind}.{step}" for kind in ("claim", "catalog") for step in ("sent", "applied", "answered")),
+    "claim.replaying",
+)
+SERVER_DRIFT_PPM = 40
+
+
+class Install:
+    def __init__(self, servers: int, random: Random, network: Network, evidence: Evidence) -> None:
+        self.random = random
+        self.network = network
+        self.evidence = evidence
+        self.metadata = Metadata()
+        self.copies_needed = min(2, servers)
+        self.traps: dict[str, Callable[[Machine], None]] = {}
+        """By step: what befalls the first server to reach it."""
+        self.oversized: list[int] = []
+        """The sizes of what had to be stored in parts."""
+        self.damages = 0
+        self.puts: dict[object, tuple[Process, int]] = {}
+        """In progress, each with the count of damages when it began."""
+        self.stored: dict[Ref, int] = {}
+        """The same count, for those that have returned."""
+        self.machines = {f"s{n}": Machine(self, f"s{n}") for n in range(1, servers + 1)}
+        self.addresses = [machine.address for machine in self.machines.values()]
+
+    def copies(self, ref: Ref) -> int:
+        return sum(machine.disk.holds(ref) for machine in self.machines.values())
+
+    def owner(self, cluster: str) -> "Machine | None":
+        for machine in self.machines.values():
+            shard = machine.server.core.placement.shards.get(cluster)
+            if shard and shard.held and machine.server.process.running:
+                return machine
+        return None
+
+
+class Machine:
+    def __init__(self, install: Install, name: str) -> None:
+        random = install.random
+        self.install = install
+        self.name = name
+        self.address = f"{name}:7400"
+        self.disk = SimulatedDisk(random)
+        self.clock = SimulatedClock(
+            random.randint(-5000, 5000),
+            random.randint(-SERVER_DRIFT_PPM, SERVER_DRIFT_PPM),
+            random.randrange(1 << 40),
+        )
+        self.server = Server(self)
+
+    def start(self) -> None:
+        if self.server.process.dead:
+            self.server = Server(self)
+
+
+class Server:
+    """One start of a server, wired as `server.app` does it. It stands between the core and its stores."""
+
+    def __init__(self, machine: Machine) -> None:
+        self._machine = machine
+        self._install = install = machine.install
+        self._kinds: list[str] = []
+        """What the commit in progress is."""
+        self._answering = False
+        name, clock, needed = machine.name, machine.clock, install.copies_needed
+        self.process = Process(name)
+        self.process.after_write = self._after_write
+        self.meta = MetaClient(install.metadata, install.network, self.process, self._transacting)
+        identity = Beat(name=name, api_url=name, ingest_address=machine.address, pid=0, data_dir="")
+        membership = Membership(identity, self.meta, clock)
+        random = Random(install.random.getrandbits(64))
+        self.store = DiskSegments(name, machine.disk, membership.peers, needed, self, random)
+        self.core = Core(
+            membership,
+            self.meta,
+            self,
+            clock,
+            self._ask_time,
+            needed,
+            {"node": token_hash(TOKEN)},
+            self._open_relay,
+        )
+        machine.disk.on_sync = self._synced
+        install.network.listeners[machine.address] = self.process, self._connection
+        self._tasks = [self.process.spawn(self.core.run()), self.process.spawn(self.store.run())]
+        for task in self._tasks:
+            self.process.watch(task)
+
+    def terminate(self) -> asyncio.Task[None]:
+        """As on SIGTERM."""
+
+        async def leave() -> None:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.wait(self._tasks)
+            with contextlib.suppress(UnavailableError):
+                await self.core.placement.leave()
+            await self.store.close()
+            self.process.kill()
+
+        return self.process.spawn(leave())
+
+    def _connection(self) -> Connection:
+        connection = self.core.connection()
+        receive, replay, born_us = connection.data_received, connection.replay, 0
+
+        def note_birth() -> None:
+            """Only a Hello that a shard has taken announces one. A Hello that is held may never be."""
+            if connection.host and (client := self._install.evidence.clients.get(connection.hello.stream)):
+                client.announced_us = max(client.announced_us, born_us)
+
+        def data_received(data: bytes) -> None:
+            nonlocal born_us
+            stranger = not (connection.host or connection.detour)
+            receive(data)
+            if stranger and (connection.host or connection.detour):
+                born_us = true_us() - connection.hello.age_us
+                note_birth()
+
+        def released(whole_frames: bytes) -> None:
+            note_birth()
+            replay(whole_frames)
+
+        connection.data_received = data_received  # type: ignore[method-assign]
+        connection.replay = released  # type: ignore[method-assign]
+        return connection
+
+    async def _open_relay(self, address: str) -> Socket:
+        socket = await self._install.network.connect(self.process, address)
+        self._install.evidence.counts["connection.relayed"] += 1
+        return socket
+
+    def to(self, peer: Peer) -> Replica:
+        return cast(Replica, _Remote(partial(self._call, peer)))
+
+    async def _ask_time(self, peer: Peer) -> Reading:
+        async def read(server: Server) -> Reading:
+            return server.core.time.reading()
+
+        return await self._call(peer, read)
+
+    async def _call(self, peer: Peer, work: Callable[["Server"], Coroutine[Any, Any, T]]) -> T:
+        other = self._install.machines[peer.name].server
+        return await self._install.network.call(self.process, other.process, partial(work, other))
+
+    async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
+        install, key = self._install, object()
+        install.oversized += (sum(ref.size for ref in parts) for s in segments if (parts := parts_in(s)))
+        if shelf == "raw":
+            self._kinds = ["commit"]
+            if install.traps and any(map(_is_chapter, segments)):
+                self._kinds.append("checkpoint")
+        elif install.traps and any(map(_has_seal, segments)):
+            self._kinds.append("seal")
+        self._reach("drafted", self._kinds)
+        install.puts[key] = self.process, install.damages
+        try:
+            refs = await self.store.put(shelf, segments, era)
+        finally:
+            _, damages = install.puts.pop(key)
+        for ref in refs:
+            install.stored[ref] = damages
+            install.evidence.syncs[ref] = install.copies(ref) + install.damages - damages
+        return refs
+
+    async def get(self, ref: Ref) -> bytes:
+        segment = await self.store.get(ref)
+        if any(shard.epoch and not shard.held for shard in self.core.placement.shards.values()):
+            self._reach("replaying", ["claim"])
+        return segment
+
+    def _synced(self) -> None:
+        if any(process is self.process for process, _ in self._install.puts.values()):
+            self._reach("one_sync", self._kinds)
+
+    def _transacting(self, step: str, it: Transaction) -> None:
+        if step == "asked" and not self.process.dead:
+            self._install.evidence.see_fleet_time(self.core.time.now())
+        if not (self._install.traps and it.put):
+            return
+        if "catalog" in it.put:
+            self._reach(step, ["catalog"])
+        elif "catalog" in it.expect:
+            self._reach("stored" if step == "asked" else step, self._kinds)
+            self._answering = step == "answered"
+        elif next(iter(it.put)).startswith(HEADS):
+            self._reach(step, ["claim"])
+
+    def _after_write(self) -> None:
+        if self._answering:
+            self._answering = False
+            self._reach("answering", self._kinds)
+
+    def _reach(self, step: str, kinds: list[str]) -> None:
+        for kind in kinds:
+            if self.process.running and (spring := self._install.traps.pop(f"{kind}.{step}", None)):
+                spring(self._machine)
+
+
+class _Remote:
+    def __init__(self, call: Callable[[Callable[[Server], Any]], Any]) -> None:
+        self._call = call
+
+    def __getattr__(self, method: str) -> Callable[..., Any]:
+        return lambda *arguments: self._call(lambda server: getattr(server.store.local, method)(*arguments))
+
+
+def _is_chapter(segment: bytes) -> bool:
+    try:
+        msgspec.msgpack.decode(segment, type=Chapter)
+    except msgspec.ValidationError:
+        return False
+    return True
+
+
+def _has_seal(segment: bytes) -> bool:
+    try:
+        reports = msgspec.msgpack.decode(segment, type=Reports).reports
+    except msgspec.ValidationError:
+        return False
+    return any(isinstance(report, Seal) for report in reports)
