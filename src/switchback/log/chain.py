@@ -35,6 +35,8 @@ from switchback.segments.store import Ref, SegmentStore
 from switchback.wire.frames import decode
 
 HEADS = "shards/"
+SPLITS = "splits/"
+"""Each shard but a cluster's first has an empty key here, so that they can be listed without their heads."""
 FORMAT: Literal[2] = 2
 CHAPTER_SEGMENTS = 64
 CHAPTER_BYTES = 12 << 20
