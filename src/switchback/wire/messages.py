@@ -17,6 +17,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from switchback.timing import FIRST_INTERVAL_US
 from switchback.wire.limits import Count, Instant, Label, Name, StreamId
 from switchback.wire.vouch import CacheState
 
@@ -65,6 +66,8 @@ class Send(Message, frozen=True, tag=3):
     """The sender could not show that the batch's clock was right. Its confirmed measurements are excluded."""
     deadline_us: Instant | None = None
     """If it arrives after this, the server refuses with `unavailable`, and the sender checks its clock."""
+    can_wait: bool = False
+    """Nobody is waiting for the answer, so it may come with the next commit tick. Or else, commit soon."""
 
 
 class Renew(Message, frozen=True, tag=4):
@@ -81,6 +84,8 @@ class Close(Message, frozen=True, tag=5):
 class Welcome(Message, frozen=True, tag=16):
     servers: tuple[str, ...]
     """`host:port` of every server, to try when this connection fails."""
+    interval_us: Annotated[int, msgspec.Meta(ge=100_000, le=60_000_000)] = FIRST_INTERVAL_US
+    """Send a batch at least this often."""
 
 
 class Pong(Message, frozen=True, tag=17):
