@@ -1,7 +1,6 @@
 from contextlib import nullcontext
 from unittest.mock import AsyncMock
 
-import aiohttp
 import pytest
 
 from switchback.deploy.bundle import Server
@@ -10,6 +9,7 @@ from switchback.deploy.etcd.maintenance import Upkeep, differs
 from switchback.deploy.etcd.program import ETCD_VARIABLE, find_etcd
 from switchback.deploy.install import Install
 from switchback.errors import InputError, UnavailableError
+from switchback.http_client.pooled import HttpClient
 from tests.deploy.etcd_tools import BareEtcd, call, encoded, member_id, read, swap, write
 from tests.waiting import until
 
@@ -29,11 +29,9 @@ def start(install: Install) -> BareEtcd:
 async def tend(install: Install) -> None:
     """What the launchers do. Only the leader's acts."""
     members = install.manifest().members
-    async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=install.bundle("s1").tls())
-    ) as session:
+    async with HttpClient(install.bundle("s1").tls()) as http:
         for member in members:
-            await Upkeep(EtcdAdmin(session), member, members, QUOTA_BYTES).step()
+            await Upkeep(EtcdAdmin(http), member, members, QUOTA_BYTES).step()
 
 
 def sizes(install: Install) -> list[int]:
@@ -82,9 +80,8 @@ async def test_members_are_compared_in_pages_at_one_revision(install: Install) -
     start(install)
     write(install, "s1", [f"many/{number}" for number in range(60)])
     first, *others = install.manifest().members
-    connector = aiohttp.TCPConnector(ssl=install.bundle("s1").tls())
-    async with aiohttp.ClientSession(connector=connector) as session:
-        admin = EtcdAdmin(session)
+    async with HttpClient(install.bundle("s1").tls()) as http:
+        admin = EtcdAdmin(http)
         before = await admin.barrier(first)
         digest = await admin.digest(first, before)
         write(install, "s1", ["many/9"], "the last key")

@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Sequence
 
-import aiohttp
 import msgspec
 
 from switchback.backup.segments import Fetch
-from switchback.config import TLS_NAME, ClientConfig
+from switchback.config import ClientConfig
 from switchback.errors import UnavailableError
+from switchback.http_client.pooled import HttpClient
 from switchback.segments.store import Ref
 from switchback.server.backup_views import Wanted
 
@@ -20,20 +20,15 @@ SILENCE_S = 20
 
 @contextlib.asynccontextmanager
 async def fetching(config: ClientConfig) -> AsyncIterator[Fetch]:
-    async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=config.tls()),
-        headers={"Authorization": f"Bearer {config.admin_token}"},
-        timeout=aiohttp.ClientTimeout(connect=4, sock_read=SILENCE_S),
-        read_bufsize=1 << 20,
-    ) as session:
-        yield _Servers(session, config.api).fetch
+    async with HttpClient(config.tls(), config.admin_token, connect_timeout_s=4, silence_s=SILENCE_S) as http:
+        yield _Servers(http, config.api).fetch
 
 
 class _Servers:
     """Requests go to each server in turn, so that none does all the work. One that fails drops out."""
 
-    def __init__(self, session: aiohttp.ClientSession, urls: Sequence[str]) -> None:
-        self._session = session
+    def __init__(self, http: HttpClient, urls: Sequence[str]) -> None:
+        self._http = http
         self._urls = list(urls)
         self._failed: set[str] = set()
 
@@ -44,18 +39,11 @@ class _Servers:
             self._urls.append(self._urls.pop(0))
             for url in sorted(self._urls, key=self._failed.__contains__):
                 try:
-                    async with self._session.post(
-                        f"{url}/v1/backup/segments",
-                        data=body,
-                        server_hostname=TLS_NAME,
-                        allow_redirects=False,
-                    ) as response:
-                        answer = await response.read()
-                    if response.status == 200:
-                        self._failed.discard(url)
-                        return answer
-                    problems[url] = answer[:400].decode(errors="replace")
-                except (aiohttp.ClientError, OSError) as error:
-                    problems[url] = repr(error)
-                self._failed.add(url)
-        raise UnavailableError("".join(f"\n  {url}: {problem}" for url, problem in problems.items()))
+                    answer = await self._http.call(url, f"{url}/v1/backup/segments", body)
+                except UnavailableError as error:
+                    problems[url] = error
+                    self._failed.add(url)
+                else:
+                    self._failed.discard(url)
+                    return answer
+        raise UnavailableError("".join(f"\n  {problem}" for problem in problems.values()))

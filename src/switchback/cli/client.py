@@ -1,26 +1,26 @@
 """Calls the HTTP API on whichever server answers.
 
-Every request may be sent more than once, so every route must be safe to repeat. The connect timeout covers
-the TLS handshake: a paused server's kernel still accepts connections, but cannot finish one.
+Every request may be sent more than once, so every route must be safe to repeat.
 """
 
-import http.client
 import os
 import re
-import socket
 import ssl
 import time
 from collections.abc import Generator
-from contextlib import closing
+from contextlib import AbstractContextManager
+from http.client import HTTPResponse
 from pathlib import Path
 from typing import Any, TypeVar, overload
 from urllib.parse import urlencode, urlsplit
 
 import msgspec
 
-from switchback.config import CONFIG_VARIABLE, TLS_NAME, ClientConfig, load_config
+from switchback.config import CONFIG_VARIABLE, ClientConfig, load_config
 from switchback.deploy.claims import check_config_is_no_copy
 from switchback.errors import FormatError, InputError, NotFoundError, SwitchbackError, UnavailableError
+from switchback.http_client import NotSentError
+from switchback.http_client.blocking import request
 from switchback.wire.limits import NAME_PATTERN
 
 FIRST_CONNECT_TIMEOUT_S = 0.5
@@ -103,45 +103,34 @@ class Client:
 
     def lines(self, server: str, path: str) -> Generator[bytes, None, None]:
         """The whole lines of one server's answer to a GET, as they arrive. It is asked only once."""
-        headers = {"Authorization": f"Bearer {self.config.admin_token or self.config.reader_token}"}
-        try:
-            with closing(self._connect(server, MAX_CONNECT_TIMEOUT_S)) as connection:
-                connection.request("GET", path, None, headers)
-                response = connection.getresponse()
-                if response.status != 200:
-                    kind = UnavailableError if response.status == 503 else SwitchbackError
-                    raise kind(_message(response.status, response.read()))
-                while (line := response.readline()).endswith(b"\n"):
-                    yield line
-        except (OSError, http.client.HTTPException) as error:
-            raise UnavailableError(str(error)) from error
+        token = self.config.admin_token or self.config.reader_token
+        with self._request(server, "GET", path, None, token, MAX_CONNECT_TIMEOUT_S) as response:
+            if response.status != 200:
+                kind = UnavailableError if response.status == 503 else SwitchbackError
+                raise kind(_message(response.status, response.read()))
+            while (line := response.readline()).endswith(b"\n"):
+                yield line
 
     def _ask_any(self, method: str, path: str, body: bytes | None, token: str) -> tuple[int, bytes]:
         if not self._servers:
             raise InputError("`api` in the client configuration is empty. List the servers' addresses.")
-        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         deadline = time.monotonic() + self.patience_s
         connect_timeout_s, sent = FIRST_CONNECT_TIMEOUT_S, False
         answers: dict[str, bytes] = {}
         while True:
             problems: dict[str, object] = {}
             for server in self._servers:
-                connection = None
                 try:
-                    connection = self._connect(server, connect_timeout_s)
-                    sent = True
-                    connection.request(method, path, body, headers)
-                    response = connection.getresponse()
-                    answer = response.read()
-                    if response.status != 503:
-                        self._servers = [server, *(other for other in self._servers if other != server)]
-                        return response.status, answer
-                    problems[server], answers[server] = _message(response.status, answer), answer
-                except (OSError, http.client.HTTPException) as error:
-                    problems[server] = error
-                finally:
-                    if connection:
-                        connection.close()
+                    with self._request(server, method, path, body, token, connect_timeout_s) as response:
+                        answer = response.read()
+                except UnavailableError as error:
+                    problems[server] = error.__cause__
+                    sent |= not isinstance(error, NotSentError)
+                    continue
+                if response.status != 503:
+                    self._servers = [server, *(other for other in self._servers if other != server)]
+                    return response.status, answer
+                problems[server], answers[server], sent = _message(response.status, answer), answer, True
             if all(isinstance(problem, ssl.SSLCertVerificationError) for problem in problems.values()):
                 raise InputError(
                     "No server's certificate is signed by `authority` in the client configuration. "
@@ -158,21 +147,30 @@ class Client:
             time.sleep(RETRY_PAUSE_S)
             connect_timeout_s = min(2 * connect_timeout_s, MAX_CONNECT_TIMEOUT_S)
 
-    def _connect(self, server: str, timeout_s: float) -> http.client.HTTPConnection:
-        try:
-            url = urlsplit(server)
-            if url.scheme != "https" or not url.hostname:
-                raise ValueError
-            connection = http.client.HTTPConnection(url.hostname, url.port or 443)
-        except (ValueError, http.client.InvalidURL) as error:
-            raise InputError(
-                f"`api` in the client configuration has {server!r}. Use https://HOST:PORT."
-            ) from error
-        with socket.create_connection((connection.host, connection.port), timeout_s) as plain:
-            connection.sock = self._tls.wrap_socket(plain, server_hostname=TLS_NAME)
-        connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        connection.sock.settimeout(self._timeout_s)
-        return connection
+    def _request(
+        self, server: str, method: str, path: str, body: bytes | None, token: str, connect_timeout_s: float
+    ) -> AbstractContextManager[HTTPResponse]:
+        return request(
+            self._tls,
+            method,
+            _origin(server) + path,
+            body,
+            token=token,
+            connect_timeout_s=connect_timeout_s,
+            timeout_s=self._timeout_s,
+        )
+
+
+def _origin(server: str) -> str:
+    try:
+        url = urlsplit(server)
+        if url.scheme != "https" or not re.fullmatch(r"[!-~]+", url.hostname or "") or url.port == 0:
+            raise ValueError
+    except ValueError as error:
+        raise InputError(
+            f"`api` in the client configuration has {server!r}. Use https://HOST:PORT."
+        ) from error
+    return f"https://{url.netloc}"
 
 
 def decode_answer(answer: bytes, shape: Any) -> Any:

@@ -13,7 +13,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-import aiohttp
 import msgspec
 from aiohttp import web
 
@@ -29,6 +28,7 @@ from switchback.deploy.ports import check_free
 from switchback.deploy.state import State
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
+from switchback.http_client.pooled import HttpClient
 from switchback.server.settings import HALTS_FILE, STANDBY_VARIABLE
 from switchback.service.http import json_response
 
@@ -54,16 +54,16 @@ class Launcher:
         stopping = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stopping.set)
-        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._tls)) as session:
+        async with HttpClient(self._tls, connect_timeout_s=2) as http:
             duties = [self._trim_log, self._end_if_moved, self._note_data]
             if self._me.etcd:
-                self._guard = Guard(self._bundle, self._data / "etcd", self._bind, session)
-                self._vacancies = Vacancies(session, self._me, self._members)
-                upkeep = Upkeep(EtcdAdmin(session), self._me, self._members)
+                self._guard = Guard(self._bundle, self._data / "etcd", self._bind, http)
+                self._vacancies = Vacancies(http, self._me, self._members)
+                upkeep = Upkeep(EtcdAdmin(http), self._me, self._members)
                 duties += [self._guard.run, upkeep.run, self._vacancies.run]
             runner = await self._listen()
             try:
-                await first(self._serve_until(stopping, EtcdAdmin(session)), *(duty() for duty in duties))
+                await first(self._serve_until(stopping, EtcdAdmin(http)), *(duty() for duty in duties))
             finally:
                 await runner.cleanup()
 

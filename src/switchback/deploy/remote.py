@@ -1,33 +1,27 @@
 """The operator's blocking calls to servers and their launchers."""
 
-import http.client
 import ssl
 from collections.abc import Iterable
-from contextlib import closing
-from urllib.parse import urlsplit
 
 import msgspec
 
 from switchback.deploy.bundle import Server
 from switchback.deploy.state import State
 from switchback.errors import UnavailableError
+from switchback.http_client.blocking import request
 
 
 def fetch(
     tls: ssl.SSLContext, url: str, body: object = None, *, token: str = "", timeout_s: float = 3
 ) -> bytes:
     """GET, or POST `body` as JSON."""
-    parts = urlsplit(url)
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    method, encoded = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
     try:
-        with closing(http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=tls)) as connection:
-            if body is None:
-                connection.request("GET", parts.path, headers=headers)
-            else:
-                connection.request("POST", parts.path, msgspec.json.encode(body), headers)
-            response = connection.getresponse()
+        with request(
+            tls, method, url, encoded, token=token, connect_timeout_s=timeout_s, timeout_s=timeout_s
+        ) as response:
             answer = response.read()
-    except (OSError, http.client.HTTPException) as error:
+    except UnavailableError as error:
         raise UnavailableError(f"{url} does not answer ({error})") from error
     if response.status != 200:
         raise UnavailableError(f"{url} answered {response.status} {answer.decode(errors='replace')}")

@@ -4,7 +4,6 @@ import asyncio
 import shutil
 from contextlib import suppress
 
-import aiohttp
 from msgspec.structs import replace
 
 from switchback.deploy.bundle import Bundle, Server
@@ -14,6 +13,7 @@ from switchback.deploy.manifest import Manifest
 from switchback.deploy.readiness import SURVEY_S, Progress, await_copies
 from switchback.deploy.remote import launcher_state, require_ready
 from switchback.errors import InputError, UnavailableError
+from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd import EtcdMeta
 from switchback.server.placement.membership import SERVERS
 
@@ -47,8 +47,8 @@ def remove(install: Install, name: str, progress: Progress) -> Manifest:
 
 
 async def _forget(bundle: Bundle, leaving: Server, via: Server) -> None:
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=bundle.tls())) as session:
-        admin = EtcdAdmin(session)
+    async with HttpClient(bundle.tls()) as http:
+        admin = EtcdAdmin(http)
         while True:  # The server that has just stopped may have been etcd's leader.
             with suppress(UnavailableError):
                 await admin.mark_removed(via, leaving.name)

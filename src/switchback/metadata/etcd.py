@@ -15,12 +15,12 @@ import ssl
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-import aiohttp
 import msgspec
 
-from switchback.config import TLS_NAME
 from switchback.errors import UnavailableError
 from switchback.hedge import first_answer
+from switchback.http_client import NotSentError
+from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd_pages import FIRST_PAGE_KEYS, Page, Pair, pairs
 from switchback.metadata.store import Entry, Outcome
 from switchback.metadata.transaction import Transaction, checked, end_of
@@ -54,21 +54,16 @@ class _Reply(msgspec.Struct):
 _REPLY = msgspec.json.Decoder(_Reply, strict=False)
 
 
-class _NotSentError(UnavailableError):
-    """No connection was made, so the request had no effect."""
-
-
 class EtcdMeta:
     """`endpoints` are client URLs, the nearest first. `tls` holds the authority and a client certificate."""
 
     def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext, prefix: str = PREFIX) -> None:
         self.endpoints = tuple(endpoints)
-        self._tls = tls
+        self._http = HttpClient(tls, connect_timeout_s=CONNECT_TIMEOUT_S)
         self._prefix = prefix
         self._current = 0
         self._lost = False
         self._scouting: asyncio.Task[str] | None = None
-        self._session: aiohttp.ClientSession | None = None
 
     async def transact(
         self,
@@ -112,9 +107,7 @@ class EtcdMeta:
     async def close(self) -> None:
         if self._scouting is not None:
             self._scouting.cancel()
-        if self._session is not None:
-            await self._session.close()
-            self._session = None
+        await self._http.close()
 
     def _request(self, transaction: Transaction) -> dict[str, Any]:
         def stored(key: str) -> bytes:
@@ -177,7 +170,7 @@ class EtcdMeta:
         for member in others:
             try:
                 return await self._attempt(member, path, body, timeout_s)
-            except _NotSentError:
+            except NotSentError:
                 if loop.time() >= give_up:
                     raise
         return await self._attempt(last, path, body, timeout_s)
@@ -195,24 +188,4 @@ class EtcdMeta:
         return answer
 
     async def _post(self, endpoint: str, path: str, body: bytes, timeout_s: float) -> bytes:
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._tls),
-                timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S),
-                cookie_jar=aiohttp.DummyCookieJar(),
-            )
-        try:
-            async with (
-                asyncio.timeout(timeout_s),
-                self._session.post(endpoint + path, data=body, server_hostname=TLS_NAME) as response,
-            ):
-                answer = await response.read()
-        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-            raise _NotSentError(f"cannot connect to etcd at {endpoint}: {error}") from error
-        except TimeoutError as error:
-            raise UnavailableError(f"etcd at {endpoint} did not answer within {timeout_s:g} s") from error
-        except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"etcd at {endpoint} failed: {error}") from error
-        if response.status != 200:
-            raise UnavailableError(f"etcd at {endpoint} refused: {answer[:300].decode(errors='replace')}")
-        return answer
+        return await self._http.call(f"etcd at {endpoint}", endpoint + path, body, timeout_s=timeout_s)

@@ -5,12 +5,12 @@ import functools
 import re
 from typing import Any
 
-import aiohttp
 import msgspec
 from blake3 import blake3
 
 from switchback.deploy.bundle import Server
 from switchback.errors import InputError, UnavailableError
+from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd_pages import pairs
 
 TIMEOUT_S = 3.0
@@ -41,8 +41,8 @@ class Seat(msgspec.Struct, frozen=True):
 
 
 class EtcdAdmin:
-    def __init__(self, session: aiohttp.ClientSession) -> None:
-        self._session = session
+    def __init__(self, http: HttpClient) -> None:
+        self._http = http
 
     async def call(self, member: Server, path: str, timeout_s: float = TIMEOUT_S, **request: object) -> Any:
         url = f"{member.etcd_url}/v3/{path}"
@@ -97,12 +97,4 @@ class EtcdAdmin:
         return int(match[1]), int(match[2])
 
     async def _request(self, url: str, body: bytes | None, timeout_s: float = TIMEOUT_S) -> bytes:
-        method = "GET" if body is None else "POST"
-        try:
-            timeout = aiohttp.ClientTimeout(total=timeout_s)
-            async with self._session.request(method, url, data=body, timeout=timeout) as response:
-                if response.status != 200:
-                    raise UnavailableError(f"{url} answered {(await response.text()).strip()}")
-                return await response.read()
-        except (aiohttp.ClientError, TimeoutError) as error:
-            raise UnavailableError(f"{url} did not answer: {error!r}") from error
+        return await self._http.call(url, url, body, timeout_s=timeout_s)

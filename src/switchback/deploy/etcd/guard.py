@@ -23,7 +23,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
-import aiohttp
 import msgspec
 
 from switchback.deploy.bundle import Bundle, Server
@@ -35,6 +34,7 @@ from switchback.deploy.etcd.start_order import Report, Testimony, is_new, obstac
 from switchback.deploy.etcd.wal import Disk, read_disk
 from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
+from switchback.http_client.pooled import HttpClient
 
 POLL_S = 0.1
 EXCUSE_S = 60.0
@@ -58,14 +58,14 @@ class Start(NamedTuple):
 
 
 class Guard:
-    def __init__(self, bundle: Bundle, data_dir: Path, bind: str, session: aiohttp.ClientSession) -> None:
+    def __init__(self, bundle: Bundle, data_dir: Path, bind: str, http: HttpClient) -> None:
         machine = bundle.machine()
-        self._bundle, self._data_dir, self._bind, self._session = bundle, data_dir, bind, session
+        self._bundle, self._data_dir, self._bind, self._http = bundle, data_dir, bind, http
         self._me, self._members = machine.server, machine.members
         self._others = [member for member in self._members if member != self._me]
         self._old_data_dir = data_dir.with_name(f"{data_dir.name}.old")
         self._etcd = find_etcd()
-        self._admin = EtcdAdmin(session)
+        self._admin = EtcdAdmin(http)
         self._running = False
         self._failures = 0
         self._damaged_until_s = 0.0
@@ -246,11 +246,9 @@ class Guard:
         return Start(seats)
 
     async def _ask(self, member: Server) -> Report | None:
-        with suppress(aiohttp.ClientError, TimeoutError):
-            timeout = aiohttp.ClientTimeout(total=30, connect=2)
-            async with self._session.get(f"{member.launcher_url}/member", timeout=timeout) as response:
-                response.raise_for_status()
-                return msgspec.json.decode(await response.read(), type=Report)
+        with suppress(UnavailableError):
+            answer = await self._http.call(member.name, f"{member.launcher_url}/member", timeout_s=30)
+            return msgspec.json.decode(answer, type=Report)
         return None
 
     async def _run_etcd(self, start: Start) -> None:

@@ -15,11 +15,10 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 
-import aiohttp
-
 from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.errors import UnavailableError
+from switchback.http_client.pooled import HttpClient
 
 LOOK_EVERY_S = 2.0
 DEAD_AFTER_S = 10.0
@@ -30,8 +29,8 @@ log = logging.getLogger(__name__)
 
 
 class Vacancies:
-    def __init__(self, session: aiohttp.ClientSession, me: Server, members: Sequence[Server]) -> None:
-        self._session, self._admin = session, EtcdAdmin(session)
+    def __init__(self, http: HttpClient, me: Server, members: Sequence[Server]) -> None:
+        self._http, self._admin = http, EtcdAdmin(http)
         self._me, self._members = me, members
 
     async def run(self) -> None:
@@ -64,10 +63,10 @@ class Vacancies:
 
     async def _answers(self, member: Server) -> bool:
         """A launcher that answers can report its disk, and an etcd that answers can vote."""
-        with suppress(aiohttp.ClientError, TimeoutError):
-            timeout = aiohttp.ClientTimeout(total=ANSWER_S)
-            async with self._session.get(f"{member.launcher_url}/state", timeout=timeout) as response:
-                return bool(await response.read())
+        with suppress(UnavailableError):
+            return bool(
+                await self._http.call(member.name, f"{member.launcher_url}/state", timeout_s=ANSWER_S)
+            )
         with suppress(UnavailableError):
             return bool(await self._admin.status(member))
         return False

@@ -3,23 +3,21 @@
 import asyncio
 import functools
 import ssl
-from http import HTTPStatus
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 import aiohttp
 import msgspec
-from aiohttp.abc import AbstractStreamWriter
 
-from switchback.config import TLS_NAME
-from switchback.errors import DiskFullError, UnavailableError
+from switchback.errors import UnavailableError
+from switchback.http_client import excerpt
+from switchback.http_client.pooled import HttpClient
 from switchback.segments.replicated.channel import UPGRADE, Channel, Place
 from switchback.segments.replicated.detached_calls import Errands
 from switchback.segments.replicated.transport import Inventory, Replica
 from switchback.segments.store import Peer, Shelf
 
 ROOT = "/peer/v1"
-READ_BUFFER_BYTES = 4 << 20
 CHANNEL_FROM_BYTES = 128 << 10
 """A smaller write is an ordinary call."""
 CHANNEL_USED_FOR_S = 45.0
@@ -43,9 +41,7 @@ class _Opened(NamedTuple):
 
 class HttpsTransport:
     def __init__(self, tls: ssl.SSLContext, server_token: str) -> None:
-        self._tls = tls
-        self._token = server_token
-        self._session: aiohttp.ClientSession | None = None
+        self._http = HttpClient(tls, server_token)
         self._idle: dict[tuple[str, str], list[_Opened]] = {}
         self._errands: WeakValueDictionary[tuple[str, str], Errands] = WeakValueDictionary()
         """Only those in use, since each start of a worker brings a new address."""
@@ -60,7 +56,8 @@ class HttpsTransport:
 
         Each call names its server, so that one disk behind two addresses never counts as two copies.
         """
-        call = functools.partial(self._call, peer, method, path, body, query)
+        url, query = f"{peer.url}{ROOT}/{path}", {"server": peer.name, **query}
+        call = functools.partial(self._http.call, peer.name, url, body, method=method, query=query)
         if method != "GET":
             return await call()
         errands = self._errands.setdefault((peer.url, path.partition("/")[0]), Errands(GETS_AT_ONCE))
@@ -85,7 +82,7 @@ class HttpsTransport:
         if len(idle) > _MOST_IDLE_CHANNELS:
             idle.pop(0).close()
         if failure:
-            raise UnavailableError(f"{peer.name} refused: {failure[:300].decode(errors='replace')}")
+            raise UnavailableError(f"{peer.name} refused: {excerpt(failure)}")
 
     async def close(self) -> None:
         for errands in list(self._errands.values()):
@@ -93,22 +90,7 @@ class HttpsTransport:
         for idle in self._idle.values():
             while idle:
                 idle.pop().close()
-        if self._session is not None:
-            await self._session.close()
-            self._session = None
-
-    async def _call(
-        self, peer: Peer, method: str, path: str, body: bytes | None, query: dict[str, str | int]
-    ) -> bytes:
-        try:
-            async with await self._request(peer, method, path, body, {}, query) as response:
-                answer = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"cannot reach {peer.name}: {error}") from error
-        if response.status != 200:
-            kind = DiskFullError if response.status == HTTPStatus.INSUFFICIENT_STORAGE else UnavailableError
-            raise kind(f"{peer.name} refused: {answer[:300].decode(errors='replace')}")
-        return answer
+        await self._http.close()
 
     async def _channel(self, peer: Peer, idle: list[_Opened]) -> _Opened | None:
         """None if the server will not open one. The ordinary call then works, or says why not."""
@@ -117,60 +99,12 @@ class HttpsTransport:
             if (opened := idle.pop()).channel.open and now_s < opened.until_s:
                 return opened
             opened.close()
-        try:
-            response = await self._request(peer, "GET", "channel", None, UPGRADE, {})
-        except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"cannot reach {peer.name}: {error}") from error
+        url, query = f"{peer.url}{ROOT}/channel", {"server": peer.name}
+        response = await self._http.start(peer.name, "GET", url, query=query, headers=UPGRADE)
         if response.status == 101 and response.connection and (transport := response.connection.transport):
             return _Opened(Channel(transport), response, now_s + CHANNEL_USED_FOR_S)
         response.release()
         return None
-
-    async def _request(
-        self,
-        peer: Peer,
-        method: str,
-        path: str,
-        body: bytes | None,
-        headers: dict[str, str],
-        query: dict[str, str | int],
-    ) -> aiohttp.ClientResponse:
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                # Callers bound their own calls. With a shared limit, slow writes would hold up the rest.
-                connector=aiohttp.TCPConnector(ssl=self._tls, limit=0),
-                headers={"Authorization": f"Bearer {self._token}"},
-                timeout=aiohttp.ClientTimeout(),
-                cookie_jar=aiohttp.DummyCookieJar(),
-                read_bufsize=READ_BUFFER_BYTES,
-            )
-        return await self._session.request(
-            method,
-            f"{peer.url}{ROOT}/{path}",
-            params={"server": peer.name, **query},
-            headers=headers,
-            data=None if body is None else _Body(body),
-            server_hostname=TLS_NAME,
-            allow_redirects=False,
-        )
-
-
-class _Body(aiohttp.Payload):
-    """aiohttp warns of plain bytes over 1 MiB, and would send a BytesIO in many small copies."""
-
-    _autoclose = True
-
-    def __init__(self, body: bytes) -> None:
-        super().__init__(body)
-        self._body = body
-        self._size = len(body)
-
-    async def write(self, writer: AbstractStreamWriter) -> None:
-        writer.send_headers()  # or else the body is copied, to join them
-        await writer.write(self._body)
-
-    def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
-        return self._body.decode(encoding, errors)
 
 
 class _Remote:

@@ -12,12 +12,11 @@ from itertools import groupby
 from operator import attrgetter
 from typing import TypeVar
 
-import aiohttp
 import msgspec
 import psutil
 
-from switchback.config import TLS_NAME
 from switchback.errors import NotFoundError, UnavailableError
+from switchback.http_client.pooled import HttpClient
 from switchback.ledger.caches import CacheTrouble
 from switchback.segments.replicated.disks import DiskHealth
 from switchback.segments.replicated.https import ROOT
@@ -206,28 +205,14 @@ class Owners:
         **query: str,
     ) -> T:
         """These calls are rare, so each has its own connection, and never queues behind replication."""
+        url = f"{server.api_url}{ROOT}/{path}"
+        encoded = None if body is None else msgspec.json.encode(body)
         try:
-            async with (
-                asyncio.timeout(timeout_s),
-                aiohttp.ClientSession(headers={"Authorization": f"Bearer {self._token}"}) as session,
-                session.request(
-                    "GET" if body is None else "POST",
-                    f"{server.api_url}{ROOT}/{path}",
-                    params=query,
-                    data=None if body is None else msgspec.json.encode(body),
-                    ssl=self._tls,
-                    server_hostname=TLS_NAME,
-                    allow_redirects=False,
-                ) as response,
-            ):
-                answer = await response.read()
-            if response.status != 200:
-                raise UnavailableError(f"{server.name} says: {msgspec.json.decode(answer)['error']}")
+            async with HttpClient(self._tls, self._token) as http:
+                answer = await http.call(server.name, url, encoded, query=query, timeout_s=timeout_s)
             return msgspec.json.decode(answer, type=shape)
-        except TimeoutError:
-            raise UnavailableError(f"{server.name} gave no answer in {timeout_s} s") from None
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise UnavailableError(f"{server.name} cannot be reached: {error}") from error
+        except msgspec.DecodeError as error:
+            raise UnavailableError(f"{server.name} sent a malformed answer: {error}") from error
 
 
 def _footprint(data_dir: str) -> tuple[str, list[int]]:
