@@ -12,8 +12,8 @@ import requests
 from opentelemetry import baggage, context, propagate
 from opentelemetry.instrumentation.requests import RequestsInstrumentor
 
-from switchback.agent.baggage import FRESH_US, MAX_BYTES, MAX_MEMBERS, StampCarrier
 from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware, current
+from switchback.node.integrations.baggage import FRESH_US, MAX_BYTES, MAX_MEMBERS, StampCarrier
 from tests.agent.sample_apps import ListeningNode
 
 START = {"type": "http.response.start", "status": 200}

@@ -6,13 +6,13 @@ import sys
 
 import pytest
 
-from switchback.agent.actuator import ActuatorError, Lookups, Reading
-from switchback.agent.command import Command
-from switchback.agent.measurements import MAX_MEASUREMENTS, Sorted, parse, sort_out, to_rows
-from switchback.agent.receipts import KEPT_US, Receipts
+from switchback.agent.apps.measurements import MAX_MEASUREMENTS, Sorted, parse, sort_out, to_rows
+from switchback.agent.apps.receipts import KEPT_US, Receipts
+from switchback.agent.apps.signed_stamps import SignedStamps, Signer
+from switchback.agent.cache.actuator import ActuatorError, Lookups, Reading
+from switchback.agent.cache.command import Command
+from switchback.agent.cache.observer import IN_FLIGHT_US, MAX_WAITING_LOOKUPS, CacheObserver, Look
 from switchback.agent.stream import AgentSpool
-from switchback.agent.tickets import Notary, Ticket
-from switchback.agent.witness import IN_FLIGHT_US, MAX_WAITING_LOOKUPS, Look, Witness
 from switchback.errors import InputError
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.records import Origin
@@ -23,20 +23,20 @@ S = 1_000_000
 NOW = 1_800_000_000 * S
 STAMP = Stamp("e", 1, 0, Arm.TREATMENT, Status.CONFIRMED)
 MIXED = Stamp("e", 1, 0, Arm.TREATMENT, Status.MIXED)
-NOTARY = Notary(bytes(32))
+NOTARY = Signer(bytes(32))
 
 
 def witnessed(*readings, stamp=STAMP):
     """One reading a second. None is a failed one, and a number is a pause."""
-    witness, at_us = Witness(Command([], [], ["p"], 1), 2 * S, "hit"), 0
+    observer, at_us = CacheObserver(Command([], [], ["p"], 1), 2 * S, "hit"), 0
     decisions = {"e": Decision(stamp, Choice(Arm.TREATMENT, {"p": "lfu"}), Choice(Arm.CONTROL, {"p": "lru"}))}
     for reading in readings:
         at_us += S * (reading if isinstance(reading, int) else 1)
         if reading is None:
-            witness.interrupt()
+            observer.interrupt()
         elif isinstance(reading, Reading):
-            witness.see(Look(reading, at_us, at_us + 10, decisions))
-    return witness.take()
+            observer.see(Look(reading, at_us, at_us + 10, decisions))
+    return observer.take()
 
 
 GOOD = Reading({"p": "lfu"})
@@ -80,9 +80,11 @@ def test_lookups_start_from_zero_after_a_reset_even_if_they_have_passed_the_old_
 
 def test_lookups_over_a_restart_are_unconfirmed_and_a_flood_is_declared():
     flood = counted(7 + MAX_WAITING_LOOKUPS, 3, instance="new")
-    testimony = witnessed(counted(5, 1), counted(7, 3, instance="new"), flood)
-    assert [(rows.stamps[0].status, len(rows.times_us)) for rows in testimony.rows] == [(Status.APPLYING, 10)]
-    assert [dropped.count for dropped in testimony.dropped] == [MAX_WAITING_LOOKUPS]
+    observations = witnessed(counted(5, 1), counted(7, 3, instance="new"), flood)
+    assert [(rows.stamps[0].status, len(rows.times_us)) for rows in observations.rows] == [
+        (Status.APPLYING, 10)
+    ]
+    assert [dropped.count for dropped in observations.dropped] == [MAX_WAITING_LOOKUPS]
 
 
 @pytest.mark.parametrize(
@@ -113,8 +115,8 @@ def sort(*measurements):
     return found
 
 
-def ticket(age_s=1, stamp=STAMP, notary=NOTARY):
-    return notary.sign(Ticket((stamp,), NOW + (7 - age_s) * S))
+def ticket(age_s=1, stamp=STAMP, signer=NOTARY):
+    return signer.sign(SignedStamps((stamp,), NOW + (7 - age_s) * S))
 
 
 @pytest.mark.parametrize(
@@ -126,7 +128,7 @@ def ticket(age_s=1, stamp=STAMP, notary=NOTARY):
         ([ticket(), None], (MIXED,)),
         (ticket(age_s=61), (MIXED,)),
         (ticket(age_s=-2), (MIXED,)),
-        *[(text, ()) for text in (None, [], "", "treatment", "é", ticket(notary=Notary(b"k" * 32)))],
+        *[(text, ()) for text in (None, [], "", "treatment", "é", ticket(signer=Signer(b"k" * 32)))],
     ],
 )
 def test_only_a_fresh_ticket_of_ours_confirms(stamp, stamps):

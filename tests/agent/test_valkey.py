@@ -12,12 +12,12 @@ import psutil
 import pytest
 
 import switchback
-from switchback.agent.actuator import ActuatorError
-from switchback.agent.debt import Debt
-from switchback.agent.home import Home
-from switchback.agent.targets import ValkeyTarget
-from switchback.agent.valkey import DEFAULT_PARAMETERS, Valkey
-from switchback.agent.watchdog import Duty, Orders, Watchdog
+from switchback.agent.cache.actuator import ActuatorError
+from switchback.agent.cache.debt import Debt
+from switchback.agent.cache.targets import ValkeyTarget
+from switchback.agent.cache.valkey import DEFAULT_PARAMETERS, Valkey
+from switchback.agent.cache.watchdog import Duty, Orders, Watchdog
+from switchback.agent.state_dir import StateDir
 from tests.agent.rig import LFU, LRU, Agent
 from tests.waiting import until
 
@@ -39,7 +39,7 @@ def test_control_returns_however_the_agent_ends(rig, cache, number):
 
 
 def test_a_lock_that_outlives_its_agent_is_not_taken_for_a_new_agents(rig, cache):
-    home = Home(rig.folder)
+    home = StateDir(rig.folder)
     home.owe(debt := Debt().adding({"policy": LRU}, [{"policy": LFU}]))
     cache.client.config_set("maxmemory-policy", LFU)
     target = ValkeyTarget(cache.url, None, DEFAULT_PARAMETERS, 3)

@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import redis
 
-from switchback.agent.actuator import ActuatorError
-from switchback.agent.valkey import DEFAULT_PARAMETERS, Valkey
+from switchback.agent.cache.actuator import ActuatorError
+from switchback.agent.cache.valkey import DEFAULT_PARAMETERS, Valkey
 from switchback.deploy.certificates import issue, new_authority
 from switchback.errors import InputError
 from tests.agent.rig import LFU, LRU, free_port, program

@@ -5,7 +5,7 @@ import pytest
 
 from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.admin import EtcdAdmin
-from switchback.deploy.etcd.maintenance import Upkeep, differs
+from switchback.deploy.etcd.maintenance import EtcdMaintenance, differs
 from switchback.deploy.etcd.program import ETCD_VARIABLE, find_etcd
 from switchback.deploy.install import Install
 from switchback.errors import InputError, UnavailableError
@@ -31,7 +31,7 @@ async def tend(install: Install) -> None:
     members = install.manifest().members
     async with HttpClient(install.bundle("s1").tls()) as http:
         for member in members:
-            await Upkeep(EtcdAdmin(http), member, members, QUOTA_BYTES).step()
+            await EtcdMaintenance(EtcdAdmin(http), member, members, QUOTA_BYTES).step()
 
 
 def sizes(install: Install) -> list[int]:
@@ -72,7 +72,7 @@ async def test_a_member_that_lags_is_not_defragmented() -> None:
     admin.status.return_value = {"leader": 1, "header": {"member_id": 1}, "dbSize": 1 << 30, "dbSizeInUse": 1}
     admin.barrier.side_effect = UnavailableError("it has not applied the entry")
     with pytest.raises(UnavailableError):
-        await Upkeep(admin, me, [me]).step()
+        await EtcdMaintenance(admin, me, [me]).step()
     admin.call.assert_not_called()
 
 

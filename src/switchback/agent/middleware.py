@@ -6,8 +6,8 @@ The measurement ends with the response. The app and the server see each other as
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, MutableMapping, Sized
 from typing import Any, Generic, TypeVar
 
-from switchback.agent.baggage import StampCarrier
-from switchback.agent.visit import Visit, current, open_visit, running
+from switchback.node.integrations.baggage import StampCarrier
+from switchback.node.integrations.visit import Visit, current, open_visit, running
 from switchback.node.sdk import Node
 
 __all__ = ["AsgiMiddleware", "Visit", "WsgiMiddleware", "current", "running"]

@@ -8,9 +8,9 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from switchback.agent.answers import Failure, answer
+from switchback.agent.cache.observer import CacheObserver
+from switchback.agent.http_errors import Failure, answer
 from switchback.agent.stream import AgentStream
-from switchback.agent.witness import Witness
 from switchback.clock import SECOND_US
 from switchback.service.exposition import EXPOSITION, Scrape
 from switchback.service.http import Health
@@ -30,10 +30,10 @@ class AgentState(msgspec.Struct, kw_only=True):
 
 
 class Monitor:
-    def __init__(self, stream: AgentStream, witness: Witness | None) -> None:
+    def __init__(self, stream: AgentStream, observer: CacheObserver | None) -> None:
         self.statuses = Counter({200: 0, 202: 0, 503: 0})
         self._stream = stream
-        self._witness = witness
+        self._observer = observer
 
     def beside(self, others: list[web.RouteDef]) -> list[web.RouteDef]:
         """Those routes and its own, with a description of them all."""
@@ -72,7 +72,7 @@ class Monitor:
 
     def _state(self) -> AgentState:
         link, spool = self._stream.link, self._stream.spool
-        confirmed = self._witness.confirmed if self._witness else {}
+        confirmed = self._observer.confirmed if self._observer else {}
         return AgentState(
             ready=self._stream.ready,
             connected=link.connected,
@@ -106,13 +106,13 @@ class Monitor:
 
     def _confirmations(self, now_us: int) -> dict[str, bool]:
         """By experiment, of those that drive the cache now."""
-        if (witness := self._witness) is None:
+        if (observer := self._observer) is None:
             return {}
         return {
-            grant.name: grant.name in witness.confirmed
+            grant.name: grant.name in observer.confirmed
             for grant in self._stream.knowledge.experiments
             for run in grant.runs
             if not grant.halted
-            and (grant.name, run.version) not in witness.unaffected
+            and (grant.name, run.version) not in observer.unaffected
             and 0 <= (now_us - grant.start_us) // grant.block_us - run.first_block < len(run.arms)
         }

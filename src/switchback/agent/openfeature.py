@@ -18,8 +18,8 @@ from openfeature.flag_evaluation import FlagResolutionDetails, Reason
 from openfeature.provider import AbstractProvider, Metadata
 from openfeature.track import TrackingEventDetails
 
-from switchback.agent.flags import find_flag
-from switchback.agent.visit import open_visit
+from switchback.node.integrations.flags import find_flag
+from switchback.node.integrations.visit import open_visit
 from switchback.node.request import Request
 from switchback.node.sdk import Node
 

@@ -7,10 +7,10 @@ from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
-from switchback.agent.measurements import Table, to_rows
-from switchback.agent.receipts import Outcome, Receipts
+from switchback.agent.apps.measurements import Table, to_rows
+from switchback.agent.apps.receipts import Outcome, Receipts
+from switchback.agent.cache.observer import CacheObserver, Observations
 from switchback.agent.stream import AgentStream
-from switchback.agent.witness import Testimony, Witness
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.wire.limits import BATCH_INTERVAL_US
@@ -31,11 +31,11 @@ class _Call(NamedTuple):
 
 class Shipper:
     def __init__(
-        self, stream: AgentStream, spool_path: Path, witness: Witness | None, receipts: Receipts | None
+        self, stream: AgentStream, spool_path: Path, observer: CacheObserver | None, receipts: Receipts | None
     ) -> None:
         self._stream = stream
         self._spool_path = spool_path
-        self._witness = witness
+        self._observer = observer
         self._receipts = receipts
         self._calls: list[_Call] = []
         self._waiting_bytes = 0
@@ -80,10 +80,10 @@ class Shipper:
                     for shape, rows in call.table.items():
                         merged[shape] += rows
             watermark_us = now.low_us - (RECORD_WINDOW_US if self._receipts and not last else 0)
-            if self._witness and not last:
-                watermark_us = min(watermark_us, self._witness.settled_us)
+            if self._observer and not last:
+                watermark_us = min(watermark_us, self._observer.settled_us)
             spool.cut_rows(
-                to_rows(merged), self._witness.take() if self._witness else Testimony(), watermark_us
+                to_rows(merged), self._observer.take() if self._observer else Observations(), watermark_us
             )
             if self._receipts and outcomes:
                 self._receipts.settle()

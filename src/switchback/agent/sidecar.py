@@ -14,20 +14,20 @@ from typing import NamedTuple
 
 from aiohttp import web
 
-from switchback.agent.answers import application
-from switchback.agent.container import leave_first_process
-from switchback.agent.home import Home
-from switchback.agent.http import Port
-from switchback.agent.keeper import Keeper
+from switchback.agent.apps.port import Port
+from switchback.agent.apps.receipts import Receipts
+from switchback.agent.apps.signed_stamps import Signer
+from switchback.agent.cache.container import leave_first_process
+from switchback.agent.cache.notice import CacheName
+from switchback.agent.cache.observer import CacheObserver
+from switchback.agent.cache.reconciler import Reconciler
+from switchback.agent.cache.targets import Target
+from switchback.agent.cache.watchdog import Duty, Orders, Watchdog
+from switchback.agent.http_errors import application
 from switchback.agent.monitor import Monitor
-from switchback.agent.notice import CacheName
-from switchback.agent.receipts import Receipts
 from switchback.agent.shipper import Shipper
+from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream, open_stream, surroundings_of
-from switchback.agent.targets import Target
-from switchback.agent.tickets import Notary
-from switchback.agent.watchdog import Duty, Orders, Watchdog
-from switchback.agent.witness import Witness
 from switchback.clock import SECOND_US
 from switchback.config import ClientConfig
 from switchback.errors import InputError, UnavailableError
@@ -69,17 +69,17 @@ def run(options: Options) -> None:
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard, max(soft, 4 * MAX_CONNECTIONS)), hard))
     nursery = nursery_path(options.state_dir, options.config.authority, options.cluster)
-    home = Home(nursery / f"agent-{hashlib.sha256(options.name.encode()).hexdigest()[:16]}")
+    state_dir = StateDir(nursery / f"agent-{hashlib.sha256(options.name.encode()).hexdigest()[:16]}")
     silence_s, target, watchdog = 2 * options.max_gap_us / SECOND_US, options.target, None
     try:
         while True:
-            with _locked(home, options):
+            with _locked(state_dir, options):
                 # First, since the last agent's watchdog leaves once we have the lock, and the rest can fail.
                 if target and not watchdog:
                     cache = CacheName(options.config, options.cluster, options.name)
-                    orders = Orders(os.getpid(), str(home.path), target, silence_s, cache)
-                    watchdog = Watchdog(orders, Duty(home.owed()), inherited)
-                if not asyncio.run(_serve(options, home, watchdog)):
+                    orders = Orders(os.getpid(), str(state_dir.path), target, silence_s, cache)
+                    watchdog = Watchdog(orders, Duty(state_dir.owed()), inherited)
+                if not asyncio.run(_serve(options, state_dir, watchdog)):
                     return
     finally:
         if watchdog and watchdog.duty.debt:
@@ -87,11 +87,11 @@ def run(options: Options) -> None:
 
 
 @contextlib.contextmanager
-def _locked(home: Home, options: Options) -> Iterator[None]:
+def _locked(state_dir: StateDir, options: Options) -> Iterator[None]:
     with contextlib.ExitStack() as holding:
         try:
             patience_s = 2 * options.target.timeout_s if options.target else 1.0
-            held = holding.enter_context(home.lock(patience_s))
+            held = holding.enter_context(state_dir.lock(patience_s))
         except OSError as error:
             raise InputError(
                 f"The agent cannot keep its state: {error}. Give another --state-dir."
@@ -104,25 +104,30 @@ def _locked(home: Home, options: Options) -> Iterator[None]:
         yield
 
 
-async def _serve(options: Options, home: Home, watchdog: Watchdog | None) -> bool:
+async def _serve(options: Options, state_dir: StateDir, watchdog: Watchdog | None) -> bool:
     """True if it must start again, because its folder was deleted."""
     stopped = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stopped.set)
     surroundings, target = surroundings_of(options.config, options.cluster), options.target
-    receipts = Receipts(home.path / "receipts.sqlite", boot_id()) if options.listen else None
-    nursery, stream_id = home.path / "spools", os.urandom(16).hex()
+    receipts = Receipts(state_dir.path / "receipts.sqlite", boot_id()) if options.listen else None
+    nursery, stream_id = state_dir.path / "spools", os.urandom(16).hex()
     folder = new_folder(nursery, stream_id)
     if not isinstance(folder, DiskFolder):
         raise InputError(f"The agent cannot write in {nursery}. Make room, or give another --state-dir.")
     stream = open_stream(surroundings, folder, stream_id, options.name, "agent" if target else "app")
-    keeper = witness = None
+    reconciler = observer = None
     if target and watchdog:
         actuator = target.open()
-        witness = Witness(actuator, options.max_gap_us, options.hit_metric)
-        keeper = Keeper(actuator, witness, stream, home, watchdog, options.poll_us, surroundings.clock)
-    shipper = Shipper(stream, folder.path, witness, receipts)
-    port, monitor = Port(stream, shipper, Notary(home.key()), surroundings.clock), Monitor(stream, witness)
+        observer = CacheObserver(actuator, options.max_gap_us, options.hit_metric)
+        reconciler = Reconciler(
+            actuator, observer, stream, state_dir, watchdog, options.poll_us, surroundings.clock
+        )
+    shipper = Shipper(stream, folder.path, observer, receipts)
+    port, monitor = (
+        Port(stream, shipper, Signer(state_dir.key()), surroundings.clock),
+        Monitor(stream, observer),
+    )
     sites = (
         (options.listen, port.routes(), "--listen", "Listening on http://%s for apps."),
         (options.monitor, list[web.RouteDef](), "--monitor", "Serving http://%s for health and metrics."),
@@ -139,19 +144,19 @@ async def _serve(options: Options, home: Home, watchdog: Watchdog | None) -> boo
         except InputError:
             folder.destroy()
             raise
-        log.info("Agent %s of %s keeps its state in %s.", options.name, options.cluster, home.path)
+        log.info("Agent %s of %s keeps its state in %s.", options.name, options.cluster, state_dir.path)
         async with asyncio.TaskGroup() as tasks:
             sending = tasks.create_task(stream.link.run())
             shipping = tasks.create_task(shipper.run())
-            keeping = tasks.create_task(keeper.run()) if keeper else None
+            keeping = tasks.create_task(reconciler.run()) if reconciler else None
             chores = (
                 tasks.create_task(adopt_orphans(nursery, surroundings)),
                 tasks.create_task(_watch(stream)),
                 tasks.create_task(HaltFile(options.state_dir).watch(stream.on_halt_file)),
             )
-            fault = await _until_stopped(stopped, home)
-            if keeper and keeping and watchdog:
-                keeper.stop()
+            fault = await _until_stopped(stopped, state_dir)
+            if reconciler and keeping and watchdog:
+                reconciler.stop()
                 await keeping
                 tasks.create_task(_beat_until_done(watchdog, sending))
             await listening.aclose()
@@ -168,12 +173,12 @@ async def _serve(options: Options, home: Home, watchdog: Watchdog | None) -> boo
     return not stopped.is_set()
 
 
-async def _until_stopped(stopped: asyncio.Event, home: Home) -> OSError | None:
+async def _until_stopped(stopped: asyncio.Event, state_dir: StateDir) -> OSError | None:
     """Or until its folder is gone, or it can open nothing and so could call no server to hear of a halt."""
     while not stopped.is_set():
         try:
-            if home.was_deleted():
-                log.warning("%s was deleted, so the agent is starting again.", home.path)
+            if state_dir.was_deleted():
+                log.warning("%s was deleted, so the agent is starting again.", state_dir.path)
                 break
         except OSError as error:
             return error

@@ -9,7 +9,7 @@ from typing import Literal
 
 import msgspec
 
-from switchback.agent.witness import Testimony
+from switchback.agent.cache.observer import Observations
 from switchback.clock import Fix, Interval, SystemClock
 from switchback.config import ClientConfig
 from switchback.errors import InputError
@@ -39,18 +39,20 @@ class AgentSpool(Spool):
     def has_room(self) -> bool:
         return self.backlog.room_bytes >= ROOM_NEEDED_BYTES
 
-    def cut_rows(self, rows: Sequence[Rows], testimony: Testimony, watermark_us: int) -> None:
-        """All in one record of the log. The last batch has the testimony, and moves the watermark."""
+    def cut_rows(self, rows: Sequence[Rows], observations: Observations, watermark_us: int) -> None:
+        """All in one record of the log. The last batch has the observations, and moves the watermark."""
         stream, progress = self.origin.stream, self.progress
         held_us = progress.watermark_us or 0
-        *parts, last = list(split([*rows, *testimony.rows], BATCH_BYTES)) or [[]]
+        *parts, last = list(split([*rows, *observations.rows], BATCH_BYTES)) or [[]]
         batches = []
         for part in parts:
             batches.append(self._batch(part, encode_batch(stream, progress.next_seq, held_us, part), held_us))
         watermark_us = max(held_us, watermark_us)
-        batch = decode_batch(encode_batch(stream, progress.next_seq, watermark_us, last, testimony.dropped))
-        data = msgspec.msgpack.encode(msgspec.structs.replace(batch, cache=testimony.report))
-        if testimony.report and (state := testimony.report.state) and state.debt != self.debt:
+        batch = decode_batch(
+            encode_batch(stream, progress.next_seq, watermark_us, last, observations.dropped)
+        )
+        data = msgspec.msgpack.encode(msgspec.structs.replace(batch, cache=observations.report))
+        if observations.report and (state := observations.report.state) and state.debt != self.debt:
             self.debt, self.debt_seq = state.debt, progress.next_seq
         self.log([*batches, self._batch(last, data, watermark_us)])
 

@@ -12,9 +12,9 @@ from pathlib import Path
 import click
 
 from switchback.agent import sidecar
-from switchback.agent.notice import CacheName, send_notice
-from switchback.agent.targets import CommandTarget, Target, ValkeyTarget
-from switchback.agent.valkey import DEFAULT_PARAMETERS
+from switchback.agent.cache.notice import CacheName, send_notice
+from switchback.agent.cache.targets import CommandTarget, Target, ValkeyTarget
+from switchback.agent.cache.valkey import DEFAULT_PARAMETERS
 from switchback.cli.output import say
 from switchback.clock import SECOND_US
 from switchback.config import load_config

@@ -22,7 +22,7 @@ from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.claims import claim
 from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.deploy.etcd.guard import POLL_S, SETTLED_S, Guard
-from switchback.deploy.etcd.maintenance import Upkeep
+from switchback.deploy.etcd.maintenance import EtcdMaintenance
 from switchback.deploy.etcd.vacancy import Vacancies
 from switchback.deploy.ports import check_free
 from switchback.deploy.state import State
@@ -59,7 +59,7 @@ class Launcher:
             if self._me.etcd:
                 self._guard = Guard(self._bundle, self._data / "etcd", self._bind, http)
                 self._vacancies = Vacancies(http, self._me, self._members)
-                upkeep = Upkeep(EtcdAdmin(http), self._me, self._members)
+                upkeep = EtcdMaintenance(EtcdAdmin(http), self._me, self._members)
                 duties += [self._guard.run, upkeep.run, self._vacancies.run]
             runner = await self._listen()
             try:

@@ -20,7 +20,7 @@ SLOW_CALL_S = 120.0
 log = logging.getLogger(__name__)
 
 
-class Upkeep:
+class EtcdMaintenance:
     def __init__(
         self, admin: EtcdAdmin, me: Server, members: Sequence[Server], quota_bytes: int = QUOTA_BYTES
     ) -> None:

@@ -1,4 +1,4 @@
-"""The agent's loop: read the cache, tell the witness, and set whatever differs from what is due.
+"""The agent's loop: read the cache, tell the observer, and set whatever differs from what is due.
 
 It drives an experiment's settings only if it finds them on control. Before it applies any other value, the
 watchdog, the disk and the ledger all know what it owes. So whoever comes next, the watchdog or a new agent on
@@ -15,12 +15,12 @@ from typing import get_args
 
 import msgspec
 
-from switchback.agent.actuator import Actuator, ActuatorError, CacheDownError, Reading, driven
-from switchback.agent.debt import Debt
-from switchback.agent.home import Home
+from switchback.agent.cache.actuator import Actuator, ActuatorError, CacheDownError, Reading, driven
+from switchback.agent.cache.debt import Debt
+from switchback.agent.cache.observer import CacheObserver, Look, asked
+from switchback.agent.cache.watchdog import Duty, Watchdog
+from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
-from switchback.agent.watchdog import Duty, Watchdog
-from switchback.agent.witness import Look, Witness, asked
 from switchback.clock import SECOND_US, Clock
 from switchback.node.stamper import Decision, Settings, due
 from switchback.wire.limits import MAX_GROUPS
@@ -41,21 +41,21 @@ _LAST_STEPS = 4
 log = logging.getLogger("switchback")
 
 
-class Keeper:
+class Reconciler:
     def __init__(
         self,
         actuator: Actuator,
-        witness: Witness,
+        observer: CacheObserver,
         stream: AgentStream,
-        home: Home,
+        state_dir: StateDir,
         watchdog: Watchdog,
         poll_us: int,
         clock: Clock,
     ) -> None:
         self._actuator = actuator
-        self._witness = witness
+        self._observer = observer
         self._stream = stream
-        self._home = home
+        self._state_dir = state_dir
         self._watchdog = watchdog
         self._poll_us = poll_us
         self._clock = clock
@@ -86,9 +86,9 @@ class Keeper:
         for _ in range(_LAST_STEPS):
             self._retry_us.clear()
             await self._step()
-            if not self._debt or self._witness.unreadable:
+            if not self._debt or self._observer.unreadable:
                 break
-        self._witness.retire_if_down()
+        self._observer.retire_if_down()
         self._beat()
 
     async def _step(self) -> int:
@@ -112,13 +112,13 @@ class Keeper:
         bounds_us = fix and (fix.at(began_us).low_us, fix.at(ended_us).high_us)
         if isinstance(reading, ActuatorError):
             if bounds_us:
-                self._witness.miss(*bounds_us, down=isinstance(reading, CacheDownError))
+                self._observer.miss(*bounds_us, down=isinstance(reading, CacheDownError))
             self._note_unreadable(reading, wanted)
         else:
-            if self._witness.unreadable:
+            if self._observer.unreadable:
                 log.info("The cache can be read again.")
             if bounds_us:
-                self._witness.see(Look(reading, *bounds_us, decisions))
+                self._observer.see(Look(reading, *bounds_us, decisions))
             self._notice(reading)
             if await self._correct(reading, wanted):
                 until_us = ended_us
@@ -143,7 +143,7 @@ class Keeper:
             texts = {trouble: text for text, trouble in self._troubles.items()}
             worst = next((trouble for trouble in get_args(Trouble) if trouble in texts), None)
             detail, debt = texts[worst][:MAX_DETAIL_CHARACTERS] if worst else "", self._debt.encode()
-            self._witness.state = CacheState(now.low_us, worst, detail, debt)
+            self._observer.state = CacheState(now.low_us, worst, detail, debt)
             if debt != self._stream.spool.debt:
                 self._stream.cut_wanted.set()
 
@@ -154,7 +154,7 @@ class Keeper:
             for run in grant.runs
             if not any(driven(self._actuator, settings) for settings in run.settings)
         ]
-        self._witness.unaffected = tuple(unaffected[:MAX_GROUPS])
+        self._observer.unaffected = tuple(unaffected[:MAX_GROUPS])
         known = ", ".join(self._actuator.settings)
         for name, _ in unaffected:
             text = f"{name} sets nothing that this agent drives ({known}). If it should, add --setting."
@@ -163,11 +163,11 @@ class Keeper:
     def _note_unreadable(self, error: ActuatorError, decisions: Mapping[str, Decision]) -> None:
         driving = {name for decision in decisions.values() for name in self._driven_values(decision)}
         owed = self._debt.control.keys() - driving
-        if owed and (self._debt.saved or not self._witness.down):
+        if owed and (self._debt.saved or not self._observer.down):
             self._troubles[f"Cannot read the cache, and so cannot restore control: {error}"] = (
                 "left_on_treatment"
             )
-        elif self._witness.idle:
+        elif self._observer.idle:
             self._troubles[f"The cache is not running, so it excludes nothing: {error}"] = "down"
         else:
             self._troubles[f"Cannot read the cache, so its cluster is excluded: {error}"] = "unconfirmed"
@@ -227,7 +227,7 @@ class Keeper:
         for name, values in wanted.items():
             if name not in self._held and self._may_try(name):
                 self._beat()
-                self._witness.interrupt()
+                self._observer.interrupt()
                 self._just_applied = name, values
                 try:
                     await asyncio.to_thread(self._actuator.apply, values)
@@ -294,7 +294,7 @@ class Keeper:
         self._recorded = self._recorded.keeping(self._debt.control)
         if self._debt != self._written:
             try:
-                await asyncio.to_thread(self._home.owe, self._debt)
+                await asyncio.to_thread(self._state_dir.owe, self._debt)
                 self._written = self._debt
             except OSError as error:
                 self._troubles[f"Cannot write down the control to restore: {error.strerror}"] = None

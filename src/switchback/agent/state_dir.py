@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from switchback.agent.debt import Debt
+from switchback.agent.cache.debt import Debt
 from switchback.durable import write_secret
 from switchback.errors import InputError
 from switchback.node.spool.folder import make_private
@@ -17,7 +17,7 @@ from switchback.node.spool.folder import make_private
 _KEY_BYTES = 32
 
 
-class Home:
+class StateDir:
     def __init__(self, path: Path) -> None:
         self.path = path
         self._lock_file: os.stat_result | None = None

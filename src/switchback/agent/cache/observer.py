@@ -15,7 +15,7 @@ from array import array
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from switchback.agent.actuator import Actuator, Lookups, Reading, driven
+from switchback.agent.cache.actuator import Actuator, Lookups, Reading, driven
 from switchback.node.stamper import Decision, Settings
 from switchback.wire.batch import Dropped, Rows
 from switchback.wire.limits import MAX_GROUPS
@@ -37,7 +37,7 @@ class Look(NamedTuple):
     """As of just after the reading."""
 
 
-class Testimony(NamedTuple):
+class Observations(NamedTuple):
     report: CacheReport | None = None
     rows: tuple[Rows, ...] = ()
     dropped: tuple[Dropped, ...] = ()
@@ -52,7 +52,7 @@ def _counts_on(before: Reading, after: Reading) -> bool:
     return (before.instance, before.resets) == (after.instance, after.resets)
 
 
-class Witness:
+class CacheObserver:
     def __init__(self, actuator: Actuator, max_gap_us: int, hit_metric: str | None) -> None:
         self.settled_us = 0
         """It will say nothing more about the time before this."""
@@ -125,7 +125,7 @@ class Witness:
         self.unreadable = self.down = False
         self._tried_us, self.settled_us = look.latest_us, look.earliest_us - 1
 
-    def take(self) -> Testimony:
+    def take(self) -> Observations:
         vouches, idle = tuple(self._vouches.values()), tuple(self._idle_until_us.items())
         report = CacheReport(
             vouches, self.unaffected, self._serving_since_us, self._retired_us, idle, self.state
@@ -134,7 +134,7 @@ class Witness:
         rows = tuple(Rows(stamps, times, {metric: hits}) for stamps, (times, hits) in self._lookups.items())
         dropped = (self._dropped,) if self._dropped else ()
         self._vouches, self._idle_until_us, self._lookups, self._dropped = {}, {}, {}, None
-        return Testimony(report, rows, dropped)
+        return Observations(report, rows, dropped)
 
     def _note_idle(self, last: Look, look: Look) -> None:
         before, after = last.reading, look.reading

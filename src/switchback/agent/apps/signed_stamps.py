@@ -1,6 +1,6 @@
 """Stamps as text that a client can carry but not make.
 
-A ticket holds the stamps and the time at which they were handed out, under the agent's keyed hash. One that
+The text holds the stamps and the time at which they were handed out, under the agent's keyed hash. One that
 was cut short, edited, made up or issued by another agent therefore confirms nothing.
 """
 
@@ -20,20 +20,20 @@ _TIME_BYTES = 7
 _decode_stamps = lru_cache(maxsize=256)(msgspec.msgpack.Decoder(tuple[Stamp, ...]).decode)
 
 
-class Ticket(NamedTuple):
+class SignedStamps(NamedTuple):
     stamps: tuple[Stamp, ...]
     issued_us: int
 
 
-class Notary:
+class Signer:
     def __init__(self, key: bytes) -> None:
         self._key = key
 
-    def sign(self, ticket: Ticket) -> str:
-        body = _FORMAT + ticket.issued_us.to_bytes(_TIME_BYTES) + msgspec.msgpack.encode(ticket.stamps)
+    def sign(self, signed: SignedStamps) -> str:
+        body = _FORMAT + signed.issued_us.to_bytes(_TIME_BYTES) + msgspec.msgpack.encode(signed.stamps)
         return base64.urlsafe_b64encode(body + self._tag(body)).decode()
 
-    def check(self, text: str) -> Ticket | None:
+    def check(self, text: str) -> SignedStamps | None:
         try:
             data = base64.urlsafe_b64decode(text)
         except ValueError:
@@ -41,7 +41,9 @@ class Notary:
         body, tag = data[:-_TAG_BYTES], data[-_TAG_BYTES:]
         if not (body.startswith(_FORMAT) and hmac.compare_digest(tag, self._tag(body))):
             return None
-        return Ticket(_decode_stamps(body[1 + _TIME_BYTES :]), int.from_bytes(body[1 : 1 + _TIME_BYTES]))
+        return SignedStamps(
+            _decode_stamps(body[1 + _TIME_BYTES :]), int.from_bytes(body[1 : 1 + _TIME_BYTES])
+        )
 
     def _tag(self, body: bytes) -> bytes:
         return blake3(body, key=self._key).digest(_TAG_BYTES)

@@ -13,7 +13,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import replace
 
-from switchback.agent.actuator import Actuator, Reading, driven
+from switchback.agent.cache.actuator import Actuator, Reading, driven
 from switchback.node.stamper import Settings
 
 

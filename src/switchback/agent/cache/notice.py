@@ -7,8 +7,8 @@ import os
 import msgspec
 from msgspec.structs import replace
 
+from switchback.agent.cache.observer import Observations
 from switchback.agent.stream import open_stream, surroundings_of
-from switchback.agent.witness import Testimony
 from switchback.config import ClientConfig
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.node.spool.folder import MemoryFolder
@@ -38,7 +38,7 @@ async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> N
         report = CacheReport(
             retired_us=now.high_us if retire else None, state=replace(state, at_us=now.high_us)
         )
-        stream.spool.cut_rows((), Testimony(report), now.low_us)
+        stream.spool.cut_rows((), Observations(report), now.low_us)
     if not (await stream.close(sending, TIMEOUT_S if now else 0) and now):
         raise UnavailableError(f"No server confirmed it: {stream.link.dialer.problem}. Try again.")
     if not stream.first_state:

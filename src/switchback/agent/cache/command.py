@@ -10,7 +10,7 @@ from collections.abc import Collection, Sequence
 
 import msgspec
 
-from switchback.agent.actuator import ActuatorError, Reading
+from switchback.agent.cache.actuator import ActuatorError, Reading
 from switchback.node.stamper import Settings
 
 MAX_OUTPUT_BYTES = 1 << 20

@@ -9,8 +9,8 @@ import sys
 import time
 from contextvars import ContextVar
 
-from switchback.agent.baggage import StampCarrier, joined
 from switchback.errors import InputError
+from switchback.node.integrations.baggage import StampCarrier, joined
 from switchback.node.request import Request
 from switchback.node.sdk import Node
 from switchback.node.stamper import Settings
@@ -63,7 +63,7 @@ class Visit:
         member = self._carrier.member(self.node.begin().token if self.ended else self._token, self._now_us())
         if "opentelemetry.propagate" not in sys.modules:
             return joined(member, self._baggage)
-        from switchback.agent.telemetry import telemetry_baggage
+        from switchback.node.integrations.telemetry import telemetry_baggage
 
         return joined(member, telemetry_baggage(), self._baggage)
 

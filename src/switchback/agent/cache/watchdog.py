@@ -20,11 +20,11 @@ from pathlib import Path
 
 import msgspec
 
-from switchback.agent.actuator import ActuatorError, CacheDownError, Reading, driven
-from switchback.agent.debt import Debt
-from switchback.agent.home import Home
-from switchback.agent.notice import CacheName, send_notice
-from switchback.agent.targets import Target, ValkeyTarget
+from switchback.agent.cache.actuator import ActuatorError, CacheDownError, Reading, driven
+from switchback.agent.cache.debt import Debt
+from switchback.agent.cache.notice import CacheName, send_notice
+from switchback.agent.cache.targets import Target, ValkeyTarget
+from switchback.agent.state_dir import StateDir
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.service.logs import start_logging
 from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheState
@@ -38,7 +38,7 @@ log = logging.getLogger("switchback")
 
 class Orders(msgspec.Struct, frozen=True):
     agent_pid: int
-    home: str
+    state_dir: str
     target: Target
     silence_s: float
     cache: CacheName | None = None
@@ -98,7 +98,7 @@ class Watchdog:
 class _Restorer:
     def __init__(self, orders: Orders, duty: Duty) -> None:
         self._orders = orders
-        self._home = Home(Path(orders.home))
+        self._state_dir = StateDir(Path(orders.state_dir))
         self._actuator = orders.target.open()
         self._debt = duty.debt
         self._reached = duty.reached
@@ -141,7 +141,7 @@ class _Restorer:
                 if done and watched and not self._down:
                     self._debt = self._debt.keeping(self._debt.control.keys() - self._actuator.settings)
                     with contextlib.suppress(OSError):
-                        self._home.owe(self._debt)
+                        self._state_dir.owe(self._debt)
             if watched and told != (told := (done, self._down, self._debt.saved)):
                 self._tell(done)
             if done and watched:
@@ -171,7 +171,7 @@ class _Restorer:
         """
         with contextlib.ExitStack() as turn:
             try:
-                held = turn.enter_context(self._home.lock(self._orders.silence_s))
+                held = turn.enter_context(self._state_dir.lock(self._orders.silence_s))
             except OSError:
                 held = True
             yield held or os.getppid() == self._orders.agent_pid

@@ -9,7 +9,7 @@ from opentelemetry.context import Context
 from opentelemetry.propagate import get_global_textmap, inject, set_global_textmap
 from opentelemetry.propagators import textmap
 
-from switchback.agent.baggage import HEADER, PREFIX, joined
+from switchback.node.integrations.baggage import HEADER, PREFIX, joined
 
 
 class KeepingPropagator(textmap.TextMapPropagator):

@@ -14,7 +14,7 @@ import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-from switchback.agent.actuator import ActuatorError, CacheDownError, Lookups, Reading
+from switchback.agent.cache.actuator import ActuatorError, CacheDownError, Lookups, Reading
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.node.stamper import Settings

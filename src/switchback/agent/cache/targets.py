@@ -2,8 +2,8 @@
 
 import msgspec
 
-from switchback.agent.command import Command
-from switchback.agent.valkey import Valkey
+from switchback.agent.cache.command import Command
+from switchback.agent.cache.valkey import Valkey
 
 
 class ValkeyTarget(msgspec.Struct, frozen=True, tag=True):

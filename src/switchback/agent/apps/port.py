@@ -7,14 +7,14 @@ import msgspec
 from aiohttp import web
 from blake3 import blake3
 
-from switchback.agent.answers import MAX_BODY_BYTES, answer, failure
-from switchback.agent.flags import find_flag
-from switchback.agent.measurements import RecordCall, Sorted, parse, sort_out
+from switchback.agent.apps.measurements import RecordCall, Sorted, parse, sort_out
+from switchback.agent.apps.signed_stamps import SignedStamps, Signer
+from switchback.agent.http_errors import MAX_BODY_BYTES, answer, failure
 from switchback.agent.shipper import Shipper
 from switchback.agent.stream import AgentStream
-from switchback.agent.tickets import Notary, Ticket
 from switchback.clock import Clock
 from switchback.errors import UnavailableError
+from switchback.node.integrations.flags import find_flag
 from switchback.node.stamper import Knowledge, Settings, due
 from switchback.service.bodies import read_body
 from switchback.service.openapi import Operation, described
@@ -60,17 +60,17 @@ class _Moment:
     def keys(self) -> list[str]:
         return [key for name, own in self.settings.items() for key in (name, *(f"{name}.{s}" for s in own))]
 
-    def answer(self, key: str, ticket: str) -> Flag | None:
+    def answer(self, key: str, signed: str) -> Flag | None:
         if (flag := find_flag(key, self.stamps, self.settings.get)) is None:
             return None
-        return Flag(key, flag.value, flag.variant, flag.reason, flag.metadata | {"stamp": ticket})
+        return Flag(key, flag.value, flag.variant, flag.reason, flag.metadata | {"stamp": signed})
 
 
 class Port:
-    def __init__(self, stream: AgentStream, shipper: Shipper, notary: Notary, clock: Clock) -> None:
+    def __init__(self, stream: AgentStream, shipper: Shipper, signer: Signer, clock: Clock) -> None:
         self._stream = stream
         self._shipper = shipper
-        self._notary = notary
+        self._signer = signer
         self._clock = clock
         self._moment = _Moment(Knowledge(), 0)
 
@@ -111,11 +111,11 @@ class Port:
         if self._moment.knowledge is not knowledge or now_us >= self._moment.until_us:
             self._moment = _Moment(knowledge, now_us)
         moment = self._moment
-        ticket = self._notary.sign(Ticket(moment.stamps, knowledge.fix.at(now_us).middle_us))
+        signed = self._signer.sign(SignedStamps(moment.stamps, knowledge.fix.at(now_us).middle_us))
         if key is None:
-            flags = [flag for each in moment.keys() if (flag := moment.answer(each, ticket))]  # noqa: SIM118
-            return answer(200, Flags(flags, {"stamp": ticket}))
-        if flag := moment.answer(key, ticket):
+            flags = [flag for each in moment.keys() if (flag := moment.answer(each, signed))]  # noqa: SIM118
+            return answer(200, Flags(flags, {"stamp": signed}))
+        if flag := moment.answer(key, signed):
             return answer(200, flag)
         why = f"No current experiment of {self._stream.link.cluster} has this name or setting."
         return failure(404, why, "FLAG_NOT_FOUND", key)
@@ -126,7 +126,7 @@ class Port:
         if (now := self._stream.now()) is None:
             raise UnavailableError("The agent has not reached a Switchback server yet. Try again.")
         found = Sorted()
-        for _ in sort_out(call, self._notary, now.middle_us, self._clock.wall_us(), found):
+        for _ in sort_out(call, self._signer, now.middle_us, self._clock.wall_us(), found):
             await asyncio.sleep(0)
         outcome = await self._shipper.submit(call.id, blake3(body).digest(16), found.table, len(body))
         if outcome == "conflict":

@@ -1,8 +1,8 @@
 """The body of a record call, and its way to rows. No I/O.
 
 A client shares the agent's wall clock, so it says when a request finished by that, and a retry says the
-same. Its ticket says when the request began. If the two are too far apart to be one request, the client
-has kept a ticket for too long, and what it ran is no longer known to be what was due.
+same. Its signed stamps say when the request began. If the two are too far apart to be one request, the client
+has kept its stamps for too long, and what it ran is no longer known to be what was due.
 """
 
 import math
@@ -15,7 +15,7 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
-from switchback.agent.tickets import Notary, Ticket
+from switchback.agent.apps.signed_stamps import SignedStamps, Signer
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.wire import _columns
@@ -48,7 +48,7 @@ class RecordCall(msgspec.Struct, forbid_unknown_fields=True):
 class Sorted(msgspec.Struct):
     table: Table = msgspec.field(default_factory=lambda: defaultdict(list))
     unstamped: int = 0
-    """Had no ticket, or not one of ours."""
+    """Had no stamps, or none that this agent signed."""
     stale: int = 0
 
 
@@ -65,7 +65,7 @@ def parse(body: bytes) -> RecordCall:
         ) from error
 
 
-def sort_out(call: RecordCall, notary: Notary, now_us: int, wall_us: int, into: Sorted) -> Iterator[None]:
+def sort_out(call: RecordCall, signer: Signer, now_us: int, wall_us: int, into: Sorted) -> Iterator[None]:
     """Pauses now and then, since evaluations wait on the same thread, and they are on requests' paths."""
     for index, each in enumerate(call.measurements):
         if index % _ROWS_A_TURN == 0:
@@ -78,13 +78,13 @@ def sort_out(call: RecordCall, notary: Notary, now_us: int, wall_us: int, into: 
             )
         time_us = now_us - age_us
         stamps: tuple[Stamp, ...] = ()
-        ticket = notary.check(each.stamp) if type(each.stamp) is str else _merge(each.stamp or (), notary)
-        if ticket is None:
+        signed = signer.check(each.stamp) if type(each.stamp) is str else _merge(each.stamp or (), signer)
+        if signed is None:
             into.unstamped += 1
-        elif -CLOCK_SLACK_US <= time_us - ticket.issued_us <= LONGEST_REQUEST_US:
-            stamps, time_us = ticket.stamps, max(time_us, ticket.issued_us)
+        elif -CLOCK_SLACK_US <= time_us - signed.issued_us <= LONGEST_REQUEST_US:
+            stamps, time_us = signed.stamps, max(time_us, signed.issued_us)
         else:
-            stamps = mixed_unless((), ticket.stamps)
+            stamps = mixed_unless((), signed.stamps)
             into.stale += 1
         values = [math.nan if value is None else value for value in each.metrics.values()]
         into.table[stamps, tuple(each.metrics)].append((min(time_us, now_us), *values))
@@ -99,12 +99,12 @@ def to_rows(table: Table) -> list[Rows]:
     return groups
 
 
-def _merge(texts: Iterable[str | None], notary: Notary) -> Ticket | None:
+def _merge(texts: Iterable[str | None], signer: Signer) -> SignedStamps | None:
     """A request that evaluated several times is confirmed only where every answer agrees."""
-    tickets = [notary.check(text or "") for text in texts]
-    if (first := min(filter(None, tickets), key=itemgetter(1), default=None)) is None:
+    all_signed = [signer.check(text or "") for text in texts]
+    if (first := min(filter(None, all_signed), key=itemgetter(1), default=None)) is None:
         return None
     stamps = first.stamps
-    for ticket in tickets:
-        stamps = mixed_unless(ticket.stamps if ticket else (), stamps)
-    return Ticket(stamps, first.issued_us)
+    for signed in all_signed:
+        stamps = mixed_unless(signed.stamps if signed else (), stamps)
+    return SignedStamps(stamps, first.issued_us)

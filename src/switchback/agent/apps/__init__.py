@@ -1,0 +1,1 @@
+"""Serving experiments to apps in any language."""
