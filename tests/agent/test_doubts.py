@@ -15,10 +15,10 @@ from switchback.ledger.caches import MAX_CACHES, OTHERS, Caches
 from switchback.ledger.records import Join, Leave, Open, Sealed, Step, Withdraw
 from switchback.ledger.seal import Doubt
 from switchback.log.chain import LogWriter
-from switchback.log.expiry import Expiry
-from switchback.log.retention import RETENTION, Era, Policy
+from switchback.log.retention import RETENTION, Policy, RetentionPeriod
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.grants import Schedule
+from switchback.segments.expiry import Expiry
 from switchback.server.ingest.refolder import Refolder
 from switchback.server.scans.audit import audit
 from switchback.server.scans.events import Chunk
@@ -134,7 +134,7 @@ async def test_a_block_in_doubt_whose_raw_data_has_expired_is_excluded_whole(new
     await owner.settle(20, checkpoint=True)
     assert not owner.seals, "data that is only out of reach is waited for"
     monkeypatch.setattr(Expiry, "covers_any", lambda _, refs: not owner.store.hidden.isdisjoint(refs))
-    policy = Policy(keep_us=S, eras=(Era(1, 1, 1),))
+    policy = Policy(keep_us=S, periods=(RetentionPeriod(1, 1, 1),))
     await owner.meta.transact(put={RETENTION: msgspec.msgpack.encode(policy)})
     await owner.settle(21)
     assert withdrawn(owner.seals[0]) == 40

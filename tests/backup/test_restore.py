@@ -161,7 +161,7 @@ def test_damage_and_interruptions_change_nothing(one_server, other, cli, tmp_pat
         return answer.stderr
 
     whole, manifest = files(folder), folder / "backup.json"
-    raw, kept = (next(folder.glob(f"packs/{shelf}-*")) for shelf in ("raw", "kept"))
+    raw, kept = (next(folder.glob(f"packs/{kind}-*")) for kind in ("raw", "kept"))
     manifest.write_bytes(whole[manifest].replace(b'"revision":', b'"revision":1'))
     assert "digest is wrong" in refusal()
     manifest.write_bytes(whole[manifest].replace(b'"format":1', b'"format":2'))

@@ -82,7 +82,7 @@ def test_a_repeated_backup_equals_a_first_one_and_drops_what_expired(moments, tm
         assert not any(map(expiry_of(moment.snapshot).covers, folder.sizes()))
         steps = asyncio.run(replayed(folder, moment.snapshot))
         assert steps == asyncio.run(replayed(fresh, moment.snapshot)) > 12
-    assert expiry_of(moment.snapshot).before_era > 10
+    assert expiry_of(moment.snapshot).before_period > 10
     assert 0 < repeat.fetched_bytes < first.fetched_bytes / 2
 
 

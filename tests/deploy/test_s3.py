@@ -142,4 +142,4 @@ def test_a_worker_writes_to_the_store_and_retention_deletes_from_it(
         until(lambda: unneeded not in flushed_keys())
         install.kill("s1")
         install.up()
-        assert flushed_keys()  # Every shard was loaded from what retention spared.
+        assert flushed_keys()  # Every shard was loaded from what retention pinned.

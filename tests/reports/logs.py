@@ -49,8 +49,8 @@ class MemoryStore:
         self.hidden = set()
         self.gets = 0
 
-    async def put(self, shelf, segments, era=0):
-        refs = [Ref(shelf, 0, len(segment), blake3(segment).digest()) for segment in segments]
+    async def put(self, kind, segments, period=0):
+        refs = [Ref(kind, 0, len(segment), blake3(segment).digest()) for segment in segments]
         self.segments.update(zip(refs, segments, strict=True))
         return refs
 

@@ -147,8 +147,8 @@ async def test_scans_share_a_few_child_processes(pool, store, a):
 async def test_a_scan_reads_good_copies_itself_and_asks_for_the_rest(pool, store, a, tmp_path, monkeypatch):
     folder, asked = tmp_path / "packs", set()
 
-    async def put(shelf, segments, era=0):
-        refs = [Ref(f"{shelf}-{os.urandom(16).hex()}", 3, len(s), blake3(s).digest()) for s in segments]
+    async def put(kind, segments, period=0):
+        refs = [Ref(f"{kind}-{os.urandom(16).hex()}", 3, len(s), blake3(s).digest()) for s in segments]
         for ref, segment in zip(refs, segments, strict=True):
             (folder / ref.pack).write_bytes(b"abc" + segment)
             store.segments[ref] = segment

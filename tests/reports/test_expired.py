@@ -91,6 +91,6 @@ def test_raw_measurements_expire_and_seals_stay(three_servers, cli, tmp_path):
     flagged = duckdb.sql(f"SELECT block FROM '{tmp_path}/out/sealed/*.parquet' WHERE raw_expired ORDER BY 1")
     assert flagged.fetchall() == [(block,) for block in range(expired["blocks"])]
 
-    run("new", "a", 2, tmp_path / "spool")  # The idle shard was taken over from what was spared.
+    run("new", "a", 2, tmp_path / "spool")  # The idle shard was taken over from what was pinned.
     until(lambda: len(report("blocks", "new")) == 2)
     assert "All 2 seals match" in cli("audit", "new").stdout

@@ -9,7 +9,7 @@ from switchback.backup.reach import leaves
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Step
 from switchback.log import archive, chain
-from switchback.log.expiry import Expiry
+from switchback.segments.expiry import Expiry
 from switchback.server.ingest import limits
 from switchback.wire.messages import Ack, Close, Closed
 from tests.server.clients import CLUSTER, RawClient, started

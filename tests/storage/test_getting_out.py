@@ -6,7 +6,7 @@ import pytest
 
 from switchback.clock import SECOND_US, Interval
 from switchback.log import retention
-from switchback.log.retention import Era, Policy, Retention
+from switchback.log.retention import Policy, Retention, RetentionPeriod
 from tests.server.clients import CLUSTER, RawClient, seals, started
 from tests.storage.test_retention import KEEP_US, keep_house, keeper_of, policy_of, replay, retaining
 from verification.simulation.clocks import true_us
@@ -128,7 +128,7 @@ async def test_a_block_that_waits_for_a_dead_node_holds_back_nothing(monkeypatch
     early_bytes = raw_bytes(owner)
     await asyncio.sleep(80)
     assert len(world.unsealed()) == 2
-    assert policy_of(world).eras[0].began_us > true_us() - 2 * KEEP_US
+    assert policy_of(world).periods[0].began_us > true_us() - 2 * KEEP_US
     assert raw_bytes(owner) < 1.5 * early_bytes
 
     await mark_gone(world, dead.stream)
@@ -154,9 +154,9 @@ async def clocked():
 async def test_a_first_retention_applies_at_once_to_what_is_stored():
     keeper, now, wait = await clocked()
     policy = await wait(HOUR_US, 1000)
-    assert policy.expiry.before_era == 0 and len(policy.eras) <= 256
+    assert policy.expiry.before_period == 0 and len(policy.periods) <= 256
     await keeper.keep_for(48 * HOUR_US)
-    assert (await wait(0, 1)).eras[0].began_us == now[0] - 49 * HOUR_US
+    assert (await wait(0, 1)).periods[0].began_us == now[0] - 49 * HOUR_US
 
 
 @simulated
@@ -166,18 +166,23 @@ async def test_a_clock_that_leaps_ahead_leaves_half_of_a_first_retention():
     await keeper.keep_for(160 * HOUR_US)
     before_us = now[0]
     await wait(1000 * HOUR_US, 1)
-    assert (await wait(0, 20)).eras[0].began_us <= before_us - 70 * HOUR_US
+    assert (await wait(0, 20)).periods[0].began_us <= before_us - 70 * HOUR_US
 
 
 @simulated
 async def test_expiry_goes_on_after_fleet_time_is_set_back():
     keeper, _, wait = await clocked()
     await keeper.keep_for(KEEP_US)
-    stuck = (await wait(720 * HOUR_US, 1)).era
+    stuck = (await wait(720 * HOUR_US, 1)).period
     await wait(-720 * HOUR_US, 1)
-    assert (await wait(SECOND_US, 2 * retention.ERAS_KEPT)).expiry.before_era > stuck
+    assert (await wait(SECOND_US, 2 * retention.PERIODS_KEPT)).expiry.before_period > stuck
 
 
-def test_an_era_whose_date_was_forgotten_stays_while_it_is_needed():
-    eras = (Era(0, 0, 0), Era(2, 2, 2), Era(4, 4, 4), *(Era(n, n, 3) for n in range(5, 40)))
-    assert Policy(keep_us=16, eras=eras).aged(30).expiry.before_era == 2
+def test_an_period_whose_date_was_forgotten_stays_while_it_is_needed():
+    periods = (
+        RetentionPeriod(0, 0, 0),
+        RetentionPeriod(2, 2, 2),
+        RetentionPeriod(4, 4, 4),
+        *(RetentionPeriod(n, n, 3) for n in range(5, 40)),
+    )
+    assert Policy(keep_us=16, periods=periods).aged(30).expiry.before_period == 2

@@ -10,10 +10,10 @@ from switchback.clock import SECOND_US, Interval
 from switchback.errors import UnavailableError
 from switchback.log import retention
 from switchback.log.chain import HEADS, LogWriter, decode_head, read_heads, read_since
-from switchback.log.expiry import Expiry
-from switchback.log.retention import RETENTION, Era, Policy, Retention
+from switchback.log.retention import RETENTION, Policy, Retention, RetentionPeriod
 from switchback.metadata.transaction import checked
 from switchback.segments import pack
+from switchback.segments.expiry import Expiry
 from tests.server.clients import seals, started
 from tests.storage.simulated import Install
 from verification.simulation.clocks import true_us
@@ -103,10 +103,10 @@ async def test_through_crashes_and_pauses_a_shard_keeps_what_it_needs(seed, monk
     await asyncio.sleep(60)
 
     expiry = policy_of(world).expiry
-    assert expiry.before_era > 60 and 0 < len(expiry.spared) <= 3 * (6 + 1)
+    assert expiry.before_period > 60 and 0 < len(expiry.pinned) <= 3 * (6 + 1)
     for machine in machines:
         raw = {name for name in packs_on(machine.disk) if name.startswith("raw")}
-        assert raw == expiry.spared
+        assert raw == expiry.pinned
         health = machine.server.store.health()
         assert (health.short_packs, health.lost_bytes, health.packs) == (0, 0, len(packs_on(machine.disk)))
         await replay(machine, [])
@@ -122,18 +122,20 @@ async def test_a_block_after_a_long_idleness_can_be_replayed_for_the_whole_reten
     assert await world.users.write("create", second)
     await asyncio.sleep((second.start_us + KEEP_US - true_us()) / SECOND_US - 1)
     await replay(world.install.machines["s1"], [second.start_us])
-    assert policy_of(world).expiry.before_era > 20
+    assert policy_of(world).expiry.before_period > 20
 
 
 @simulated
-async def test_a_commit_that_stalls_past_its_era_is_stored_again():
+async def test_a_commit_that_stalls_past_its_period_is_stored_again():
     world = await started(3)
     world.node("a")
     await asyncio.sleep(5)
     owner = world.install.owner("a")
 
     def leap(_):
-        policy = Policy(keep_us=KEEP_US, eras=(Era(0, 0, 0), Era(7, true_us(), None)))
+        policy = Policy(
+            keep_us=KEEP_US, periods=(RetentionPeriod(0, 0, 0), RetentionPeriod(7, true_us(), None))
+        )
         put = {RETENTION: msgspec.msgpack.encode(policy)}
         world.install.metadata.apply(checked(None, put, (), ()))
         writes.append(len(world.install.metadata.writes))
@@ -142,7 +144,7 @@ async def test_a_commit_that_stalls_past_its_era_is_stored_again():
     world.install.traps["commit.drafted"] = leap
     await asyncio.sleep(3)
     later = [w.value for w in world.install.metadata.writes[writes[0] :] if w.key == "shards/a"]
-    assert {pack.era_of(decode_head(value).tail.pack) for value in later} == {7}
+    assert {pack.period_of(decode_head(value).tail.pack) for value in later} == {7}
     assert world.install.owner("a") is owner
 
 
@@ -150,10 +152,10 @@ async def test_a_commit_that_stalls_past_its_era_is_stored_again():
 async def test_a_server_that_was_away_or_rolled_back_brings_nothing_back():
     install = Install("abc")
     old = (await install.put("a"))[0].pack
-    spared = (await install.put("b"))[0].pack
+    pinned = (await install.put("b"))[0].pack
     (kept,), (young,) = await install["a"].put("kept", [b"seal"]), await install["a"].put("raw", [b"new"], 1)
     await asyncio.sleep(20)
-    before, expiry = install.disks["b"].snapshot(), Expiry(1, frozenset([spared]))
+    before, expiry = install.disks["b"].snapshot(), Expiry(1, frozenset([pinned]))
     install.kill("c")
     for name in "ab":
         await install[name].expire(expiry)
@@ -170,7 +172,7 @@ async def test_a_server_that_was_away_or_rolled_back_brings_nothing_back():
             await install[name].expire(expiry)
         await asyncio.sleep(10)
     for name, disk in install.disks.items():
-        assert packs_on(disk) == {spared, kept.pack, young.pack}
+        assert packs_on(disk) == {pinned, kept.pack, young.pack}
         assert install[name].health().stored_bytes == sum(len(disk.cache[p]) for p in packs_on(disk))
     assert install.reports_whole()
 
@@ -184,21 +186,28 @@ async def test_a_clock_that_leaps_ahead_expires_little():
     for _ in range(40):
         now_us += SECOND_US
         await keeper.step()
-    assert len((await keeper.policy()).eras) == retention.ERAS_KEPT + 1
+    assert len((await keeper.policy()).periods) == retention.PERIODS_KEPT + 1
     now_us += 1000 * KEEP_US
     for _ in range(20):
         await keeper.step()
-    assert len((await keeper.policy()).eras) == retention.ALWAYS_YOUNG + 1
+    assert len((await keeper.policy()).periods) == retention.ALWAYS_YOUNG + 1
 
 
-def test_a_long_block_holds_its_era_with_a_bounded_policy():
-    policy = Policy(eras=(Era(0, 0, 0), Era(1, 1, 1), Era(2, 2, 2), Era(3, 3, 3)))
-    for number in range(4, 3000):
-        policy = msgspec.structs.replace(policy, eras=(*policy.eras, Era(number, number, 3))).aged(
-            number - 16
+def test_a_long_block_holds_its_period_with_a_bounded_policy():
+    policy = Policy(
+        periods=(
+            RetentionPeriod(0, 0, 0),
+            RetentionPeriod(1, 1, 1),
+            RetentionPeriod(2, 2, 2),
+            RetentionPeriod(3, 3, 3),
         )
-    assert policy.expiry.before_era == 3 and len(policy.eras) <= 1024
-    assert all(policy.era_at(time_us) <= time_us for time_us in range(3, 3000, 7))
+    )
+    for number in range(4, 3000):
+        policy = msgspec.structs.replace(
+            policy, periods=(*policy.periods, RetentionPeriod(number, number, 3))
+        ).aged(number - 16)
+    assert policy.expiry.before_period == 3 and len(policy.periods) <= 1024
+    assert all(policy.period_at(time_us) <= time_us for time_us in range(3, 3000, 7))
 
 
 @simulated
@@ -217,4 +226,4 @@ async def test_stale_heads_decide_nothing():
     await keeper.keep_for(KEEP_US)
     with pytest.raises(UnavailableError, match="stale"):
         await keeper.step()
-    assert policy_of(world).eras[-1].needs_from is None
+    assert policy_of(world).periods[-1].needs_from is None

@@ -6,9 +6,9 @@ import pytest
 from aiohttp import web
 
 from switchback.errors import InputError, UnavailableError
-from switchback.log.expiry import Expiry
 from switchback.segments import s3
 from switchback.segments.bucket import parse_bucket
+from switchback.segments.expiry import Expiry
 from switchback.segments.s3 import S3Segments, check_bucket
 from tests.storage.mock_s3 import KEYS, MockS3, error
 from tests.storage.waiting import until
@@ -36,9 +36,9 @@ async def check(mock):
     await asyncio.to_thread(check_bucket, mock.bucket, "i")
 
 
-async def test_expiry_pages_through_objects_and_eras(mock, store):
+async def test_expiry_pages_through_objects_and_periods(mock, store):
     mock.objects = {f"i/raw/1/{n:032x}": b"" for n in range(2500)}
-    young = {f"i/raw/{era}/{0:032x}": b"" for era in range(10_000, 11_100)}
+    young = {f"i/raw/{period}/{0:032x}": b"" for period in range(10_000, 11_100)}
     mock.objects |= young | {f"i/raw/9/{0:032x}": b""}
     await store.expire(Expiry(10))
     assert mock.objects == young
@@ -46,7 +46,7 @@ async def test_expiry_pages_through_objects_and_eras(mock, store):
 
 async def test_an_object_that_cannot_be_deleted_is_reported_and_holds_up_no_other(mock, store):
     mock.held = {f"i/raw/1/{0:032x}"}
-    mock.objects = {f"i/raw/{era}/{n:032x}": b"" for n in range(1100) for era in (1, 2)}
+    mock.objects = {f"i/raw/{period}/{n:032x}": b"" for n in range(1100) for period in (1, 2)}
     with pytest.raises(UnavailableError, match=r"cannot delete.*AccessDenied"):
         await store.expire(Expiry(10))
     assert mock.objects.keys() == mock.held

@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.errors import FormatError, InputError, UnavailableError
-from switchback.log.expiry import Expiry
 from switchback.segments import pack, s3
 from switchback.segments.bucket import parse_bucket
+from switchback.segments.expiry import Expiry
 from switchback.segments.s3 import S3Segments, check_bucket, key_of
 from tests.storage.seaweed import SECRET, running
 from tests.storage.servers import Servers
@@ -78,7 +78,7 @@ async def test_every_server_reads_what_one_has_put(world):
 
 async def test_puts_at_once_keep_apart_and_so_do_shelves(world):
     shelves = ["raw", "kept"] * 12
-    puts = [put(world.stores[n % 3], shelf, [b"%d" % n]) for n, shelf in enumerate(shelves)]
+    puts = [put(world.stores[n % 3], kind, [b"%d" % n]) for n, kind in enumerate(shelves)]
     for n, (ref,) in enumerate(await asyncio.gather(*puts)):
         assert ref.pack.startswith(shelves[n]) and await world.stores[0].get(ref) == b"%d" % n
 
@@ -107,10 +107,10 @@ async def test_a_segment_over_the_limit_is_refused(world):
 
 async def test_expiry_takes_old_raw_packs_and_nothing_else(world):
     first, second, _ = world.stores
-    gone = [(await put(first, "raw", [b"old"], era))[0] for era in (0, 1, 2, 9)]
+    gone = [(await put(first, "raw", [b"old"], period))[0] for period in (0, 1, 2, 9)]
     spared, young, seal = [
-        (await put(second, shelf, [b"stays"], era))[0]
-        for shelf, era in [("raw", 2), ("raw", 10), ("kept", 0)]
+        (await put(second, kind, [b"stays"], period))[0]
+        for kind, period in [("raw", 2), ("raw", 10), ("kept", 0)]
     ]
     await asyncio.gather(*(store.expire(Expiry(10, frozenset([spared.pack]))) for store in world.stores))
     for ref in gone:

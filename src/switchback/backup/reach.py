@@ -13,7 +13,7 @@ from switchback.log.chain import (
     retired_volumes,
     state_refs,
 )
-from switchback.log.expiry import Expiry
+from switchback.segments.expiry import Expiry
 from switchback.segments.store import Ref, SegmentStore
 
 

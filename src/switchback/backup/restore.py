@@ -193,7 +193,7 @@ async def _new_epoch(
     for value in under(backup.snapshot, EXPERIMENTS).values():
         with contextlib.suppress(FormatError):  # It was unusable before, and goes in as it is.
             histories.append(decode_history(value))
-    heads, era = heads_of(backup.snapshot), policy_of(backup.snapshot).era
+    heads, period = heads_of(backup.snapshot), policy_of(backup.snapshot).period
     logs: dict[str, tuple[LogWriter, Ledger]] = {}
     for cluster in sorted(
         {*heads, *(c for h in histories for v in h.versions for c in v.experiment.weights)}
@@ -210,7 +210,7 @@ async def _new_epoch(
 
     async def append(log: LogWriter, step: Step, state_before: bytes | None) -> None:
         draft = log.draft(step, [], state_before)
-        raw = await put_whole(partial(target.put, "raw", era=era), draft.raw)
+        raw = await put_whole(partial(target.put, "raw", period=period), draft.raw)
         log.committed(log.next_head(draft, raw, []), 0, now_us)
 
     histories = list(map(ended, histories))

@@ -9,7 +9,7 @@ from switchback.backup.reach import leaves
 from switchback.backup.snapshots import expiry_of, heads_of
 from switchback.errors import FormatError
 from switchback.log.chain import Head
-from switchback.segments.store import Ref, Shelf
+from switchback.segments.store import Ref, SegmentKind
 from switchback.server.backup_views import MAX_REFS, Snapshot
 
 T = TypeVar("T")
@@ -45,7 +45,7 @@ class FolderSegments:
         self._folder = folder
         self._fetch = fetch
 
-    async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
+    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
         raise FormatError("a backup takes no new segments")
 
     async def get(self, ref: Ref) -> bytes:

@@ -1,4 +1,4 @@
-"""A shard's old dedupe marks and late answers, in pages on the kept shelf.
+"""A shard's old dedupe marks and late answers, in pages in kept packs.
 
 Marks form a tree. A page holds the marks that reached it last, and has a child for each next digit of a
 stream's id. A page that overflows hands all of its marks down. So the first mark on the way from the root

@@ -30,7 +30,7 @@ from switchback.ledger.seal import Report
 from switchback.log.parts import get_whole, needs_parts, parts_in
 from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
-from switchback.segments.pack import shelf_of
+from switchback.segments.pack import kind_of
 from switchback.segments.store import Ref, SegmentStore
 from switchback.wire.frames import decode
 
@@ -66,8 +66,8 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def frozen(self) -> bool:
-        """Its last step was taken on full disks. All that a new owner reads is then on the kept shelf."""
-        return self.tail is not None and shelf_of(self.tail.pack) == "kept"
+        """Its last step was taken on full disks. All that a new owner reads is then in kept packs."""
+        return self.tail is not None and kind_of(self.tail.pack) == "kept"
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -229,7 +229,7 @@ async def read_since(
 
 
 class Draft(NamedTuple):
-    """The bytes of one commit, by shelf. Once they are stored, `LogWriter.next_head` leads to them."""
+    """The bytes of one commit, by kind. Once they are stored, `LogWriter.next_head` leads to them."""
 
     raw: list[bytes]
     kept: list[bytes]

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from switchback.errors import FormatError
-from switchback.segments.store import Ref, Shelf
+from switchback.segments.store import Ref, SegmentKind
 from switchback.spans import Span, Spans, union
 
 MAGIC = b"\x89SB\x01"
@@ -32,17 +32,17 @@ NAME_PATTERN = r"\A(?:kept|raw(?:-[1-9][0-9]{0,11})?)-[0-9a-f]{32}\Z"
 _NAME = re.compile(NAME_PATTERN)
 
 
-def new_name(shelf: Shelf, rng: random.Random, era: int = 0) -> str:
-    prefix = f"{shelf}-{era}" if era else shelf
+def new_name(kind: SegmentKind, rng: random.Random, period: int = 0) -> str:
+    prefix = f"{kind}-{period}" if period else kind
     return f"{prefix}-{rng.getrandbits(128):032x}"
 
 
-def era_of(pack: str) -> int:
-    _, *era, _ = pack.split("-")
-    return int(era[0]) if era else 0
+def period_of(pack: str) -> int:
+    _, *period, _ = pack.split("-")
+    return int(period[0]) if period else 0
 
 
-def shelf_of(pack: str) -> Shelf:
+def kind_of(pack: str) -> SegmentKind:
     return "kept" if pack.startswith("kept") else "raw"
 
 

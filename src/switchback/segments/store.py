@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 
-Shelf = Literal["raw", "kept"]
+SegmentKind = Literal["raw", "kept"]
 """Raw measurements and seals never share a pack, so that the first can be deleted without the second."""
 
 
@@ -26,11 +26,11 @@ class Peer(NamedTuple):
 
 
 class SegmentStore(Protocol):
-    async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
+    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
         """Return once all are synced on two servers, or on the only one. Else raise UnavailableError.
 
-        Only raw segments have an era, and those of different eras never share a pack.
-        The kept shelf has room for longer than the raw one. To put nothing asks whether the shelf has room,
+        Only raw segments have a period, and those of different periods never share a pack.
+        Kept segments find room for longer than raw ones. To put nothing asks whether that kind has room,
         and the answer "no" is DiskFullError.
         """
         ...

@@ -12,15 +12,15 @@ import msgspec
 from switchback import spans
 from switchback.errors import UnavailableError
 from switchback.hedge import first_answer
-from switchback.log.expiry import Expiry
 from switchback.segments import pack as packs
+from switchback.segments.expiry import Expiry
 from switchback.segments.replicated.folder import Disk
 from switchback.segments.replicated.inventory import Survey
 from switchback.segments.replicated.local import LocalPacks
 from switchback.segments.replicated.repair import Repair
 from switchback.segments.replicated.transport import Replica, Transport
 from switchback.segments.replicated.writer import COPIES, SLOWEST_BYTES_PER_S, Writer
-from switchback.segments.store import Peer, Ref, Shelf
+from switchback.segments.store import Peer, Ref, SegmentKind
 
 GET_PATIENCE_S = 0.1
 GET_TIMEOUT_S = 4.0
@@ -76,8 +76,8 @@ class DiskSegments:
         self._last_source = ""
         self._slow_until_s = -math.inf
 
-    async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
-        return await self._writer.put(shelf, segments, era)
+    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
+        return await self._writer.put(kind, segments, period)
 
     async def get(self, ref: Ref) -> bytes:
         others = sorted(self._others().values(), key=lambda peer: self._promise(peer, ref), reverse=True)

@@ -15,7 +15,7 @@ from switchback.http_client.pooled import HttpClient
 from switchback.segments.replicated.channel import UPGRADE, Channel, Place
 from switchback.segments.replicated.detached_calls import Errands
 from switchback.segments.replicated.transport import Inventory, Replica
-from switchback.segments.store import Peer, Shelf
+from switchback.segments.store import Peer, SegmentKind
 
 ROOT = "/peer/v1"
 CHANNEL_FROM_BYTES = 128 << 10
@@ -116,8 +116,8 @@ class _Remote:
     async def write(self, pack: str, offset: int, frames: bytes) -> None:
         await self._write(pack, offset, frames)
 
-    async def probe(self, shelf: Shelf) -> None:
-        await self._call("POST", "probe", shelf=shelf)
+    async def probe(self, kind: SegmentKind) -> None:
+        await self._call("POST", "probe", shelf=kind)
 
     async def read(self, pack: str, offset: int, size: int) -> bytes:
         return await self._call("GET", f"packs/{pack}", offset=offset, size=size)

@@ -15,7 +15,7 @@ from typing import Any
 
 from switchback import spans
 from switchback.errors import UnavailableError
-from switchback.log.expiry import Expiry
+from switchback.segments.expiry import Expiry
 from switchback.segments.replicated.local import PACKS_PER_TURN
 from switchback.segments.replicated.transport import NO_COPY, Copy, Replica
 from switchback.segments.replicated.writer import COPIES, affinity

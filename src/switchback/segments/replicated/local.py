@@ -17,12 +17,12 @@ from collections.abc import AsyncIterator, Iterator
 
 from switchback import spans
 from switchback.errors import DiskFullError, UnavailableError
-from switchback.log.expiry import Expiry
 from switchback.segments import pack as packs
+from switchback.segments.expiry import Expiry
 from switchback.segments.replicated import index
 from switchback.segments.replicated.folder import Disk
 from switchback.segments.replicated.transport import NO_COPY, Copy, Inventory
-from switchback.segments.store import Shelf
+from switchback.segments.store import SegmentKind
 from switchback.spans import Spans
 
 MAX_RESERVE_BYTES = 1 << 30
@@ -63,7 +63,7 @@ class LocalPacks:
         self._saved = (0, "")
         self._sequence = 0
         self._reserve_bytes = 0
-        self._claimed_bytes: dict[Shelf, int] = {"raw": 0, "kept": 0}
+        self._claimed_bytes: dict[SegmentKind, int] = {"raw": 0, "kept": 0}
         """The size of the last write, granted or not."""
         self._measured_s = -math.inf
         self._opening = asyncio.Lock()
@@ -106,18 +106,18 @@ class LocalPacks:
         packs.check_headers(pack, offset, frames)
         await self.open()
         with self._watching():
-            await self._claim(packs.shelf_of(pack), len(frames))
+            await self._claim(packs.kind_of(pack), len(frames))
             await self._store(pack, offset, frames)
 
-    async def probe(self, shelf: Shelf) -> None:
+    async def probe(self, kind: SegmentKind) -> None:
         """Only this makes the disk writable again: a write may succeed because it began earlier."""
         await self.open()
         with self._watching():
             await self.measure()
             # The margin keeps a disk that is at its limit from taking and refusing writes by turns.
-            self._require_room(shelf, self._claimed_bytes[shelf] + self._reserve_bytes // 16)
+            self._require_room(kind, self._claimed_bytes[kind] + self._reserve_bytes // 16)
             await self._disk.write(PROBE_FILE, 0, bytes(PROBE_BYTES))
-        self.full, self.failure = self.full and shelf == "kept", ""
+        self.full, self.failure = self.full and kind == "kept", ""
 
     async def read(self, pack: str, offset: int, size: int) -> bytes:
         packs.check_place(pack, offset, size)
@@ -205,15 +205,15 @@ class LocalPacks:
                 await index.save(self._disk, saved)
             self._sequence, self._saved = saved.sequence, state
 
-    async def _claim(self, shelf: Shelf, size: int) -> None:
+    async def _claim(self, kind: SegmentKind, size: int) -> None:
         if asyncio.get_running_loop().time() - self._measured_s > SPACE_AGE_S:
             await self.measure()
-        self._claimed_bytes[shelf] = size
-        self._require_room(shelf, size)
+        self._claimed_bytes[kind] = size
+        self._require_room(kind, size)
         self.free_bytes -= size
 
-    def _require_room(self, shelf: Shelf, size: int) -> None:
-        left_bytes = self._reserve_bytes // (METADATA_SHARE if shelf == "kept" else 1)
+    def _require_room(self, kind: SegmentKind, size: int) -> None:
+        left_bytes = self._reserve_bytes // (METADATA_SHARE if kind == "kept" else 1)
         if self.free_bytes - size < left_bytes:
             raise OSError(errno.ENOSPC, f"the disk is full ({left_bytes >> 20} MiB are kept free)")
 

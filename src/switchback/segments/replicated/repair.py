@@ -80,7 +80,7 @@ class Repair:
         wanted = self._survey.wanted
         sources = [(name, replica) for name, replica in self._live().items() if name != self._local.name]
         until_s = _now_s() + REFILL_PLAN_S
-        # The fewest copies first, and among those the seals, whose shelf sorts first.
+        # The fewest copies first, and among those the seals, whose kind sorts first.
         for pack in sorted(wanted, key=lambda pack: (wanted[pack][0], pack)):
             if not self._local.writable or _now_s() > until_s:
                 return

@@ -5,7 +5,7 @@ from typing import Annotated, Protocol
 import msgspec
 
 from switchback.segments.pack import NAME_PATTERN
-from switchback.segments.store import Peer, Shelf
+from switchback.segments.store import Peer, SegmentKind
 from switchback.spans import Spans
 
 PackName = Annotated[str, msgspec.Meta(pattern=NAME_PATTERN)]
@@ -41,8 +41,8 @@ class Replica(Protocol):
         """Return once the frames are synced."""
         ...
 
-    async def probe(self, shelf: Shelf) -> None:
-        """Return if the disk can sync, and has room for that shelf. If not the latter, DiskFullError."""
+    async def probe(self, kind: SegmentKind) -> None:
+        """Return if the disk can sync, and has room for that kind. If not the latter, DiskFullError."""
         ...
 
     async def read(self, pack: str, offset: int, size: int) -> bytes:

@@ -3,7 +3,7 @@
 Writes to a pack need no order, since every frame has its own place. A server that fails a write, or falls
 too far behind, is left with a hole that repair fills. It is then sent no data until it answers a probe. So
 a dead server costs a put nothing, and when too few servers work, the rest do not fill up with segments that
-nobody will acknowledge. That is judged for each shelf, since a disk may have room for only one.
+nobody will acknowledge. That is judged for each kind, since a disk may have room for only one.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ from blake3 import blake3
 from switchback.errors import DiskFullError, UnavailableError
 from switchback.segments import pack as packs
 from switchback.segments.replicated.transport import Replica
-from switchback.segments.store import Ref, Shelf
+from switchback.segments.store import Ref, SegmentKind
 
 COPIES = 3
 PACK_BYTES = 256 << 20
@@ -40,10 +40,10 @@ def affinity(pack: str, server: str) -> bytes:
 class _Link:
     backlog_bytes: int = 0
     backlog_writes: int = 0
-    failures: dict[Shelf, str] = field(default_factory=dict)
-    full: set[Shelf] = field(default_factory=set)
+    failures: dict[SegmentKind, str] = field(default_factory=dict)
+    full: set[SegmentKind] = field(default_factory=set)
     """Those whose last probe found no room."""
-    probing: set[Shelf] = field(default_factory=set)
+    probing: set[SegmentKind] = field(default_factory=set)
 
     @property
     def behind(self) -> bool:
@@ -58,18 +58,18 @@ class Writer:
         self._live = live
         self._needed = copies_needed
         self._rng = rng
-        self._ends: dict[Shelf, tuple[str, int]] = {}
+        self._ends: dict[SegmentKind, tuple[str, int]] = {}
         self._links: dict[str, _Link] = {}
         self._progress = asyncio.Event()
         self._tasks: dict[asyncio.Task[None], None] = {}
 
-    async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
+    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
         packs.check_sizes(segments)
         if not segments:
-            await self._ready(shelf)
+            await self._ready(kind)
         refs: list[Ref] = []
         for part in _split(segments):
-            refs += await self._put(shelf, part, era)
+            refs += await self._put(kind, part, period)
         return refs
 
     async def close(self, grace_s: float) -> None:
@@ -80,13 +80,13 @@ class Writer:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def _put(self, shelf: Shelf, segments: Sequence[bytes], era: int) -> list[Ref]:
-        ready = await self._ready(shelf)
-        pack, offset = self._ends.get(shelf, ("", PACK_BYTES))
-        if offset >= PACK_BYTES or packs.era_of(pack) != era:
-            pack, offset = packs.new_name(shelf, self._rng, era), 0
+    async def _put(self, kind: SegmentKind, segments: Sequence[bytes], period: int) -> list[Ref]:
+        ready = await self._ready(kind)
+        pack, offset = self._ends.get(kind, ("", PACK_BYTES))
+        if offset >= PACK_BYTES or packs.period_of(pack) != period:
+            pack, offset = packs.new_name(kind, self._rng, period), 0
         frames, refs = packs.encode(pack, offset, segments)
-        self._ends[shelf] = (pack, offset + len(frames))
+        self._ends[kind] = (pack, offset + len(frames))
 
         targets = sorted(ready, key=lambda name: (name != self._name, affinity(pack, name)))[:COPIES]
         failures: asyncio.Queue[str] = asyncio.Queue(COPIES)
@@ -105,23 +105,23 @@ class Writer:
                 synced += 1
         return refs
 
-    async def _ready(self, shelf: Shelf) -> dict[str, Replica]:
+    async def _ready(self, kind: SegmentKind) -> dict[str, Replica]:
         """The servers that can take a write. With too few, wait for probes and backlogs to end."""
         live = self._live()
         links = {name: self._links.setdefault(name, _Link()) for name in live}
         for name, link in links.items():
-            if shelf in link.failures and shelf not in link.probing:
-                link.probing.add(shelf)
-                self._start(self._probe(link, live[name], shelf))
+            if kind in link.failures and kind not in link.probing:
+                link.probing.add(kind)
+                self._start(self._probe(link, live[name], kind))
         deadline = asyncio.get_running_loop().time() + WRITE_TIMEOUT_S
         while True:
-            others = {name: link for name, link in links.items() if shelf in link.failures or link.behind}
+            others = {name: link for name, link in links.items() if kind in link.failures or link.behind}
             if len(links) - len(others) >= self._needed:
                 return {name: live[name] for name in links if name not in others}
-            hopeless = sum(shelf in link.failures and shelf not in link.probing for link in others.values())
+            hopeless = sum(kind in link.failures and kind not in link.probing for link in others.values())
             if len(links) - hopeless < self._needed or asyncio.get_running_loop().time() > deadline:
-                reasons = [link.failures.get(shelf, f"{n} is too far behind") for n, link in others.items()]
-                full = len(links) >= self._needed and all(shelf in link.full for link in others.values())
+                reasons = [link.failures.get(kind, f"{n} is too far behind") for n, link in others.items()]
+                full = len(links) >= self._needed and all(kind in link.full for link in others.values())
                 raise self._too_few(reasons or [f"only {', '.join(live)} is live"], full)
             await self._progress.wait()
 
@@ -142,24 +142,24 @@ class Writer:
             link.backlog_bytes -= len(frames)
             link.backlog_writes -= 1
             if failure:
-                link.failures[packs.shelf_of(pack)] = failure
+                link.failures[packs.kind_of(pack)] = failure
             results.put_nowait(failure)
             self._wake()
 
-    async def _probe(self, link: _Link, replica: Replica, shelf: Shelf) -> None:
+    async def _probe(self, link: _Link, replica: Replica, kind: SegmentKind) -> None:
         full = False
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
-                await replica.probe(shelf)
-            del link.failures[shelf]
+                await replica.probe(kind)
+            del link.failures[kind]
         except TimeoutError:
             pass
         except UnavailableError as error:
-            link.failures[shelf] = str(error) or link.failures[shelf]
+            link.failures[kind] = str(error) or link.failures[kind]
             full = isinstance(error, DiskFullError)
         finally:
-            link.full = link.full | {shelf} if full else link.full - {shelf}
-            link.probing.remove(shelf)
+            link.full = link.full | {kind} if full else link.full - {kind}
+            link.probing.remove(kind)
             self._wake()
 
     def _wake(self) -> None:

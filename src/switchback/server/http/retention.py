@@ -23,7 +23,7 @@ class Setting(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def routes(catalog: Catalog, retention: Retention) -> list[web.RouteDef]:
     def view(policy: Policy) -> RetentionView:
-        oldest = policy.eras[0]
+        oldest = policy.periods[0]
         expired_before_us = oldest.began_us if oldest.number else None
         problem = retention.problem if policy.keep_us else ""
         return RetentionView(policy.keep_us, expired_before_us, problem)

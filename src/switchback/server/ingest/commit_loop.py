@@ -26,7 +26,7 @@ from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata import audit_trail
 from switchback.metadata.coalescer import SEATS
 from switchback.metadata.store import MAX_OPERATIONS, MetaStore
-from switchback.segments.store import Ref, SegmentStore, Shelf
+from switchback.segments.store import Ref, SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest import limits
@@ -165,7 +165,7 @@ class Committer:
                     shard.accept(proposal, self._credit, self._placement.welcome(shard.cluster))
         return backlog or unfinished
 
-    async def _has_room(self, shelf: Shelf) -> bool:
+    async def _has_room(self, shelf: SegmentKind) -> bool:
         with suppress(UnavailableError):
             await self._segments.put(shelf, [])
             return True
@@ -191,7 +191,9 @@ class Committer:
             (p, p.log.next_head(draft, *refs)) for (p, draft), *refs in zip(writes, raw, kept, strict=True)
         ]
 
-    async def _put(self, shelf: Shelf, groups: list[list[bytes]], era: int = 0) -> list[list[Ref]] | None:
+    async def _put(
+        self, shelf: SegmentKind, groups: list[list[bytes]], era: int = 0
+    ) -> list[list[Ref]] | None:
         """None if there is no room."""
 
         async def put(segments: Sequence[bytes]) -> list[Ref]:
@@ -237,7 +239,7 @@ class Committer:
                     elif outcome.revision_of(key) != proposal.log.revision:
                         self._placement.release(proposal.shard)
                 stored_in = era.number
-                era = self._era = _Era(policy_in(outcome).era, outcome.revision_of(RETENTION))
+                era = self._era = _Era(policy_in(outcome).period, outcome.revision_of(RETENTION))
                 if era.number != stored_in and any(proposal.shelf == "raw" for proposal in heads):
                     # No earlier attempt can commit any more.
                     heads = dict(await self._store([(p, p.draft) for p in heads if p.draft], era))

@@ -19,7 +19,7 @@ from switchback.metadata.audit_trail import Act, marking
 from switchback.metadata.store import MetaStore
 from switchback.schedule.experiment import DEFAULT_MISSING_AFTER_US
 from switchback.schedule.plan import BlockPlan
-from switchback.segments.store import SegmentStore, Shelf
+from switchback.segments.store import SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.ingest import limits
 from switchback.server.ingest.archiver import Archiver
@@ -90,7 +90,7 @@ class Proposal:
     """Who made its marks. They are recorded in the transaction that moves the head."""
     unfinished: bool
     """More blocks wait to be opened or sealed."""
-    shelf: Shelf = "raw"
+    shelf: SegmentKind = "raw"
     """For the step and its checkpoint."""
 
 

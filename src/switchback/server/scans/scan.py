@@ -7,8 +7,9 @@ import msgspec
 
 from switchback.ledger.seal import Seal
 from switchback.log.chain import Head, read_reports
-from switchback.log.expiry import Expiry, whole_since_us
+from switchback.log.expiry import whole_since_us
 from switchback.schedule.versions import History
+from switchback.segments.expiry import Expiry
 from switchback.segments.store import SegmentStore
 from switchback.server.scans.events import Expired
 

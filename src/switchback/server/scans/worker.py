@@ -14,7 +14,7 @@ import msgspec
 
 from switchback.errors import FormatError, SwitchbackError, UnavailableError
 from switchback.segments import pack as packs
-from switchback.segments.store import Ref, Shelf
+from switchback.segments.store import Ref, SegmentKind
 from switchback.server.scans.audit import audit
 from switchback.server.scans.events import Failed, Progress
 from switchback.server.scans.export import export
@@ -52,7 +52,7 @@ class _Store:
         self._wanted: list[tuple[Ref, list[Answer]]] = []
         """Each with a place for its answer."""
 
-    async def put(self, shelf: Shelf, segments: Sequence[bytes], era: int = 0) -> list[Ref]:
+    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
         raise UnavailableError("a scan only reads")
 
     async def get(self, ref: Ref) -> bytes:
