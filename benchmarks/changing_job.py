@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from switchback.analysis.report import Results
+from switchback.api.blocks import SealedBlock
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.cli.fleet import read_histories
@@ -24,7 +25,6 @@ from switchback.fleet.report import FleetReport, LostNode, Row, rows
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.supervisor import Fleet, Progress
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.server.results.views import SealedBlock
 
 NAME = "eviction"
 CONTROL = {"policy": "lru", "query_cost": 1.0, "fail_share": 0.0, "crashes_per_hour": 0.0}

@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from switchback.api.backup import Snapshot
 from switchback.backup.snapshots import heads_of
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
@@ -24,7 +25,6 @@ from switchback.clock import SECOND_US
 from switchback.config import TLS_NAME
 from switchback.deploy.install import Install
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.server.backup_views import Snapshot
 from switchback.wire import messages as wire
 from switchback.wire.addresses import host_and_port
 from switchback.wire.batch import Rows, decode_batch, encode_batch

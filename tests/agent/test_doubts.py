@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
+from switchback.api.scans import Chunk
 from switchback.ledger.caches import MAX_CACHES, OTHERS, Caches
 from switchback.ledger.records import Join, Leave, Open, Sealed, Step, Withdraw
 from switchback.ledger.seal import Doubt
@@ -21,7 +22,6 @@ from switchback.schedule.grants import Schedule
 from switchback.segments.expiry import Expiry
 from switchback.server.ingest.refolder import Refolder
 from switchback.server.scans.audit import audit
-from switchback.server.scans.events import Chunk
 from switchback.server.scans.export import export
 from switchback.wire.batch import decode_batch
 from switchback.wire.stamp import Arm

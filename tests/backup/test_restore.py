@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import switchback
+from switchback.api.blocks import Story
 from switchback.backup.folder import BackupFolder
 from switchback.backup.restore import restore
 from switchback.backup.target import Target
@@ -17,7 +18,6 @@ from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.deploy.install import Install
 from switchback.errors import InputError, UnavailableError
-from switchback.server.results.views import Story
 from tests.fleet.test_live import create
 from tests.server.test_workers import until
 

@@ -6,6 +6,7 @@ import contextlib
 import msgspec
 import pytest
 
+from switchback.api.backup import Snapshot
 from switchback.backup.folder import BackupFolder
 from switchback.backup.restore import check
 from switchback.backup.save import save
@@ -15,7 +16,6 @@ from switchback.clock import SECOND_US
 from switchback.errors import FormatError, InputError, UnavailableError
 from switchback.log.chain import read_ledger, read_since
 from switchback.log.expiry import whole_since_us
-from switchback.server.backup_views import Snapshot
 from tests.storage.test_retention import packs_on, retaining
 from verification.simulation.loop import simulated
 

@@ -10,11 +10,11 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
+from switchback.api.scans import Audited, Event
 from switchback.errors import UnavailableError
 from switchback.log.retention import Retention
 from switchback.segments.store import Ref
 from switchback.server.scans.audit import audit
-from switchback.server.scans.events import Audited, Event
 from switchback.server.scans.pool import ScanPool
 from tests.reports.logs import Owner, history, listed
 

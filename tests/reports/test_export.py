@@ -13,13 +13,13 @@ import msgspec
 import pyarrow.parquet as pq
 import pytest
 
+from switchback.api.scans import Chunk, Exported
 from switchback.errors import FormatError
 from switchback.ledger.seal import LateNote
 from switchback.log.chain import Reports
 from switchback.schedule.changes import end_by_restore
 from switchback.schedule.versions import History
 from switchback.server.scans import export_rows
-from switchback.server.scans.events import Chunk, Exported
 from switchback.server.scans.export import export
 from switchback.wire.stamp import Stamp, Status
 from tests.reports.logs import T0, Owner, S, history

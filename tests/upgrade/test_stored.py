@@ -8,12 +8,12 @@ import msgspec
 import pyarrow.parquet as pq
 import pytest
 
+from switchback.api.blocks import Story
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.deploy.bundle import Server
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.ports import free_ports
-from switchback.server.results.views import Story
 from tests.server.test_workers import until
 from tests.upgrade.make_stored import TOKEN
 

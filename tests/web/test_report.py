@@ -7,6 +7,9 @@ from playwright.sync_api import expect
 
 from switchback.analysis.panel import Panel
 from switchback.analysis.results import results
+from switchback.api.blocks import LateStream, Story
+from switchback.api.overview import Overview
+from switchback.api.status import ServerStatus
 from switchback.ledger.seal import Doubt, Missing
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
@@ -14,10 +17,8 @@ from switchback.schedule.versions import History
 from switchback.server.results.blocks import detail, summarize
 from switchback.server.results.fleet import fleet_view
 from switchback.server.results.owners import SelfReport
-from switchback.server.results.views import LateStream, ServerStatus, Story
 from switchback.web import render
 from switchback.web.overview import Cell, findings, overview
-from switchback.web.views import Overview
 from tests.analysis.worlds import experiment, seals
 
 PLAN = experiment(metrics={"latency_ms": Metric("lower", (0.5, 0.99))})

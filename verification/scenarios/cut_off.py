@@ -3,9 +3,9 @@
 from collections.abc import Iterable
 from itertools import pairwise
 
+from switchback.api.blocks import Story
 from switchback.clock import SECOND_US
 from switchback.fleet.witness import wall_us
-from switchback.server.results.views import Story
 from switchback.wire.stamp import Status
 from verification.scenarios import network
 from verification.scenarios.findings import BUSIEST, Finding, none_of, seconds

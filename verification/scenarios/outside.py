@@ -14,12 +14,12 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from switchback.api.blocks import SealedBlock
 from switchback.cli.client import Client
 from switchback.config import ClientConfig
 from switchback.errors import InputError, UnavailableError
 from switchback.fleet.report import Row
 from switchback.schedule.versions import History
-from switchback.server.results.views import SealedBlock
 from verification.scenarios import judge
 from verification.scenarios.findings import Finding, Outcome, none_of
 from verification.scenarios.reader import POLL_S, Key, Reader

@@ -7,13 +7,13 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from switchback.api.blocks import SealedBlock
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.config import ClientConfig
 from switchback.errors import SwitchbackError, UnavailableError
 from switchback.fleet.witness import wall_us
 from switchback.schedule.experiment import Experiment
-from switchback.server.results.views import SealedBlock
 
 POLL_S = 0.75
 RECENT_BLOCKS = 3

@@ -7,13 +7,13 @@ from typing import Any
 
 import msgspec
 
+from switchback.api.status import ServerStatus, Status
 from switchback.cli.client import Client
 from switchback.deploy.install import Install
 from switchback.deploy.remote import fetch, not_ready
 from switchback.errors import UnavailableError
 from switchback.segments.replicated.https import ROOT
 from switchback.server.fleet_time import Reading
-from switchback.server.results.views import ServerStatus, Status
 from verification.scenarios import network
 from verification.scenarios.findings import BUSIEST
 from verification.scenarios.network import SERVERS

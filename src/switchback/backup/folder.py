@@ -17,12 +17,12 @@ from typing import NamedTuple
 import msgspec
 from blake3 import blake3
 
+from switchback.api.backup import Snapshot
 from switchback.durable import make_folder, sync, write_secret
 from switchback.errors import FormatError, InputError
 from switchback.segments import pack as packs
 from switchback.segments.replicated.transport import PackName
 from switchback.segments.store import Ref
-from switchback.server.backup_views import Snapshot
 
 FORMAT = 1
 MANIFEST = "backup.json"

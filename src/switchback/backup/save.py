@@ -10,12 +10,12 @@ from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
+from switchback.api.backup import Snapshot
 from switchback.backup.folder import Backup, BackupFolder, Contents
 from switchback.backup.segments import Fetch, FolderSegments
 from switchback.backup.snapshots import expiry_of, heads_of, under
 from switchback.errors import FormatError, InputError, UnavailableError
 from switchback.schedule.versions import decode_history
-from switchback.server.backup_views import Snapshot
 from switchback.server.catalog.catalog import EXPERIMENTS
 
 MAX_STARTS = 20

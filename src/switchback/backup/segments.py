@@ -4,13 +4,13 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
+from switchback.api.backup import MAX_REFS, Snapshot
 from switchback.backup.folder import BackupFolder
 from switchback.backup.reach import leaves
 from switchback.backup.snapshots import expiry_of, heads_of
 from switchback.errors import FormatError
 from switchback.log.chain import Head
 from switchback.segments.store import Ref, SegmentKind
-from switchback.server.backup_views import MAX_REFS, Snapshot
 
 T = TypeVar("T")
 Fetch = Callable[[Sequence[Ref]], Awaitable[bytes]]

@@ -1,10 +1,10 @@
 """Reading the parts of a snapshot of the metadata."""
 
+from switchback.api.backup import Snapshot
 from switchback.log.chain import HEADS, Head, decode_head
 from switchback.log.retention import Policy, policy_in
 from switchback.metadata.store import Entry, Outcome
 from switchback.segments.expiry import Expiry
-from switchback.server.backup_views import Snapshot
 
 
 def under(snapshot: Snapshot, prefix: str) -> dict[str, bytes]:

@@ -6,12 +6,12 @@ from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 
+from switchback.api.backup import Wanted
 from switchback.backup.segments import Fetch
 from switchback.config import ClientConfig
 from switchback.errors import UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.segments.store import Ref
-from switchback.server.backup_views import Wanted
 
 ROUNDS = 3
 """Of all the servers, for one request."""

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import click
 
+from switchback.api.backup import Snapshot
 from switchback.backup import restore as restoring
 from switchback.backup.folder import BackupFolder
 from switchback.backup.save import save
@@ -20,7 +21,6 @@ from switchback.deploy.install import Install
 from switchback.errors import InputError
 from switchback.schedule.durations import format_second
 from switchback.segments.bucket import Bucket
-from switchback.server.backup_views import Snapshot
 
 
 @click.command()

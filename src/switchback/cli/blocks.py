@@ -4,14 +4,7 @@ from collections.abc import Iterator, Sequence
 
 import click
 
-from switchback.cli.client import Client, segment
-from switchback.cli.options import BLOCK, clusters_option
-from switchback.cli.output import clean, json_option, print_json, print_table, say
-from switchback.clock import SECOND_US
-from switchback.errors import InputError, NotFoundError
-from switchback.schedule.durations import format_duration, format_instant
-from switchback.schedule.views import Summary
-from switchback.server.results.views import (
+from switchback.api.blocks import (
     BlockPage,
     Marked,
     MarkRequest,
@@ -21,6 +14,13 @@ from switchback.server.results.views import (
     WaitingBlock,
     Waits,
 )
+from switchback.cli.client import Client, segment
+from switchback.cli.options import BLOCK, clusters_option
+from switchback.cli.output import clean, json_option, print_json, print_table, say
+from switchback.clock import SECOND_US
+from switchback.errors import InputError, NotFoundError
+from switchback.schedule.durations import format_duration, format_instant
+from switchback.schedule.views import Summary
 
 _NAMES_SHOWN = 3
 

@@ -2,10 +2,10 @@
 
 from pathlib import Path
 
+from switchback.api.overview import Overview
 from switchback.cli.client import Client, segment
 from switchback.errors import InputError
 from switchback.web.render import report
-from switchback.web.views import Overview
 
 
 def read_overview(client: Client, name: str) -> Overview:

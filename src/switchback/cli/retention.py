@@ -2,11 +2,11 @@
 
 import click
 
+from switchback.api.status import RetentionView
 from switchback.cli.client import Client
 from switchback.cli.output import json_option, print_json, say
 from switchback.errors import InputError
 from switchback.schedule.durations import UNITS_US, format_duration, format_instant, parse_duration_us
-from switchback.server.results.views import RetentionView
 
 
 @click.command()

@@ -8,10 +8,10 @@ from contextlib import closing
 from typing import TypeVar
 from urllib.parse import urlencode
 
+from switchback.api.scans import Audited, Chunk, Event, Exported, Failed, Progress
 from switchback.cli.client import RETRY_PAUSE_S, Client, decode_answer, segment
 from switchback.cli.output import note
 from switchback.errors import UnavailableError
-from switchback.server.scans.events import Audited, Chunk, Event, Exported, Failed, Progress
 
 T = TypeVar("T")
 

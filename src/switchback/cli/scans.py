@@ -10,12 +10,12 @@ from typing import BinaryIO
 import click
 import msgspec
 
+from switchback.api.scans import Audited, Chunk, Event, Expired, Exported, Problem
 from switchback.cli.options import BLOCK, FOLDER, clusters_option
 from switchback.cli.output import json_option, print_json, print_table, say
 from switchback.cli.scanner import Scanner
 from switchback.durable import replacing
 from switchback.errors import InputError
-from switchback.server.scans.events import Audited, Chunk, Event, Expired, Exported, Problem
 
 _block_option = click.option("--block", type=BLOCK, help="Only this block.")
 

@@ -5,13 +5,13 @@ import os
 import click
 from msgspec.structs import replace
 
+from switchback.api.status import ServerStatus, Status
 from switchback.cli.blocks import print_waiting
 from switchback.cli.client import Client, own_config
 from switchback.cli.output import json_option, print_json, print_table, say
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import LocalServer, etcd_waits, local_servers
 from switchback.errors import UnavailableError
-from switchback.server.results.views import ServerStatus, Status
 
 ANSWER_TIMEOUT_S = 4
 PATIENCE_S = 1

@@ -9,9 +9,9 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
+from switchback.api.blocks import SealedBlock
 from switchback.fleet.report import LostNode, Row
 from switchback.fleet.tally import LATENCY_UNITS_PER_MS
-from switchback.server.results.views import SealedBlock
 
 RowsByBlock = defaultdict[tuple[str, int], list[Row]]
 

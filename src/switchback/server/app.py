@@ -30,7 +30,7 @@ from switchback.server.http import (
 from switchback.server.placement.crew import Crew
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.results.model import ReadModel
-from switchback.server.results.owners import Here, Owners
+from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.results.panels import Panels
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
@@ -71,7 +71,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         panels = Panels(reports, settings.data / "panels")
         open_blocks = OpenBlocks(core, process.transport)
         announcer = Announcer(core, meta, reports, panels)
-        here = Here(core, identity(settings), segments.health)
+        here = LocalShards(core, identity(settings), segments.health)
         owners = Owners(core, here, settings.calling_tls(), settings.server_token)
         keeper = Retention(meta, segments, core.time.now)
         scans = ScanPool(segments, keeper, settings.data / "segments")

@@ -20,7 +20,7 @@ from switchback.server.http import metrics, status
 from switchback.server.placement.crew import worker_name
 from switchback.server.placement.placement import Placement
 from switchback.server.process import Process, identity, open_bucket
-from switchback.server.results.owners import Here, Owners
+from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.settings import ServerSettings
 
 _LOOK_EVERY_S = 0.5
@@ -47,7 +47,7 @@ async def work(settings: ServerSettings, slot: int) -> None:
             cleanup.push_async_callback(segments.close)
         core = process.core(segments)
         halt_disk = HaltDisk(core.halts, settings.data)
-        owners = Owners(core, Here(core, me), settings.calling_tls(), settings.server_token)
+        owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
         routes = [*status.peer_routes(owners), *metrics.worker_routes(core)]
         await process.serve_api(core, [*routes, *OpenBlocks(core, process.transport).routes()], private)
         process.serve_nodes(core)

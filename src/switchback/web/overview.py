@@ -17,9 +17,9 @@ from switchback.analysis.report import PastLook, Results
 from switchback.analysis.results import read_run, results
 from switchback.analysis.table import ran_its_arm
 from switchback.analysis.trend import past_looks
+from switchback.api.overview import Grid, Overview
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary, schedule_view
-from switchback.web.views import Grid, Overview
 
 MAX_GRID_CELLS = 1_000_000
 """Past this, the grid has only the latest blocks."""

@@ -12,8 +12,8 @@ from importlib.resources import files
 import jinja2
 import msgspec
 
+from switchback.api.overview import Overview
 from switchback.web import charts, words
-from switchback.web.views import Overview
 
 ASSETS = {
     "style.css": "text/css",

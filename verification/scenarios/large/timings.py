@@ -8,9 +8,9 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from switchback.api.blocks import SealedBlock
 from switchback.clock import SECOND_US
 from switchback.fleet.witness import STALL_US
-from switchback.server.results.views import SealedBlock
 from verification.scenarios.findings import BUSIEST, Finding
 from verification.scenarios.large.gathered import Gathered
 from verification.scenarios.large.plan import BLOCKS, Plan

@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from switchback.api.backup import MAX_BYTES, Snapshot, Wanted
 from switchback.errors import InputError, UnavailableError
 from switchback.log.chain import HEADS
 from switchback.log.retention import RETENTION
@@ -16,7 +17,6 @@ from switchback.metadata.transaction import Transaction
 from switchback.segments import pack as packs
 from switchback.segments.replicated.https import ROOT
 from switchback.segments.store import Ref, SegmentStore
-from switchback.server.backup_views import MAX_BYTES, Snapshot, Wanted
 from switchback.server.catalog.catalog import CATALOG, CREDENTIALS, EXPERIMENTS, Catalog, restoration_puts
 from switchback.server.catalog.restore_state import RESTORE, UNFINISHED, Restoration, restoration_in
 from switchback.server.http.base import require_admin

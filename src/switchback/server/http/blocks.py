@@ -12,6 +12,8 @@ from aiohttp import web
 from switchback.analysis.pilot import Pilot
 from switchback.analysis.report import Results
 from switchback.analysis.results import pilot, results
+from switchback.api.blocks import BlockPage, Story, Waits
+from switchback.api.scans import Event, Failed
 from switchback.errors import InputError, NotFoundError, UnavailableError
 from switchback.schedule.rules import suggestion
 from switchback.schedule.versions import History
@@ -21,8 +23,6 @@ from switchback.server.results.blocks import block_page, sealed_story
 from switchback.server.results.model import ReadModel, Snapshot
 from switchback.server.results.owners import Owners, awaited
 from switchback.server.results.panels import Panels
-from switchback.server.results.views import BlockPage, Story, Waits
-from switchback.server.scans.events import Event, Failed
 from switchback.server.scans.pool import ScanPool
 from switchback.server.scans.scan import Scan
 from switchback.service.openapi import Media

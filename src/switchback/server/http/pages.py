@@ -6,6 +6,7 @@ from typing import cast
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from switchback.api.overview import Overview
 from switchback.errors import NotFoundError
 from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
@@ -22,7 +23,6 @@ from switchback.server.results.owners import Owners
 from switchback.server.results.panels import Panels
 from switchback.web import render
 from switchback.web.overview import Findings, findings, overview
-from switchback.web.views import Overview
 
 _HEADERS = {
     "Content-Security-Policy": render.POLICY,

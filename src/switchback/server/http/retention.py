@@ -3,6 +3,7 @@
 import msgspec
 from aiohttp import web
 
+from switchback.api.status import RetentionView
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.log.retention import Policy, Retention
@@ -11,7 +12,6 @@ from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.http.base import caller
 from switchback.server.http.routes import get, post
-from switchback.server.results.views import RetentionView
 
 MIN_KEEP_US = 5 * SECOND_US
 MAX_KEEP_US = 3650 * UNITS_US["d"]

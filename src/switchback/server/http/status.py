@@ -2,16 +2,17 @@
 
 from aiohttp import web
 
+from switchback.api.blocks import Marked, MarkRequest, Node
+from switchback.api.status import ExperimentStatus, Status
 from switchback.segments.replicated.https import ROOT
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.restore_state import UNFINISHED
 from switchback.server.core import Core
 from switchback.server.http.base import caller, read_json, works_offline
 from switchback.server.http.routes import get, post
-from switchback.server.mismatches import mismatches
 from switchback.server.results.cache_troubles import cache_notes, cache_problems, troubles_of
+from switchback.server.results.mismatches import mismatches
 from switchback.server.results.owners import Owners, SelfReport, nodes_of
-from switchback.server.results.views import ExperimentStatus, Marked, MarkRequest, Node, Status
 from switchback.service.http import json_response
 
 

@@ -7,10 +7,7 @@ from itertools import islice
 import msgspec
 import numpy as np
 
-from switchback.ledger.histogram import bucket_bounds
-from switchback.ledger.seal import MetricSummary, Seal
-from switchback.server.results.model import ReadModel, Snapshot
-from switchback.server.results.views import (
+from switchback.api.blocks import (
     BlockPage,
     Counts,
     Gap,
@@ -24,6 +21,9 @@ from switchback.server.results.views import (
     Totals,
     Unconfirmed,
 )
+from switchback.ledger.histogram import bucket_bounds
+from switchback.ledger.seal import MetricSummary, Seal
+from switchback.server.results.model import ReadModel, Snapshot
 
 PAGE_BLOCKS = 1000
 

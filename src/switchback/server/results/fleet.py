@@ -11,13 +11,14 @@ from operator import attrgetter
 
 import msgspec
 
+from switchback.api.blocks import Node, WaitingBlock
+from switchback.api.status import ServerStatus
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import CACHE_UNCONFIRMED, Seal
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import History
 from switchback.server.results.model import ReadModel, Snapshot
 from switchback.server.results.owners import RosterSummary, SelfReport
-from switchback.server.results.views import Node, ServerStatus, WaitingBlock
 from switchback.wire.stamp import Status
 
 RECENT_US = 24 * 3600 * SECOND_US

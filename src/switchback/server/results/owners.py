@@ -1,7 +1,7 @@
 """What only a shard's owner knows: its roster, and whom its unsealed blocks wait for. None of it is a metric.
 
-`Here` answers for this process. `Owners` answers for the install, by asking the server that knows, which asks
-its worker if need be.
+`LocalShards` answers for this process. `Owners` answers for the install, by asking the server that knows,
+which asks its worker if need be.
 """
 
 import asyncio
@@ -15,6 +15,8 @@ from typing import TypeVar
 import msgspec
 import psutil
 
+from switchback.api.blocks import Marked, MarkRequest, Node, WaitingBlock
+from switchback.api.status import ServerStatus, Storage
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.ledger.caches import CacheTrouble
@@ -23,7 +25,6 @@ from switchback.segments.replicated.https import ROOT
 from switchback.server.core import Core
 from switchback.server.ingest.shard import Shard, ShardView
 from switchback.server.placement.membership import Beat
-from switchback.server.results.views import Marked, MarkRequest, Node, ServerStatus, Storage, WaitingBlock
 
 T = TypeVar("T")
 
@@ -52,7 +53,7 @@ class SelfReport(msgspec.Struct, frozen=True):
     """Of shards, as sentences."""
 
 
-class Here:
+class LocalShards:
     def __init__(self, core: Core, identity: Beat, health: Callable[[], DiskHealth] | None = None) -> None:
         self._core = core
         self.identity = identity
@@ -111,7 +112,7 @@ class Here:
 
 
 class Owners:
-    def __init__(self, core: Core, here: Here, tls: ssl.SSLContext, server_token: str) -> None:
+    def __init__(self, core: Core, here: LocalShards, tls: ssl.SSLContext, server_token: str) -> None:
         self._core = core
         self._here = here
         self._tls = tls

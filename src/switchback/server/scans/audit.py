@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Iterator
 
 import msgspec
 
+from switchback.api.scans import Audited, Event, Problem, Progress
 from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Open, Sealed, Step, Withdraw
@@ -19,7 +20,6 @@ from switchback.log.chain import read_ledger, read_since
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
-from switchback.server.scans.events import Audited, Event, Problem, Progress
 from switchback.server.scans.scan import Scan, published_seals, unexpired
 
 

@@ -13,6 +13,7 @@ from typing import Any, Literal
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from switchback.api.scans import Chunk, Event, Exported, Progress
 from switchback.errors import FormatError
 from switchback.ledger.lost import first_unsealed
 from switchback.ledger.records import Deliver, Join, Open, Sealed
@@ -20,7 +21,6 @@ from switchback.ledger.refold import doubt_edges_us
 from switchback.log.chain import open_plans, read_ledger, read_since, read_tail
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
-from switchback.server.scans.events import Chunk, Event, Exported, Progress
 from switchback.server.scans.export_rows import RawRows
 from switchback.server.scans.export_seals import sealed_schema, sealed_table
 from switchback.server.scans.scan import Scan, published_seals, unexpired

@@ -14,10 +14,10 @@ from pathlib import Path
 
 import msgspec
 
+from switchback.api.scans import Failed
 from switchback.errors import SwitchbackError, UnavailableError
 from switchback.log.retention import Retention
 from switchback.segments.store import Ref, SegmentStore
-from switchback.server.scans.events import Failed
 from switchback.server.scans.scan import Scan
 
 WORKERS = 2

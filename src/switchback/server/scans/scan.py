@@ -5,13 +5,13 @@ from typing import Literal
 
 import msgspec
 
+from switchback.api.scans import Expired
 from switchback.ledger.seal import Seal
 from switchback.log.chain import Head, read_reports
 from switchback.log.expiry import whole_since_us
 from switchback.schedule.versions import History
 from switchback.segments.expiry import Expiry
 from switchback.segments.store import SegmentStore
-from switchback.server.scans.events import Expired
 
 
 class Scan(msgspec.Struct, frozen=True):

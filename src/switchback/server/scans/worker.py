@@ -12,11 +12,11 @@ from typing import Any
 
 import msgspec
 
+from switchback.api.scans import Failed, Progress
 from switchback.errors import FormatError, SwitchbackError, UnavailableError
 from switchback.segments import pack as packs
 from switchback.segments.store import Ref, SegmentKind
 from switchback.server.scans.audit import audit
-from switchback.server.scans.events import Failed, Progress
 from switchback.server.scans.export import export
 from switchback.server.scans.pool import Answer, Ask, frame
 from switchback.server.scans.scan import Scan
