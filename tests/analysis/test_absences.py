@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.by_arm import Lean
+from switchback.analysis.checks.by_arm import Lean
 from switchback.analysis.results import read_run, results
 from switchback.ledger.seal import Gone, Missing
 from switchback.schedule.versions import History

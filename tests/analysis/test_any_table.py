@@ -10,8 +10,8 @@ import pytest
 
 from switchback.analysis import pilot, planning
 from switchback.analysis.decision import analyze
+from switchback.analysis.infer_design import infer_design
 from switchback.analysis.quantiles import merge_blocks
-from switchback.analysis.recognise import recognise
 from switchback.analysis.table import NO_ARM, Schedule, Series, Table
 from switchback.errors import InputError
 from switchback.schedule.experiment import Metric
@@ -46,7 +46,7 @@ def odd_table(random: np.random.Generator) -> Table:
     )
     if pick(False, True):
         with contextlib.suppress(InputError):
-            schedule, _ = recognise(np.where(counts.any(axis=2), schedule.arms, NO_ARM).astype(np.int8))
+            schedule, _ = infer_design(np.where(counts.any(axis=2), schedule.arms, NO_ARM).astype(np.int8))
     table = Table(tuple(plan.weights), schedule, int(random.integers(slices)), "m", {"m": series})
     return replace(
         table,

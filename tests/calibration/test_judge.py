@@ -120,7 +120,7 @@ def test_the_command_gives_the_same_figures_on_any_number_of_processes() -> None
     def figures(jobs: int) -> list[dict[str, object]]:
         arguments = ["power/1c-60/30", "--seeds", "6", "--jobs", str(jobs), "--json"]
         command = [sys.executable, "-m", "verification.calibration", *arguments]
-        done = subprocess.run(command, cwd=PACKAGE.parent, capture_output=True, text=True)
+        done = subprocess.run(command, cwd=PACKAGE.parents[1], capture_output=True, text=True)
         report = json.loads(done.stdout)
         assert done.returncode == bool(report["missed"])
         assert "75.0% to 85.0%" in done.stderr

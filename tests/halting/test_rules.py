@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.harm import KeptWindows, twice_as_bad
-from switchback.analysis.recent import BlockTotals, RecentBlocks
+from switchback.analysis.halting.recent import BlockTotals, RecentBlocks
+from switchback.analysis.halting.twice_as_bad import KeptWindows, twice_as_bad
 from switchback.ledger.tally import Tally
 from switchback.ledger.values import Summary
 from switchback.schedule.assignment import arms

@@ -8,11 +8,11 @@ import numpy as np
 
 from switchback.analysis import planning
 from switchback.analysis.decision import analyze
-from switchback.analysis.harm import RECENT_BLOCKS, KeptWindows, twice_as_bad
-from switchback.analysis.limits import RECENT_READINGS, broken_limit
+from switchback.analysis.halting.limits import RECENT_READINGS, broken_limit
+from switchback.analysis.halting.twice_as_bad import RECENT_BLOCKS, KeptWindows, twice_as_bad
+from switchback.analysis.infer_design import infer_design
 from switchback.analysis.panel import Panel
 from switchback.analysis.quantiles import merge_blocks
-from switchback.analysis.recognise import recognise
 from switchback.analysis.report import Results
 from switchback.analysis.results import results
 from switchback.analysis.table import NO_ARM, Schedule, Series, Table
@@ -47,7 +47,7 @@ def after_every_pair(run: Run, step: int = 1) -> Iterator[Results]:
 def as_file(run: Run) -> Results:
     """From what a file holds: no block length, no exclusions, and only the arms to tell the schedule by."""
     table = _table(run)
-    schedule, _ = recognise(np.where(run.counts.any(axis=2), run.arms, NO_ARM).astype(np.int8))
+    schedule, _ = infer_design(np.where(run.counts.any(axis=2), run.arms, NO_ARM).astype(np.int8))
     return analyze(
         replace(table, schedule=schedule, block_us=None, washout_us=None, excluded=None, missing=None)
     )

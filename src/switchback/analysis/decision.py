@@ -5,6 +5,7 @@ import math
 
 from msgspec.structs import replace
 
+from switchback.analysis.checks.data_loss import BOUND_CHECKS, FLEET_CHECKS, DataLoss
 from switchback.analysis.guardrails import as_guardrail, conclude
 from switchback.analysis.headline import announced
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
@@ -12,7 +13,6 @@ from switchback.analysis.measure import Measure
 from switchback.analysis.report import Interval, MetricResult, Results
 from switchback.analysis.rows import Trust, concluded, decide, quantile_result
 from switchback.analysis.table import Table
-from switchback.analysis.unseen import BOUND_CHECKS, FLEET_CHECKS, Unseen
 from switchback.analysis.verdict import mean_result, order_is_confounded
 from switchback.schedule.durations import format_duration
 
@@ -84,7 +84,7 @@ def _metric(measure: Measure, first: float | None, first_look: Look, other_look:
     if measure.enough:
         mean, trust = mean_result(measure, blank, first_look if first is None else other_look)
     else:
-        trust = Trust(tuple(Unseen(measure).checks()) if measure.table.pairs >= MIN_PAIRS else ())
+        trust = Trust(tuple(DataLoss(measure).checks()) if measure.table.pairs >= MIN_PAIRS else ())
         few = f"Numbers need {MIN_PAIRS} usable pairs of blocks. There are {measure.contrast.pairs}."
         if _never_recorded(measure):
             few += f" No valid, confirmed value of {name} was recorded after a washout."
@@ -110,7 +110,7 @@ def _primary_quantile(
     trust = dataclasses.replace(trust, checks=(*trust.checks, *row.checks))
     interval = Interval(row.effect, row.low, row.high)
     if (verdict := decide(interval, row)) != "undecided":
-        bounds = Unseen(measure).check_bounds(interval, verdict, row.control)
+        bounds = DataLoss(measure).check_bounds(interval, verdict, row.control)
         trust = dataclasses.replace(trust, checks=(*trust.checks, *bounds))
         row = concluded(replace(row, reasons=(), next_steps=()), trust)
     return replace(row, checks=trust.checks)

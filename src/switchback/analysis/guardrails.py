@@ -8,10 +8,10 @@ import math
 
 from msgspec.structs import replace
 
+from switchback.analysis.checks.data_loss import FLEET_CHECKS
 from switchback.analysis.headline import amount, cause_of, change_of
 from switchback.analysis.report import Conclusion, Interval, MetricResult, Verdict
 from switchback.analysis.table import DEFAULT_HARM_SHARE
-from switchback.analysis.unseen import FLEET_CHECKS
 
 SHIPPABLE = ("better", "no_difference")
 

@@ -15,8 +15,8 @@ import msgspec
 import numpy as np
 from scipy.special import nctdtr, ndtr, ndtri, stdtrit
 
+from switchback.analysis.checks.evidence import EVIDENCE_ERROR
 from switchback.analysis.contrast import MIN_ADJUSTED_UNITS, MIN_EDGED_UNITS
-from switchback.analysis.evidence import EVIDENCE_ERROR
 from switchback.analysis.intervals import FINAL_ERROR, MIN_PAIRS, Estimate
 from switchback.analysis.launch import NOTHING, Launch
 from switchback.analysis.measure import Measure

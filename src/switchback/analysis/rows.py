@@ -4,8 +4,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import astuple, replace
 
-from switchback.analysis.biases import Biases
-from switchback.analysis.evidence import confirm
+from switchback.analysis.checks.biases import Biases
+from switchback.analysis.checks.evidence import confirm
 from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure

@@ -3,25 +3,25 @@
 import numpy as np
 from msgspec.structs import replace
 
-from switchback.analysis.biases import Biases
 from switchback.analysis.breakdown import by_cluster, by_slice
-from switchback.analysis.evidence import confirm
+from switchback.analysis.checks.biases import Biases
+from switchback.analysis.checks.data_loss import DataLoss
+from switchback.analysis.checks.evidence import confirm
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import MetricResult
 from switchback.analysis.rows import Trust, concluded, decide
-from switchback.analysis.unseen import Unseen
 
 MIN_UNCONFOUNDED_PAIRS = 12
 
 
 def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[MetricResult, Trust]:
     """The trust leaves out the evidence for a launch, since each statistic needs its own."""
-    biases, short, unseen = Biases(measure), measure.effect, Unseen(measure)
+    biases, short, loss = Biases(measure), measure.effect, DataLoss(measure)
     interval = biases.answer(short, look)
-    checks = [*biases.checks, *unseen.checks()]
+    checks = [*biases.checks, *loss.checks()]
     if (verdict := decide(interval, row)) != "undecided":
-        checks += unseen.check_bounds(interval, verdict)
+        checks += loss.check_bounds(interval, verdict)
     trust = Trust(tuple(checks), biases)
     if verdict != "undecided" and not measure.guardrails:
         checks.append(confirm(biases, short, verdict, row))

@@ -9,9 +9,9 @@ from typing import Literal
 import click
 
 from switchback.analysis.decision import analyze
+from switchback.analysis_files.grid import read_grid
 from switchback.cli.output import json_option
 from switchback.cli.results import EXIT_CODES, detail_option, exit_code_option, show
-from switchback.cli.tables import read_grid
 from switchback.errors import InputError
 from switchback.schedule.durations import parse_duration_us
 from switchback.schedule.experiment import Metric

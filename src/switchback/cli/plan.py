@@ -12,10 +12,10 @@ import numpy as np
 from switchback.analysis import pilot
 from switchback.analysis.planning import BYTES_PER_MEASUREMENT, Plan, Question, recommend
 from switchback.analysis.table import Floats
+from switchback.analysis_files.grid import read_grid
 from switchback.cli.client import Client, segment
 from switchback.cli.options import read_duration_us
 from switchback.cli.output import json_option, print_json, print_table, say
-from switchback.cli.tables import read_grid
 from switchback.errors import InputError
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import UNITS_US, format_duration

@@ -14,7 +14,7 @@ from itertools import islice
 import msgspec
 from aiohttp import web
 
-from switchback.analysis.recent import BlockTotals, RecentBlocks
+from switchback.analysis.halting.recent import BlockTotals, RecentBlocks
 from switchback.errors import UnavailableError
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer

@@ -4,8 +4,8 @@ Every bias is added with its noise, whether or not it is clear, and the verdict 
 schedule that can see nothing proves nothing.
 """
 
-from switchback.analysis.biases import Biases
-from switchback.analysis.carry_over import shown
+from switchback.analysis.checks.biases import Biases
+from switchback.analysis.checks.carry_over import shown
 from switchback.analysis.intervals import Estimate
 from switchback.analysis.launch import NOTHING
 from switchback.analysis.report import Check, MetricResult, Verdict

@@ -28,7 +28,7 @@ _WANTED = (
 )
 
 
-def recognise(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, slice]:
+def infer_design(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, slice]:
     """The schedule, and the blocks that make up its whole pairs.
 
     `arms` is by cluster and block, with NO_ARM for a lost block. `starts` are the blocks at which the first

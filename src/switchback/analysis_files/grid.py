@@ -5,11 +5,11 @@ from pathlib import Path
 
 import numpy as np
 
-from switchback.analysis.recognise import recognise
+from switchback.analysis.infer_design import infer_design
 from switchback.analysis.table import NO_ARM, Arms, Flags, Floats, Integers, Series, Table, over_slices
-from switchback.cli.block_numbers import block_numbers, require_steps_of_one
-from switchback.cli.columns import Columns
-from switchback.cli.table_files import COLUMNS, MAX_ROWS, read_columns
+from switchback.analysis_files.block_numbers import block_numbers, require_steps_of_one
+from switchback.analysis_files.columns import Columns
+from switchback.analysis_files.formats import COLUMNS, MAX_ROWS, read_columns
 from switchback.errors import InputError
 from switchback.ledger.values import MAX_MAGNITUDE
 from switchback.schedule.experiment import Metric
@@ -41,7 +41,7 @@ class Grid:
                 f"{'slice' if slices == 1 else 'slices'}. Use at most {slices - 1}."
             )
         likely = self.first_block % 2 if self.first_block > 1 else 0
-        schedule, blocks = recognise(self.arms, (likely, 1 - likely))
+        schedule, blocks = infer_design(self.arms, (likely, 1 - likely))
         reported = over_slices(self.has_row[:, blocks], slice(washout_slices, slices))
         missing = 1 - reported / (slices - washout_slices)
         series = Series(self.counts[:, blocks], self.sums[:, blocks], metric)

@@ -10,8 +10,8 @@ from collections.abc import Iterable
 from functools import cached_property, reduce
 from typing import NamedTuple
 
-from switchback.analysis import carry_over
-from switchback.analysis.carry_over import largest, shown
+from switchback.analysis.checks import carry_over
+from switchback.analysis.checks.carry_over import largest, shown
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
 from switchback.analysis.launch import NOTHING, Launch
 from switchback.analysis.measure import Measure

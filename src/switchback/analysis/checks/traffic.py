@@ -6,7 +6,7 @@ shift fails only if it is large, or if the requests that one arm lacks could exp
 
 import numpy as np
 
-from switchback.analysis.by_arm import gap_by_arm
+from switchback.analysis.checks.by_arm import gap_by_arm
 from switchback.analysis.measure import Measure
 from switchback.analysis.quantiles import rank_shift
 from switchback.analysis.report import Check

@@ -11,14 +11,14 @@ import math
 
 import numpy as np
 
-from switchback.analysis.by_arm import Lean, gap_by_arm
+from switchback.analysis.checks.by_arm import Lean, gap_by_arm
+from switchback.analysis.checks.loss_under_load import LossUnderLoad, Outages
+from switchback.analysis.checks.traffic import check_recorded, check_traffic, harmless_share
+from switchback.analysis.checks.uncounted import check_uncounted
 from switchback.analysis.intervals import Estimate, from_totals
 from switchback.analysis.measure import TOLERANCE, Measure
 from switchback.analysis.report import Check, Interval, Verdict
-from switchback.analysis.silenced import Outages, Silenced
 from switchback.analysis.table import NO_ARM, Flags, Floats, harm_margin, ratio
-from switchback.analysis.traffic import check_recorded, check_traffic, harmless_share
-from switchback.analysis.uncounted import check_uncounted
 from switchback.wire.stamp import Arm
 
 BLOCKS_ERROR = 0.01
@@ -36,7 +36,7 @@ BOUND_CHECKS = ("hidden_effect", "silenced", "uncounted_harm")
 _FIX_LOSS = "Find what loses the data, fix it, and run the experiment again."
 
 
-class Unseen:
+class DataLoss:
     """Works with too few pairs as well, since loss may be why there are too few."""
 
     def __init__(self, measure: Measure) -> None:
@@ -106,7 +106,7 @@ class Unseen:
         hidden = self._hidden_effect(unseen, effect, room, reach)
         if hidden.status == "passed":
             hidden = self._one_sided_outages(outages, favoured, edge, reach) or hidden
-        silenced = Silenced(measure, outages, self._unlabelled_lost).check(favoured, edge, reach)
+        silenced = LossUnderLoad(measure, outages, self._unlabelled_lost).check(favoured, edge, reach)
         uncounted = check_uncounted(measure, edge) if Arm.TREATMENT in favoured else None
         return list(filter(None, (hidden, silenced, uncounted)))
 

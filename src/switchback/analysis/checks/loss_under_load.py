@@ -12,7 +12,7 @@ from functools import cached_property
 
 import numpy as np
 
-from switchback.analysis.by_arm import Lean
+from switchback.analysis.checks.by_arm import Lean
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import Check
 from switchback.analysis.table import Flags, Floats, Schedule, ratio
@@ -57,7 +57,7 @@ class Outages:
         return self.blocks & np.isin(self._numbers, self._numbers[blocks])
 
 
-class Silenced:
+class LossUnderLoad:
     def __init__(self, measure: Measure, outages: Outages, unlabelled: Flags) -> None:
         """The arms of the `unlabelled` blocks were lost with them."""
         self._measure, self._outages, self._unlabelled = measure, outages, unlabelled

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from switchback.analysis.table import Integers
-from switchback.cli.columns import Columns
+from switchback.analysis_files.columns import Columns
 from switchback.schedule.durations import format_duration
 
 _EPOCH_RANGE_S = 1e9, 4e9

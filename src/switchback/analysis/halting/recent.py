@@ -11,8 +11,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from switchback.analysis.harm import RECENT_BLOCKS, Floats, KeptWindows, twice_as_bad
-from switchback.analysis.limits import RECENT_READINGS, broken_limit
+from switchback.analysis.halting.limits import RECENT_READINGS, broken_limit
+from switchback.analysis.halting.twice_as_bad import RECENT_BLOCKS, Floats, KeptWindows, twice_as_bad
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import ExcludedSummary, MetricSummary, Seal
 from switchback.ledger.tally import Tally

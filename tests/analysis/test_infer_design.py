@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from switchback.analysis.recognise import recognise
+from switchback.analysis.infer_design import infer_design
 from switchback.analysis.table import NO_ARM, Schedule
 from switchback.errors import InputError
 from tests.analysis.worlds import experiment
@@ -23,7 +23,7 @@ def losing(arms: np.ndarray, share: float) -> np.ndarray:
 def test_our_own_schedules_are_recognised(clusters: int, pairs: int, coin: str, lost: float) -> None:
     for seed in range(5):
         ours = scheduled(clusters, pairs, seed, coin=coin)
-        found, _ = recognise(losing(ours.arms, lost))
+        found, _ = infer_design(losing(ours.arms, lost))
         held = tuple(each for each in ours.rounds if not ours.short[:, each.start // 2].all())
         assert (found.paired, found.rounds) == (ours.paired, held)
         assert (found.short == ours.short)[found.arms[:, 0::2] != NO_ARM].all() or not ours.paired
@@ -33,14 +33,14 @@ def test_a_lost_block_gets_the_arm_that_it_must_have_had() -> None:
     ours = scheduled(40, 168)
     arms = ours.arms.copy()
     arms[:, 0::2] = losing(arms[:, 0::2], 0.2)
-    found, _ = recognise(arms)
+    found, _ = infer_design(arms)
     assert (found.arms == ours.arms).all()
     assert (found.matches[0::2] == found.matches[1::2]).all() and len(np.unique(found.matches)) == 20
 
 
 def test_an_export_may_begin_and_end_in_the_middle_of_a_pair_and_a_hold() -> None:
     ours = scheduled(40, 168)
-    found, blocks = recognise(ours.arms[:, 7:-5], (0, 1))
+    found, blocks = infer_design(ours.arms[:, 7:-5], (0, 1))
     assert blocks == slice(1, 323) and (found.short == ours.short[:, 4:-3])[:, 8:].all()
 
 
@@ -48,7 +48,7 @@ def test_an_export_may_begin_and_end_in_the_middle_of_a_pair_and_a_hold() -> Non
 def test_a_file_of_the_default_schedule_may_end_at_any_time(clusters: int) -> None:
     ours = scheduled(clusters, 504, coin="mixed", block_us=20 * 60 * 10**6)
     for pairs in range(12, 504, 7):
-        found, _ = recognise(ours.arms[:, : 2 * pairs])
+        found, _ = infer_design(ours.arms[:, : 2 * pairs])
         assert found.paired and (found.arms == ours.arms[:, : 2 * pairs]).all()
 
 
@@ -56,7 +56,7 @@ def test_a_cluster_that_is_lost_for_days_does_not_hide_that_the_fleet_ran_togeth
     ours = scheduled(40, 168, coin="mixed")
     arms = ours.arms.copy()
     arms[3, 20:200] = NO_ARM
-    assert (recognise(arms)[0].compared == ours.compared).all()
+    assert (infer_design(arms)[0].compared == ours.compared).all()
 
 
 @pytest.mark.parametrize(
@@ -77,4 +77,4 @@ def test_a_cluster_that_is_lost_for_days_does_not_hide_that_the_fleet_ran_togeth
 )
 def test_a_schedule_that_was_not_tossed_is_refused(arms: np.ndarray, cause: str) -> None:
     with pytest.raises(InputError, match=cause):
-        recognise(arms.astype(np.int8))
+        infer_design(arms.astype(np.int8))

@@ -9,7 +9,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.csv
 
-from switchback.cli.columns import Columns
+from switchback.analysis_files.columns import Columns
 from switchback.errors import InputError
 
 COLUMNS = ("cluster", "block", "slice", "arm", "count", "sum")

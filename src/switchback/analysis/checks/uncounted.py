@@ -8,7 +8,7 @@ repeat. A cold cache is expected in the washout, so harm there must be tenfold, 
 
 import numpy as np
 
-from switchback.analysis.by_arm import gap_by_arm
+from switchback.analysis.checks.by_arm import gap_by_arm
 from switchback.analysis.measure import Measure
 from switchback.analysis.quantiles import highest_value
 from switchback.analysis.report import Check

@@ -1,0 +1,1 @@
+"""Reads the CSV and Parquet files that users give to `analyze` and `plan`."""
