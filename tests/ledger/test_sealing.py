@@ -2,6 +2,7 @@
 
 import pytest
 
+from switchback.ledger import sealing
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Leave, Mark, Resume
 from switchback.wire.batch import Dropped
@@ -27,7 +28,7 @@ def spans(seal):
 
 def test_it_waits_for_the_last_watermark(driver):
     assert driver.at(600).seal() == []
-    assert [waiting.streams for waiting in driver.ledger.waiting()] == [["b"]]
+    assert [waiting.streams for waiting in sealing.waiting(driver.ledger.state)] == [["b"]]
     driver.send("b", 59.999999)
     assert driver.settle(600) == []
     driver.send("b", 60)

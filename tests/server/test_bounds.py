@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from switchback.clock import SECOND_US
-from switchback.ledger import roster
+from switchback.ledger import roster, sealing
 from switchback.ledger.ledger import Ledger
 from switchback.log import chain
 from switchback.segments import pack
@@ -22,7 +22,7 @@ HOUR_US = 3600 * SECOND_US
 
 
 def ledger_of(world, cluster=CLUSTER):
-    return world.install.owner(cluster).server.core.placement.shards[cluster].held[1]
+    return world.install.owner(cluster).server.core.placement.shards[cluster].held.ledger
 
 
 async def restart(world):
@@ -172,7 +172,7 @@ async def test_a_node_is_awaited_for_as_long_as_missing_after_says():
     await asyncio.sleep(15)
     ledger_of(world).state.worked_us += 71 * HOUR_US
     await asyncio.sleep(15)
-    assert len(list(ledger_of(world).waiting())) == 4
+    assert len(list(sealing.waiting(ledger_of(world).state))) == 4
     ledger_of(world).state.worked_us += HOUR_US
     assert all(seal.missing for seal in await sealed(world, 4))
 

@@ -10,6 +10,8 @@ from switchback.clock import SECOND_US
 from switchback.log.chain import LogWriter
 from switchback.server.catalog.credentials import Credential, token_hash
 from switchback.server.ingest import admission, step
+from switchback.server.ingest.flow_control import Credit
+from switchback.server.ingest.senders import Senders
 from switchback.server.ingest.shard import Shard
 from switchback.server.placement import placement
 from switchback.wire import limits
@@ -293,9 +295,9 @@ async def test_a_halt_reaches_connected_nodes_within_a_second():
 async def test_a_new_owner_counts_no_silence_from_before_it_held_the_shard():
     world = await started()
     server = world.install.machines["s1"].server
-    shard = Shard(CLUSTER, server.core.catalog, server.meta, server.core.placement._segments)
     writer = await LogWriter.claim(server.meta, CLUSTER, "s1")
-    shard.held = _, ledger = writer, await writer.load(server.store)
+    ledger = await writer.load(server.store)
+    shard = Shard(writer, ledger, Senders(), server.core.catalog, server.meta, server.store)
     for worked_us in (0, SECOND_US):
-        shard.propose(true_us(), SECOND_US, 1)
+        shard.step(true_us(), SECOND_US, 1, (), Credit())
         assert ledger.state.worked_us == worked_us

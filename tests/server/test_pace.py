@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from switchback.ledger.ledger import LAPSE_US, LULL_US
+from switchback.ledger.sealing import LAPSE_US, LULL_US
 from switchback.server.ingest.pace import CROWD, cycle_us
 
 SENDERS = st.sampled_from([0, CROWD])

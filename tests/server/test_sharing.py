@@ -77,7 +77,7 @@ async def test_a_backlog_does_not_hold_up_a_neighbour(cluster, monkeypatch):
     for seq in range(3):
         neighbour.say(neighbour.batch(seq))
         assert (await neighbour.next(Ack, within_s=0.5)).next_seq == seq + 1
-    state = world.install.machines["s1"].server.core.placement.shards[CLUSTER].held[1].state
+    state = world.install.machines["s1"].server.core.placement.shards[CLUSTER].held.ledger.state
     assert 0 < state.progress[hog.stream].next_seq < 150
 
 

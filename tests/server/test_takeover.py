@@ -85,7 +85,7 @@ async def test_a_tail_is_read_whole_and_in_order_in_few_round_trips(monkeypatch)
     world = await started()
     server = world.install.machines["s1"].server
     client = await RawClient.join(world)
-    writer, _ = server.core.placement.shards[CLUSTER].held
+    writer = server.core.placement.shards[CLUSTER].held.log
     heads = []
     for seq in range(120):
         client.say(client.batch(seq))

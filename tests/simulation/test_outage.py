@@ -3,7 +3,7 @@
 import pytest
 
 from switchback.clock import SECOND_US
-from switchback.ledger import ledger
+from switchback.ledger import sealing
 from switchback.wire.limits import RECONNECT_GRACE_US
 from verification.simulation.loop import simulate
 from verification.simulation.outage import CUT_OFF, KINDS, SPARED, outage
@@ -43,6 +43,6 @@ def test_a_short_outage(seed, lasts_s, servers):
 )
 def test_with_less_grace_nodes_are_left_out(lasts_s, timings_us, monkeypatch):
     for name, value_us in timings_us.items():
-        monkeypatch.setattr(ledger, name, value_us)
+        monkeypatch.setattr(sealing, name, value_us)
     runs = (simulate(outage(seed, "partition", lasts_s, servers=1, newborns=1)) for seed in range(200))
     assert any(run.left_out and run.late for run in runs)

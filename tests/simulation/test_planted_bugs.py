@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from switchback.ledger import ledger, roster
+from switchback.ledger import ledger, roster, sealing
 from switchback.node import dating, stamper, stream
 from switchback.node.link import session
 from switchback.node.spool import adoption, batching, spool
@@ -56,7 +56,7 @@ def a_node_guesses_within_its_clock_error(patch):
 
 
 def a_duplicate_is_taken(patch):
-    deliver = step.Intake._deliver
+    deliver = step.StepBuilder._deliver
 
     def forgetful(self, connection, send, owed):
         progress = owed.mark
@@ -67,20 +67,17 @@ def a_duplicate_is_taken(patch):
             progress.next_seq, progress.checksum = next_seq, checksum
         return cost_bytes
 
-    patch(step.Intake, "_deliver", forgetful)
+    patch(step.StepBuilder, "_deliver", forgetful)
 
 
 def nodes_are_answered_before_the_commit(patch):
-    store = commit_loop.Committer._store
+    store = commit_loop.CommitLoop._store
 
     async def hasty(self, writes, era):
-        for proposal, _ in writes:
-            proposal.intake.answer(
-                self._credit, self._placement.welcome(proposal.shard.cluster), proposal.shard.send_grant
-            )
+        self._answer(writes)
         return await store(self, writes, era)
 
-    patch(commit_loop.Committer, "_store", hasty)
+    patch(commit_loop.CommitLoop, "_store", hasty)
 
 
 def one_sync_is_enough(patch):
@@ -89,15 +86,15 @@ def one_sync_is_enough(patch):
 
 
 def a_former_owner_is_not_fenced(patch):
-    move = commit_loop.Committer._move_heads
+    move = commit_loop.CommitLoop._move_heads
 
     async def unfenced(self, heads, *guards):
-        outcome = await self._insist(lambda: self._meta.transact(read=[p.log.key for p in heads]))
+        outcome = await self._insist(lambda: self._meta.transact(read=[p.shard.log.key for p in heads]))
         for proposal in heads:
-            proposal.log.revision = outcome.revision_of(proposal.log.key)
+            proposal.shard.log.revision = outcome.revision_of(proposal.shard.log.key)
         await move(self, heads, *guards)
 
-    patch(commit_loop.Committer, "_move_heads", unfenced)
+    patch(commit_loop.CommitLoop, "_move_heads", unfenced)
 
 
 def an_edit_reaches_granted_blocks(patch):
@@ -121,7 +118,7 @@ def a_seal_does_not_name_the_silent(patch):
 
 
 def a_seal_waits_for_nobody(patch):
-    patch(roster.Roster, "awaited", lambda *_: iter(()))
+    patch(sealing, "awaited", lambda *_: iter(()))
 
 
 def a_new_owner_seals_a_block_again(patch):
@@ -130,7 +127,7 @@ def a_new_owner_seals_a_block_again(patch):
 
 
 def a_seal_waits_for_ever(patch):
-    patch(ledger.Ledger, "due", lambda *_: [])
+    patch(sealing, "due", lambda *_: [])
 
 
 def nothing_is_repaired(patch):

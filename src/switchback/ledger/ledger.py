@@ -6,27 +6,25 @@ The rules:
    here or in the archive.
 2. A measurement is counted, for each experiment, in the open block in which it finished. If that block is
    sealed, the measurement is late, and changes nothing.
-3. A block may seal when each stream on the roster has a watermark past its end, has ended, or is missing;
-   when nodes that we have not heard of have had time to register; and after the block before it.
+3. `sealing` says when a block may seal.
 
 `due` only proposes a seal. It happens when its record is applied, so a replay never decides anew. For the
 same reason, a log keeps the rules of format 1 until its `Upgrade` record.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Container, Iterator
 from copy import copy
 from math import inf
-from typing import Literal, NamedTuple
+from typing import Literal
 from zlib import crc32
 
 import msgspec
 
-from switchback.ledger.caches import Caches
+from switchback.ledger import sealing
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import Fold
-from switchback.ledger.late import SealedTime
 from switchback.ledger.records import (
     AnswersArchived,
     Deliver,
@@ -45,60 +43,15 @@ from switchback.ledger.records import (
     Withdraw,
 )
 from switchback.ledger.refold import withdraw
-from switchback.ledger.roster import Roster, Stream, condensed
+from switchback.ledger.roster import RosterEntry, condensed
 from switchback.ledger.seal import LateNote, Missing, Report, Seal
+from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Batch, decode_batch, unpack_payload
 from switchback.wire.frames import decode
-from switchback.wire.limits import BATCH_INTERVAL_US, RECONNECT_GRACE_US
 from switchback.wire.messages import LateAnswer
 from switchback.wire.stamp import Stamp, Status
-
-SETTLE_US = RECONNECT_GRACE_US
-"""A node born just before a block's end has this long to register."""
-LAPSE_US = BATCH_INTERVAL_US * 3 // 2
-"""A stream's silence of this length may have been an outage. A shorter one leaves half of `SETTLE_US`."""
-LULL_US = 750_000
-HEAD_START_US = 1_600_000
-"""A cluster that was never wholly silent for `LULL_US` had no outage, and is spared this much of the wait."""
-
-
-class State(msgspec.Struct, array_like=True):
-    """A checkpoint is this, encoded."""
-
-    format: Literal[1, 2]
-    cluster: str
-    at_us: int = 0
-    worked_us: int = 0
-    latest_us: int = 0
-    """The latest time of any measurement."""
-    held_until_worked_us: int = 0
-    progress: dict[str, DedupeMark] = {}
-    """Of every stream on the roster, and some that have left. The archive has the rest."""
-    late: dict[str, list[LateAnswer]] = {}
-    """Those that are not in the archive yet."""
-    roster: Roster = msgspec.field(default_factory=Roster)
-    opened: dict[str, int] = {}
-    """The last block opened, by experiment."""
-    tallies: list[Tally] = []
-    sealed: SealedTime = msgspec.field(default_factory=SealedTime)
-    caches: Caches = msgspec.field(default_factory=Caches)
-    heard_us: int = 0
-    """When any stream was last heard."""
-    lull_ended_us: int = 0
-    archived_marks: bytes | None = None
-    archived_answers: bytes | None = None
-    restored_us: int | None = None
-    """When it was last restored from a backup."""
-    lost_from: dict[str, int] = {}
-    """By experiment that a restore ended, the first block that will never be sealed."""
-
-
-class Waiting(NamedTuple):
-    plan: BlockPlan
-    streams: list[str]
-
 
 _state_decoder = msgspec.msgpack.Decoder(State)
 
@@ -141,7 +94,7 @@ class Ledger:
             case Open():
                 self._open(record.plan)
             case Resume():
-                self._hold(blocks_ending_after_us=0)
+                sealing.hold(self.state, blocks_ending_after_us=0)
             case Join():
                 self._join(record)
             case Leave():
@@ -209,46 +162,9 @@ class Ledger:
             stream.ended_us = stream.latest_us
         return self._answer_late(batch, runs) if late else []
 
-    def due(self, queued: Collection[str] = ()) -> Iterator[BlockPlan]:
+    def due(self, queued: Container[str] = ()) -> Iterator[BlockPlan]:
         """The blocks that may seal now, in order. `queued` are streams with batches not yet applied."""
-        state = self.state
-        stuck: set[str] = set()
-        for tally in list(state.tallies):
-            plan = tally.plan
-            if (
-                plan.experiment in stuck
-                or state.at_us < self._settled_us(plan)
-                or state.worked_us < tally.held_until_worked_us
-                or any(state.roster.awaited(plan, state.worked_us, queued))
-            ):
-                stuck.add(plan.experiment)
-            else:
-                yield plan
-
-    def open_until_us(self, summaries: int) -> int | None:
-        """The end of the block at which the open blocks come to that many metrics. None if they do not.
-
-        None also while the oldest waits for nodes to register. A stream that was held back for that long
-        would seem to return from an outage, and so renew the wait.
-        """
-        tallies = sorted(self.state.tallies, key=lambda tally: tally.plan.end_us)
-        if tallies and tallies[0].held_until_worked_us <= self.state.worked_us:
-            for tally in tallies:
-                if (summaries := summaries - len(tally.plan.metrics)) < 0:
-                    return tally.plan.end_us
-        return None
-
-    def next_settled_us(self) -> int | None:
-        """The next time at which a block will have waited long enough for nodes to register."""
-        times_us = [self._settled_us(tally.plan) for tally in self.state.tallies]
-        return min((time_us for time_us in times_us if time_us > self.state.at_us), default=None)
-
-    def waiting(self) -> Iterator[Waiting]:
-        """The blocks that have ended but are not sealed, and whom each waits for."""
-        state = self.state
-        for tally in state.tallies:
-            if tally.plan.end_us <= state.at_us:
-                yield Waiting(tally.plan, list(state.roster.awaited(tally.plan, state.worked_us)))
+        return sealing.due(self.state, queued)
 
     def is_open(self, plan: BlockPlan) -> bool:
         return any(tally.plan == plan for tally in self.state.tallies)
@@ -277,11 +193,6 @@ class Ledger:
         self._forget()
         return seal
 
-    def _settled_us(self, plan: BlockPlan) -> int:
-        state = self.state
-        lull_us = state.at_us if state.at_us - state.heard_us > LULL_US else state.lull_ended_us
-        return min(plan.end_us, max(lull_us, plan.end_us - HEAD_START_US)) + SETTLE_US
-
     def _fold(self) -> None:
         if self._folding is not None:
             self._folding.drain_into(self.state.tallies)
@@ -303,19 +214,9 @@ class Ledger:
         state.tallies.append(tally)
         state.opened[plan.experiment] = plan.block
 
-    def _hold(self, blocks_ending_after_us: int) -> None:
+    def _hear(self, stream: RosterEntry) -> None:
         state = self.state
-        state.held_until_worked_us = state.worked_us + RECONNECT_GRACE_US
-        for tally in state.tallies:
-            if tally.plan.end_us > blocks_ending_after_us:
-                tally.held_until_worked_us = state.held_until_worked_us
-
-    def _hear(self, stream: Stream) -> None:
-        state = self.state
-        if state.at_us - stream.heard_us > LAPSE_US:
-            self._hold(blocks_ending_after_us=stream.watermark_us)
-        if state.at_us - state.heard_us > LULL_US:
-            state.lull_ended_us = state.at_us
+        sealing.note_heard(state, stream)
         state.heard_us = state.at_us
         stream.heard_us, stream.heard_worked_us, stream.marked = state.at_us, state.worked_us, False
 
@@ -324,7 +225,7 @@ class Ledger:
         mark = state.progress.setdefault(join.stream, copy(join.recalled) or DedupeMark())
         stream = state.roster.streams.setdefault(
             join.stream,
-            Stream(join.node, join.role, join.born_us, join.born_us, join.born_us, state.worked_us),
+            RosterEntry(join.node, join.role, join.born_us, join.born_us, join.born_us, state.worked_us),
         )
         if join.courier:
             stream.ended_us = stream.born_us
@@ -394,7 +295,7 @@ class Ledger:
         state = self.state
         if state.restored_us is None:
             return []
-        settled = run.first_us < max(state.restored_us, state.at_us - SETTLE_US)
+        settled = run.first_us < max(state.restored_us, state.at_us - sealing.SETTLE_US)
 
         def lost(stamp: Stamp) -> bool:
             unknown = settled and stamp.block > state.opened.get(stamp.experiment, -1)
@@ -423,7 +324,7 @@ class Ledger:
         return notes
 
 
-def _clamp(holder: State | Stream, at_us: int, *fields: str) -> None:
+def _clamp(holder: State | RosterEntry, at_us: int, *fields: str) -> None:
     for field in fields:
         if (getattr(holder, field) or 0) > at_us:
             setattr(holder, field, at_us)

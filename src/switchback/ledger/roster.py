@@ -1,6 +1,5 @@
 """Who must report before a block can seal, and who did not."""
 
-from collections.abc import Collection, Iterator
 from itertools import groupby
 from operator import attrgetter
 
@@ -9,10 +8,7 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import Gone, Member, Missing, MissingReason
 from switchback.schedule.plan import BlockPlan
-from switchback.wire.limits import BATCH_INTERVAL_US
 
-AWAY_US = 3 * BATCH_INTERVAL_US
-"""A stream that is heard more often than this is reporting, or catching up."""
 GONE_LISTED_US = 24 * 3600 * SECOND_US
 MAX_GONE = 1024
 """Seals list a stream as gone for that long, if it is among this many of the latest."""
@@ -22,7 +18,7 @@ _MAX_GAPS = 256
 """For one stream. Past this, its last gap is widened to cover the new one."""
 
 
-class Stream(msgspec.Struct, array_like=True, gc=False):
+class RosterEntry(msgspec.Struct, array_like=True, gc=False):
     node: str
     role: str
     born_us: int
@@ -43,7 +39,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False):
 
 
 class Roster(msgspec.Struct, array_like=True):
-    streams: dict[str, Stream] = {}
+    streams: dict[str, RosterEntry] = {}
     """An ended stream stays until every block that it touched is sealed."""
     gone: dict[str, Gone] = {}
     """Oldest first."""
@@ -62,14 +58,6 @@ class Roster(msgspec.Struct, array_like=True):
             last, gaps = gaps[-1], gaps[:-1]
             from_us, to_us, count = min(from_us, last.from_us), max(to_us, last.to_us), None
         stream.gaps = (*gaps, Missing(stream_id, stream.node, from_us, to_us, reason, count))
-
-    def awaited(self, plan: BlockPlan, worked_us: int, queued: Collection[str] = ()) -> Iterator[str]:
-        """The streams that the block must still wait for. `queued` have batches at the owner's door."""
-        for stream_id, stream in self.streams.items():
-            if stream.owes(plan):
-                patience_us = AWAY_US if stream.marked else max(AWAY_US, plan.missing_after_us)
-                if worked_us - stream.heard_worked_us < patience_us or stream_id in queued:
-                    yield stream_id
 
     def roll_call(self, plan: BlockPlan) -> tuple[list[Member], list[Missing]]:
         members, missing = [], []

@@ -3,18 +3,19 @@
 import asyncio
 import logging
 
-from switchback.clock import SECOND_US, Clock
+from switchback.clock import SECOND_US, Clock, Interval
 from switchback.errors import UnavailableError
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import AskTime, FleetTime
 from switchback.server.halting.halts import Halts
-from switchback.server.ingest.admission import FrontDoor
-from switchback.server.ingest.commit_loop import Committer
+from switchback.server.ingest.admission import Admission
+from switchback.server.ingest.commit_loop import CommitLoop
 from switchback.server.ingest.connection import Connection
 from switchback.server.ingest.flow_control import Credit
-from switchback.server.meters import Meters
+from switchback.server.ingest.store_health import StoreHealth
+from switchback.server.metrics import Meters
 from switchback.server.placement.membership import Membership
 from switchback.server.placement.placement import Placement
 from switchback.server.placement.relay import Opener
@@ -40,17 +41,26 @@ class Core:
         credit = Credit()
         self.meters = Meters()
         self.membership = membership
-        self.time = FleetTime(membership, clock, ask_time, copies_needed)
-        self.catalog = Catalog(meta, self.time.now, first_tokens)
+        self.catalog = Catalog(meta, self._now, first_tokens)
+        self.time = FleetTime(membership, clock, ask_time, copies_needed, self.catalog)
         self.halts = Halts(self.catalog, self._send_grants)
-        self.time.may_rewind_to = self.catalog.at_rest_since
-        self.time.histories = lambda: self.catalog.histories.values() if self.catalog.revision else None
-        self.placement = Placement(membership, self.time, self.catalog, meta, segments, clock)
-        self.committer = Committer(
-            self.placement, membership, self.time, self.catalog, meta, segments, credit, self.meters, clock
+        health = StoreHealth(self.time, clock)
+        self.placement = Placement(
+            membership, self.time, self.catalog, meta, segments, clock, health.can_store
         )
-        self.placement.can_store = self.committer.can_store
-        self._door = FrontDoor(
+        self.commits = CommitLoop(
+            self.placement,
+            membership,
+            self.time,
+            self.catalog,
+            meta,
+            segments,
+            credit,
+            health,
+            self.meters,
+            clock,
+        )
+        self._admission = Admission(
             clock, self.time, self.catalog, self.halts, self.placement, credit, self.meters, open_relay
         )
 
@@ -60,14 +70,17 @@ class Core:
 
     def connection(self) -> Connection:
         """The protocol factory for the nodes' port."""
-        return Connection(self._door)
+        return Connection(self._admission)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for loop in self.time.run, self.placement.run, self.committer.run, self._refresh, self.sweep:
+            for loop in self.time.run, self.placement.run, self.commits.run, self._refresh, self.sweep:
                 tasks.create_task(loop())
             if not self.membership.worker_of:
                 tasks.create_task(self.halts.run())
+
+    def _now(self) -> Interval | None:
+        return self.time.now()
 
     def _send_grants(self) -> None:
         for shard in self.placement.shards.values():
@@ -89,4 +102,4 @@ class Core:
         while True:
             await asyncio.sleep(_SWEEP_US / SECOND_US)
             self.placement.dismiss_if_cut_off()
-            self._door.sweep()
+            self._admission.sweep()

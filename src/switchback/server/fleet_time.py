@@ -16,15 +16,15 @@ believe the wall clocks, and then it begins no earlier than the servers left off
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from statistics import median_low
 
 import msgspec
 
 from switchback.clock import DRIFT_PPM, SECOND_US, Clock, Fix, Interval, observe
 from switchback.errors import UnavailableError
-from switchback.schedule.versions import History
 from switchback.segments.store import Peer
+from switchback.server.catalog.catalog import Catalog
 from switchback.server.placement.membership import Jump, Membership
 
 ASK_EVERY_US = SECOND_US
@@ -55,14 +55,14 @@ AskTime = Callable[[Peer], Awaitable[Reading]]
 
 
 class FleetTime:
-    def __init__(self, membership: Membership, clock: Clock, ask: AskTime, copies_needed: int) -> None:
+    def __init__(
+        self, membership: Membership, clock: Clock, ask: AskTime, copies_needed: int, catalog: Catalog
+    ) -> None:
         self._membership = membership
         self._clock = clock
         self._ask = ask
         self._copies_needed = copies_needed
-        self.may_rewind_to: Callable[[int], bool] = lambda _: False
-        self.histories: Callable[[], Iterable[History] | None] = lambda: None
-        """None until the catalog has been read."""
+        self._catalog = catalog
         self._wall_offset_us = self._stepped_us = 0
         """Of the median wall clock from our monotonic clock, and when that last changed by a step."""
         self._warned = False
@@ -182,7 +182,7 @@ class FleetTime:
         jump = Jump(reached_us, wall_us - reached_us)
         if not reached_us or jump.by_us <= JUMP_US:
             return max(wall_us, reached_us)
-        if self.histories() is None:
+        if not self._catalog.revision:
             return None
         too_long = bookmark is not None and jump.by_us > LONGEST_OUTAGE_US and self._skips_blocks(jump)
         doubtful = too_long or (witnesses == 1 and (bookmark is not None or self._skips_blocks(jump)))
@@ -213,7 +213,7 @@ class FleetTime:
         ):
             return True
         if jump.by_us < 0:
-            return self.may_rewind_to(jump.from_us + jump.by_us)
+            return self._catalog.at_rest_since(jump.from_us + jump.by_us)
         return self._has_held(jump, now_us) and not self._skips_blocks(jump)
 
     def _has_held(self, jump: Jump, now_us: int) -> bool:
@@ -221,8 +221,7 @@ class FleetTime:
         return now_us - self._stepped_us >= min(jump.by_us // _HOLD_DIVISOR, LONGEST_HOLD_US)
 
     def _skips_blocks(self, jump: Jump) -> bool:
-        histories = self.histories()
-        return histories is None or any(
+        return not self._catalog.revision or any(
             each.experiment.start_us < jump.from_us + jump.by_us and jump.from_us < each.end_us
-            for each in histories
+            for each in self._catalog.histories.values()
         )

@@ -72,7 +72,7 @@ class OpenBlocks:
         found: ByExperiment = {name: [] for name in wanted}
         for shard in list(self._core.placement.shards.values()):
             if shard.held:
-                ledger = shard.held[1]
+                ledger = shard.held.ledger
                 for plan in [tally.plan for tally in ledger.state.tallies]:
                     if plan.experiment in wanted and plan.block >= wanted[plan.experiment]:
                         tally = ledger.tally(plan.experiment, plan.block)

@@ -14,7 +14,7 @@ from switchback.metadata.store import MetaStore
 from switchback.segments.replicated.disks import DiskHealth
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
-from switchback.server import gauges
+from switchback.server import metrics
 from switchback.server.core import Core
 from switchback.server.http.base import RESPONSES, works_offline
 from switchback.server.http.routes import get
@@ -45,11 +45,11 @@ def routes(
     async def scrape(request: web.Request) -> Annotated[web.Response, EXPOSITION]:
         """This server's metrics and its workers', for Prometheus."""
         found = Scrape()
-        found.merge(await gauges.of_process(core), worker="0")
+        found.merge(await metrics.of_process(core), worker="0")
         found.gauge("worker_up", _WORKER_UP, True, worker="0")
-        gauges.add_install(found, core)
+        metrics.add_install(found, core)
         add_verdicts(found)
-        gauges.add_storage(found, storage())
+        metrics.add_storage(found, storage())
         for code, count in request.app[RESPONSES].items():
             found.counter("api_responses", "Answers to users' requests, by status.", count, code=str(code))
         beats = [member.beat for member in core.membership.members.values()]
@@ -64,7 +64,7 @@ def routes(
 
 def worker_routes(core: Core) -> list[web.RouteDef]:
     async def scrape(_: web.Request) -> web.Response:
-        return json_response(await gauges.of_process(core))
+        return json_response(await metrics.of_process(core))
 
     return [web.get(ROOT + "/metrics", scrape)]
 

@@ -8,7 +8,7 @@ from switchback.server.fleet_time import FleetTime
 from switchback.server.halting.halts import Halts
 from switchback.server.ingest.connection import Connection
 from switchback.server.ingest.flow_control import Credit
-from switchback.server.meters import Meters
+from switchback.server.metrics import Meters
 from switchback.server.placement.placement import Placement
 from switchback.server.placement.relay import Opener, Relay
 from switchback.wire.messages import PROTOCOL, Hello
@@ -21,7 +21,7 @@ RECHECK_EVERY_US = 2 * SECOND_US
 """A revoked or expired token is cut off within this time."""
 
 
-class FrontDoor:
+class Admission:
     def __init__(
         self,
         clock: Clock,
@@ -66,7 +66,7 @@ class FrontDoor:
             del self._admitted[key][connection]
             if not self._admitted[key]:
                 del self._admitted[key]
-        self._credit.release(connection)
+            self._credit.release(connection.sender)
         if connection.refusal:
             self._meters.refusals.labels(connection.refusal.code).inc()
         if relay := self._relays.pop(connection, None):
@@ -85,8 +85,8 @@ class FrontDoor:
             owner = self._owner_elsewhere(hello.cluster)
             doubted = partial(self._placement.doubts_owner, hello.cluster)
             if self._open_relay and owner and (hello.unreachable == owner or doubted()):
-                relay = Relay(connection, owner, self._open_relay, doubted)
-                connection.detour = self._relays[connection] = relay
+                self._relays[connection] = Relay(connection, owner, self._open_relay, doubted)
+                connection.divert(self._relays[connection])
             else:
                 self._placement.route(connection)
 
@@ -121,7 +121,7 @@ class FrontDoor:
             relay.end()
             return
         self._relays.pop(connection).cancel()
-        connection.detour = None
+        connection.divert(None)
         self._placement.route(connection)
         connection.read_on(True)
         connection.replay(unsent)

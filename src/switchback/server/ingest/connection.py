@@ -1,29 +1,26 @@
-"""One node's connection: its framing, its limits, and the queue of what it has sent.
+"""One node's connection: its framing and its limits.
 
-Pings are answered here, at once. What must be logged waits in `inbox` for the shard's next commit.
+Pings are answered here, at once. What must be logged goes to the shard, and waits for its next step.
 """
 
 import asyncio
-from collections import deque
 from typing import Literal, Protocol, cast
 
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Clock, Interval
 from switchback.errors import FormatError
-from switchback.server.ingest.flow_control import BASE_BYTES
-from switchback.wire.batch import Group
+from switchback.server.ingest.senders import Sender
 from switchback.wire.frames import FROM_NODE, FrameReader, encode_frame
 from switchback.wire.limits import MAX_FRAME_BYTES, MAX_HELLO_BYTES
 from switchback.wire.messages import Close, Hello, NodeMessage, Ping, Pong, Refuse, Renew, Send, ServerMessage
 
-_MESSAGE_OVERHEAD_BYTES = 64
 _MAX_REQUESTS_PER_S = 100
 """Pings and renewals. They are answered outside the commit budget, so they need a limit of their own."""
 _MAX_UNREAD_BYTES = 4 << 20
 
 
-class Door(Protocol):
+class Admitter(Protocol):
     """The server, as a new connection sees it."""
 
     clock: Clock
@@ -42,11 +39,11 @@ class Door(Protocol):
 class Host(Protocol):
     """The shard that has taken a connection."""
 
-    def has_mail(self, connection: "Connection") -> None: ...
+    def receive(self, sender: Sender, message: Send | Close) -> None: ...
 
-    def send_grant(self, connection: "Connection") -> None: ...
+    def send_grant(self, sender: Sender) -> None: ...
 
-    def detach(self, connection: "Connection") -> None: ...
+    def detach(self, sender: Sender) -> None: ...
 
 
 class Detour(Protocol):
@@ -57,24 +54,17 @@ class Detour(Protocol):
 
 class Connection(asyncio.Protocol):
     hello: Hello
-    """Set before the door is asked to greet."""
+    sender: Sender
+    """Both are set before the admitter is asked to greet."""
 
-    def __init__(self, door: Door) -> None:
+    def __init__(self, admitter: Admitter) -> None:
         self.host: Host | None = None
         self.detour: Detour | None = None
-        self.inbox: deque[Hello | Send | Close] = deque()
-        self.born_us = 0
-        """The stream's birth, reckoned when its Hello arrives: that may wait seconds for a commit."""
-        self.welcomed = False
-        self.groups: tuple[Group, ...] = ()
-        """Of its latest batch."""
         self.refusal: Refuse | None = None
         self.open = True
-        self.heard_us = door.clock.monotonic_us()
-        self._door = door
+        self.heard_us = admitter.clock.monotonic_us()
+        self._admitter = admitter
         self._frames = FrameReader(FROM_NODE, MAX_HELLO_BYTES)
-        self._queued_bytes = 0
-        self._credit_bytes = BASE_BYTES
         self._paused = False
         self._requests = 0
         self._requests_since_us = self.heard_us
@@ -82,7 +72,7 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(_MAX_UNREAD_BYTES)
-        self._door.opened(self)
+        self._admitter.opened(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._end()
@@ -121,7 +111,7 @@ class Connection(asyncio.Protocol):
     def finish(self, last: ServerMessage) -> None:
         if isinstance(last, Refuse):
             if last.code == "unavailable":  # It will get no grant to tell it of a halt.
-                last = replace(last, halted=self._door.halted(self.hello))
+                last = replace(last, halted=self._admitter.halted(self.hello))
             self.refusal = last
         self.send(last)
         self.hang_up()
@@ -137,38 +127,33 @@ class Connection(asyncio.Protocol):
         self._end()
         self._transport.abort()
 
-    def take(self) -> Hello | Send | Close:
-        message = self.inbox.popleft()
-        if isinstance(message, Send):
-            self._queued_bytes -= len(message.batch) + _MESSAGE_OVERHEAD_BYTES
-        if self._paused and self._queued_bytes < self._credit_bytes:
-            self.read_on(True)
-        return message
+    def taken_by(self, host: Host) -> None:
+        self.host = host
 
-    def allow(self, credit_bytes: int) -> None:
-        self._credit_bytes = credit_bytes
+    def divert(self, detour: Detour | None) -> None:
+        self.detour = detour
 
     def _end(self) -> None:
         if self.open:
             self.open = False
-            self.inbox.clear()
             if self.host:
-                self.host.detach(self)
-            self._door.closed(self)
+                self.host.detach(self.sender)
+            self._admitter.closed(self)
 
     def _receive(self, message: NodeMessage) -> None:
-        self.heard_us = self._door.clock.monotonic_us()
+        self.heard_us = self._admitter.clock.monotonic_us()
         if self.detour:
             self.detour.forward(message)
         elif self.host is None:
             if not isinstance(message, Hello):
                 raise FormatError("the first message must be Hello")
-            self.hello = message
-            if now := self._door.now():
-                self.born_us = max(0, now.low_us - message.age_us)
+            now = self._admitter.now()
+            self.hello, self.sender = (
+                message,
+                Sender(message, max(0, now.low_us - message.age_us) if now else 0),
+            )
             self._frames.limit_bytes = MAX_FRAME_BYTES
-            self.inbox.append(message)
-            self._door.greet(self, message)
+            self._admitter.greet(self, message)
         elif isinstance(message, (Send, Close)):
             self._queue(self.host, message)
         elif isinstance(message, Hello):
@@ -177,22 +162,22 @@ class Connection(asyncio.Protocol):
             self._answer(self.host, message)
 
     def _queue(self, host: Host, message: Send | Close) -> None:
-        if self.inbox and isinstance(self.inbox[-1], Close):
+        sender = self.sender
+        if sender.inbox and isinstance(sender.inbox[-1], Close):
             raise FormatError("nothing may follow Close")
         if isinstance(message, Close) and self.hello.courier:
             raise FormatError("a courier may not close a stream")
         if isinstance(message, Send) and self._is_past(message.deadline_us):
             return self.refuse("unavailable", "the batch came after its deadline")
         # An honest sender never gets here with its credit spent, so its pings are never held up.
-        if self._queued_bytes > 4 * self._credit_bytes:
+        if sender.queued_bytes > 4 * sender.credit_bytes:
             self.read_on(False)
-        if isinstance(message, Send):
-            self._queued_bytes += len(message.batch) + _MESSAGE_OVERHEAD_BYTES
-        self.inbox.append(message)
-        host.has_mail(self)
+        host.receive(sender, message)
 
     def _is_past(self, deadline_us: int | None) -> bool:
-        return deadline_us is not None and ((now := self._door.now()) is None or now.high_us >= deadline_us)
+        return deadline_us is not None and (
+            (now := self._admitter.now()) is None or now.high_us >= deadline_us
+        )
 
     def _answer(self, host: Host, message: Ping | Renew) -> None:
         if self.heard_us - self._requests_since_us > SECOND_US:
@@ -201,6 +186,6 @@ class Connection(asyncio.Protocol):
         if self._requests > _MAX_REQUESTS_PER_S:
             self.refuse("limit", f"more than {_MAX_REQUESTS_PER_S} pings and renewals in a second")
         elif isinstance(message, Renew):
-            host.send_grant(self)
-        elif now := self._door.now():
+            host.send_grant(self.sender)
+        elif now := self._admitter.now():
             self.send(Pong(message.sent_us, now.low_us, now.high_us))

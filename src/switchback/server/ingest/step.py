@@ -1,10 +1,9 @@
 """Turning what nodes sent into one step of a shard's log, and the answers that are owed once it commits.
 
 The ledger is changed here, before the commit, because the step must hold the seals that its batches
-complete. Nothing leaves the server until `Intake.answer`. If the commit fails, the ledger is thrown away.
+complete. The answers leave the server only after it. If the commit fails, the ledger is thrown away.
 """
 
-from collections.abc import Callable
 from itertools import chain
 
 import msgspec
@@ -17,11 +16,11 @@ from switchback.ledger.seal import LateNote, Report, Seal
 from switchback.schedule.plan import BlockPlan
 from switchback.server.ingest import limits
 from switchback.server.ingest.archiver import NO_ANSWERS, Archiver, OldAnswers
-from switchback.server.ingest.connection import Connection
 from switchback.server.ingest.flow_control import Credit
+from switchback.server.ingest.senders import Sender
 from switchback.wire.batch import decode_batch, unpack_payload
 from switchback.wire.limits import MAX_STREAMS
-from switchback.wire.messages import Ack, Close, Closed, Hello, LateAnswer, Refuse, Send, Welcome
+from switchback.wire.messages import Ack, Close, Closed, Hello, LateAnswer, Refuse, Send
 
 _MESSAGE_COST_BYTES = 2048
 _COLUMN_COST_BYTES = 4096
@@ -30,7 +29,15 @@ _FREE_GROUPS = 4
 _NOTE_COST_BYTES = 1024
 
 
-class _Owed(msgspec.Struct, gc=False):
+class Answer(msgspec.Struct, frozen=True, gc=False):
+    """What a step owes one sender, in the order of sending. A grant follows a welcome's Ack."""
+
+    welcome: bool
+    ack: Ack | None
+    last: Closed | Refuse | None
+
+
+class _PendingAnswer(msgspec.Struct, gc=False):
     from_seq: int | None = None
     """The first batch whose late answer, if it has one, must be sent."""
     old: OldAnswers = NO_ANSWERS
@@ -41,7 +48,7 @@ class _Owed(msgspec.Struct, gc=False):
     last: Closed | Refuse | None = None
 
 
-class Intake:
+class StepBuilder:
     def __init__(self, ledger: Ledger, archiver: Archiver) -> None:
         self.records: list[Record] = []
         self.reports: list[Report] = []
@@ -49,11 +56,7 @@ class Intake:
         """Measurements in new batches, and how many of those were late."""
         self._ledger = ledger
         self._archiver = archiver
-        self._owed: dict[Connection, _Owed] = {}
-
-    @property
-    def senders(self) -> int:
-        return len(self._owed)
+        self._owed: dict[Sender, _PendingAnswer] = {}
 
     def apply(self, record: Record) -> None:
         self.records.append(record)
@@ -65,38 +68,42 @@ class Intake:
         self.reports.append(seal)
         return seal
 
-    def take(self, connection: Connection) -> int | None:
-        """Apply the connection's next message, and return the work that it was, in bytes.
+    def take(self, sender: Sender) -> int | None:
+        """Apply the sender's next message, and return the work that it was, in bytes.
 
         None if the message stays where it is, since it needs something from the archive, or its Ack is full.
         """
-        owed = self._owed.get(connection) or self._owed.setdefault(connection, _Owed())
-        message, work_bytes = connection.inbox[0], 0
+        owed = self._owed.get(sender) or self._owed.setdefault(sender, _PendingAnswer())
+        message, work_bytes = sender.inbox[0], 0
         if owed.late_bytes >= limits.TURN_ANSWERS_BYTES:
             return None
         if owed.last is None:
-            if (mark := self._archiver.recall_mark(self._ledger, connection.hello.stream)) is None:
+            if (mark := self._archiver.recall_mark(self._ledger, sender.hello.stream)) is None:
                 return None
             owed.mark = mark
             if isinstance(message, Send):
-                if (delivered_bytes := self._deliver(connection, message, owed)) is None:
+                if (delivered_bytes := self._deliver(sender, message, owed)) is None:
                     return None
                 work_bytes = delivered_bytes
             elif isinstance(message, Close):
-                self._close(connection, message, owed)
-            elif not self._greet(connection, message, owed):
+                self._close(sender, message, owed)
+            elif not self._greet(sender, message, owed):
                 return None
-        connection.take()
+        sender.take()
         return _MESSAGE_COST_BYTES + work_bytes
 
-    def greet_again(self, connection: Connection) -> None:
+    def greet_again(self, sender: Sender) -> None:
         """Take the next message only if it is a Hello that needs no record: its stream is on the roster."""
-        hello, state = connection.inbox[0], self._ledger.state
+        hello, state = sender.inbox[0], self._ledger.state
         if isinstance(hello, Hello) and not hello.courier and state.roster.active(hello.stream):
-            owed = _Owed(mark=state.progress[hello.stream], welcome=True)
-            if self._owe_answers(connection, owed, hello.unanswered_seq):
-                self._owed[connection] = owed
-                connection.take()
+            owed = _PendingAnswer(mark=state.progress[hello.stream], welcome=True)
+            if self._owe_answers(sender, owed, hello.unanswered_seq):
+                self._owed[sender] = owed
+                sender.take()
+
+    def send_away(self, sender: Sender, why: str) -> None:
+        owed = self._owed.setdefault(sender, _PendingAnswer())
+        owed.last = owed.last or Refuse("unavailable", why)
 
     def merged_reports(self) -> list[Report]:
         """With one late note for each block and stream, however many batches were late."""
@@ -111,24 +118,17 @@ class Intake:
                 reports.append(report)
         return [*reports, *notes.values()]
 
-    def answer(self, credit: Credit, welcome: Welcome, send_grant: Callable[[Connection], None]) -> None:
-        """Call only after the step is committed."""
-        for connection, owed in self._owed.items():
-            if not connection.open:
-                continue
-            if owed.welcome:
-                connection.send(welcome)
-                connection.welcomed = True
+    def answers(self, credit: Credit) -> list[tuple[Sender, Answer]]:
+        answers = []
+        for sender, owed in self._owed.items():
+            ack = None
             if owed.from_seq is not None:
-                credit_bytes = credit.grant(connection, owed.answered_bytes)
-                connection.allow(credit_bytes)
-                connection.send(self._ack(connection.hello.stream, owed, owed.from_seq, credit_bytes))
-            if owed.welcome:
-                send_grant(connection)
-            if owed.last is not None:
-                connection.finish(owed.last)
+                credit_bytes = credit.grant(sender, owed.answered_bytes)
+                ack = self._ack(sender.hello.stream, owed, owed.from_seq, credit_bytes)
+            answers.append((sender, Answer(owed.welcome, ack, owed.last)))
+        return answers
 
-    def _ack(self, stream: str, owed: _Owed, from_seq: int, credit_bytes: int) -> Ack:
+    def _ack(self, stream: str, owed: _PendingAnswer, from_seq: int, credit_bytes: int) -> Ack:
         """With too many late answers, it stops short of them, and the sender must call again for the rest."""
         state = self._ledger.state
         mark = state.progress.get(stream, owed.mark)
@@ -148,46 +148,46 @@ class Intake:
         owed.last = Refuse("unavailable", "call again for the rest of the late answers")
         return Ack(late[-1].seq + 1, credit_bytes, tuple(late), None, mark.unbroken_from)
 
-    def _owe_answers(self, connection: Connection, owed: _Owed, from_seq: int) -> bool:
+    def _owe_answers(self, sender: Sender, owed: _PendingAnswer, from_seq: int) -> bool:
         """False until the archive has given those that it holds."""
         if owed.from_seq is None or from_seq < owed.from_seq:
-            old = self._archiver.recall_answers(connection, connection.hello.stream, owed.mark, from_seq)
+            old = self._archiver.recall_answers(sender, sender.hello.stream, owed.mark, from_seq)
             if old is None:
                 return False
             owed.from_seq, owed.old = from_seq, old
         return True
 
-    def _greet(self, connection: Connection, hello: Hello, owed: _Owed) -> bool:
+    def _greet(self, sender: Sender, hello: Hello, owed: _PendingAnswer) -> bool:
         """A closed stream stays off the roster, unless it turns out to have more to say."""
-        if not self._owe_answers(connection, owed, hello.unanswered_seq):
+        if not self._owe_answers(sender, owed, hello.unanswered_seq):
             return False
-        owed.welcome = hello.courier or owed.mark.closed or self._join(connection, owed)
+        owed.welcome = hello.courier or owed.mark.closed or self._join(sender, owed)
         if not owed.welcome:
             owed.from_seq = None
         return True
 
-    def _close(self, connection: Connection, close: Close, owed: _Owed) -> None:
-        if not owed.mark.closed and self._enrol(connection, owed):
-            self.apply(Leave(connection.hello.stream, close.lost_until_us))
+    def _close(self, sender: Sender, close: Close, owed: _PendingAnswer) -> None:
+        if not owed.mark.closed and self._enrol(sender, owed):
+            self.apply(Leave(sender.hello.stream, close.lost_until_us))
         owed.last = owed.last or Closed()
 
-    def _enrol(self, connection: Connection, owed: _Owed) -> bool:
-        roster, hello = self._ledger.state.roster, connection.hello
+    def _enrol(self, sender: Sender, owed: _PendingAnswer) -> bool:
+        roster, hello = self._ledger.state.roster, sender.hello
         listed = hello.stream in roster.streams if hello.courier else roster.active(hello.stream)
-        return listed or self._join(connection, owed)
+        return listed or self._join(sender, owed)
 
-    def _join(self, connection: Connection, owed: _Owed) -> bool:
-        hello, state = connection.hello, self._ledger.state
+    def _join(self, sender: Sender, owed: _PendingAnswer) -> bool:
+        hello, state = sender.hello, self._ledger.state
         if len(state.roster.streams) >= MAX_STREAMS and hello.stream not in state.roster.streams:
             owed.last = Refuse("limit", f"cluster {hello.cluster} has {MAX_STREAMS} streams, the limit")
             return False
         recalled = None if hello.stream in state.progress or owed.mark == DedupeMark() else owed.mark
-        born_us = min(connection.born_us, state.at_us)
+        born_us = min(sender.born_us, state.at_us)
         self.apply(Join(hello.stream, hello.node, hello.role, born_us, hello.courier, recalled))
         return True
 
-    def _deliver(self, connection: Connection, send: Send, owed: _Owed) -> int | None:
-        hello, mark = connection.hello, owed.mark
+    def _deliver(self, sender: Sender, send: Send, owed: _PendingAnswer) -> int | None:
+        hello, mark = sender.hello, owed.mark
         seq = mark.next_seq
         try:
             batch = decode_batch(send.batch)
@@ -201,14 +201,14 @@ class Intake:
         if refusal := _out_of_line(hello, send, seq, mark):
             owed.last = refusal
             return len(send.batch)
-        if not self._owe_answers(connection, owed, seq):
+        if not self._owe_answers(sender, owed, seq):
             return None
         owed.answered_bytes += len(send.batch)
         cost_bytes = len(send.batch) + len(planes)
-        if seq >= mark.next_seq and self._enrol(connection, owed):
+        if seq >= mark.next_seq and self._enrol(sender, owed):
             record = Deliver(send.batch, send.shift_us, send.after_gap, hello.courier, send.clock_in_doubt)
             self.records.append(record)
-            connection.groups = batch.groups
+            sender.note_batch(batch.groups)
             self.delivered += batch.count
             if notes := self._ledger.deliver(record, batch, planes):
                 self.reports += notes

@@ -7,7 +7,7 @@ middle of a block nobody notices. So a shard stays from shortly before a block's
 from collections.abc import Mapping
 
 from switchback.clock import SECOND_US
-from switchback.server.ingest.shard import Shard
+from switchback.server.ingest.owned_shard import OwnedShard
 
 LEAD_US = 5 * SECOND_US
 PATIENCE_US = 15 * SECOND_US
@@ -18,7 +18,7 @@ class MoveTiming:
     def __init__(self) -> None:
         self._sealing_since_us: dict[str, int] = {}
 
-    def pinned(self, shards: Mapping[str, Shard], now_us: int) -> set[str]:
+    def pinned(self, shards: Mapping[str, OwnedShard], now_us: int) -> set[str]:
         """The clusters that should not move now. Ask at every beat, so that no gap goes unseen."""
         self._sealing_since_us = {
             cluster: self._sealing_since_us.get(cluster, now_us)
@@ -28,8 +28,8 @@ class MoveTiming:
         return {cluster for cluster, us in self._sealing_since_us.items() if now_us - us < PATIENCE_US}
 
 
-def _seals_soon(shard: Shard) -> bool:
+def _seals_soon(shard: OwnedShard) -> bool:
     if shard.held is None:
         return False
-    state = shard.held[1].state
+    state = shard.held.ledger.state
     return any(tally.plan.end_us - state.at_us < LEAD_US for tally in state.tallies)

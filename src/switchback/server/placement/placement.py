@@ -21,7 +21,7 @@ from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest.connection import Connection
-from switchback.server.ingest.shard import Shard
+from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.placement.balance import heir, offers, succession
 from switchback.server.placement.membership import Beat, Holding, Member, Membership
 from switchback.server.placement.move_timing import MoveTiming
@@ -56,9 +56,10 @@ class Placement:
         meta: MetaStore,
         segments: SegmentStore,
         clock: Clock,
+        can_store: Callable[[], bool],
     ) -> None:
-        self.shards: dict[str, Shard] = {}
-        self.can_store: Callable[[], bool] = lambda: True
+        self.shards: dict[str, OwnedShard] = {}
+        self._can_store = can_store
         self.retiring = False
         """Set it, and every shard is offered to another member."""
         self._membership = membership
@@ -67,7 +68,7 @@ class Placement:
         self._meta = meta
         self._segments = segments
         self._clock = clock
-        self._claims: dict[Shard, asyncio.Task[None]] = {}
+        self._claims: dict[OwnedShard, asyncio.Task[None]] = {}
         self._offers: dict[str, str] = {}
         self._timing = MoveTiming()
         self._replays = asyncio.Semaphore(_REPLAYS_AT_ONCE)
@@ -111,7 +112,7 @@ class Placement:
         else:
             connection.finish(self._directions(cluster))
 
-    def release(self, shard: Shard) -> None:
+    def release(self, shard: OwnedShard) -> None:
         """Forget the shard's ledger. If it is still ours, it will be claimed and replayed afresh."""
         if self.shards.get(shard.cluster) is shard:
             log.info("giving up the shard of %s", shard.cluster, extra=_about(shard))
@@ -123,7 +124,7 @@ class Placement:
             self._announce()
 
     @contextmanager
-    def containing_faults(self, shard: Shard) -> Iterator[None]:
+    def containing_faults(self, shard: OwnedShard) -> Iterator[None]:
         """An error stops only this shard. It stays here, and is claimed and replayed afresh after a pause."""
         try:
             yield
@@ -168,7 +169,7 @@ class Placement:
             self.release(shard)
 
     def _able(self) -> bool:
-        return self._time.now() is not None and self.can_store() and not self.retiring
+        return self._time.now() is not None and self._can_store() and not self.retiring
 
     async def _beat(self) -> None:
         shards = {
@@ -212,7 +213,7 @@ class Placement:
         return Redirect(self._membership.members[name].beat.ingest_address)
 
     def _want(self, cluster: str) -> None:
-        shard = self.shards[cluster] = Shard(cluster, self._catalog, self._meta, self._segments)
+        shard = self.shards[cluster] = OwnedShard(cluster, self._catalog, self._meta, self._segments)
         self._wanted_us[cluster] = self._clock.monotonic_us()
         for member in self._membership.members.values():
             if holding := member.beat.shards.get(cluster):
@@ -266,13 +267,13 @@ class Placement:
             self._offers = {cluster: to for cluster, to in planned.items() if cluster not in pinned}
             self._balance_at_us = now_us + _BALANCE_EVERY_US
 
-    async def _try_claim(self, shard: Shard) -> None:
+    async def _try_claim(self, shard: OwnedShard) -> None:
         if shard.stopped:
             await asyncio.sleep(_AFTER_FAULT_S)
         with self.containing_faults(shard):
             await self._claim(shard)
 
-    async def _claim(self, shard: Shard) -> None:
+    async def _claim(self, shard: OwnedShard) -> None:
         began_us = self._clock.monotonic_us()
         try:
             writer = await LogWriter.claim(self._meta, shard.cluster, self._membership.name)
@@ -280,7 +281,8 @@ class Placement:
             log.warning("cannot claim the shard of %s: %s", shard.cluster, error, extra=_about(shard))
             self.release(shard)
             return
-        shard.epoch, claimed_us = writer.head.epoch, self._clock.monotonic_us()
+        shard.claimed(writer.head.epoch)
+        claimed_us = self._clock.monotonic_us()
         self._announce()
         while shard.held is None:
             try:
@@ -301,5 +303,5 @@ class Placement:
         )
 
 
-def _about(shard: Shard) -> dict[str, object]:
+def _about(shard: OwnedShard) -> dict[str, object]:
     return {"cluster": shard.cluster, "epoch": shard.epoch}

@@ -23,7 +23,8 @@ from switchback.ledger.caches import CacheTrouble
 from switchback.segments.replicated.disks import DiskHealth
 from switchback.segments.replicated.https import ROOT
 from switchback.server.core import Core
-from switchback.server.ingest.shard import Shard, ShardView
+from switchback.server.ingest.owned_shard import OwnedShard
+from switchback.server.ingest.shard import ShardView
 from switchback.server.placement.membership import Beat
 
 T = TypeVar("T")
@@ -105,7 +106,7 @@ class LocalShards:
         )
         return SelfReport(server, waiting, rosters, caches, self._core.placement.faults())
 
-    def _shard(self, cluster: str) -> Shard:
+    def _shard(self, cluster: str) -> OwnedShard:
         if cluster not in self._core.placement.shards:
             raise UnavailableError(f"The shard of {cluster} is changing owners.")
         return self._core.placement.shards[cluster]

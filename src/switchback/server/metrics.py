@@ -1,29 +1,100 @@
-"""A server's state as Prometheus metrics, read when it is scraped.
+"""A server's metrics for Prometheus: what ingest counts as it works, and state that is read at each scrape.
 
-Only servers, workers, clusters and caches in trouble are labels.
+Only servers, workers, clusters and caches in trouble are labels, and no counter has a cluster or an arm.
 Nothing here reads a tally, so nothing can show an open block.
 """
 
 import asyncio
+import collections
 import math
 import time
-from collections import Counter
 from collections.abc import Collection, Iterable
-from typing import get_args
+from typing import Protocol, get_args
+
+from prometheus_client import CollectorRegistry, Counter, Histogram
 
 from switchback.clock import SECOND_US
 from switchback.ledger.ledger import Ledger
+from switchback.ledger.seal import Seal
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import State
 from switchback.segments.replicated.disks import DiskHealth
-from switchback.server.core import Core
-from switchback.server.ingest.shard import Shard
+from switchback.server.catalog.catalog import Catalog
+from switchback.server.fleet_time import FleetTime
+from switchback.server.ingest.owned_shard import OwnedShard
+from switchback.server.ingest.shard import Ready
+from switchback.server.placement.membership import Membership
+from switchback.server.placement.placement import Placement
 from switchback.service.exposition import Scrape
 from switchback.wire.batch import Group
+from switchback.wire.messages import Refuse
 from switchback.wire.stamp import Status
 
+_COMMIT_BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10)
 
-async def of_process(core: Core) -> Scrape:
+
+class Meters:
+    def __init__(self) -> None:
+        self.registry = CollectorRegistry()
+        answers = self._counter(
+            "measurements", "Measurements that were committed, by the node's answer.", "answer"
+        )
+        self._acknowledged, self._late = answers.labels("acknowledged"), answers.labels("late")
+        self._commit_s = Histogram(
+            "switchback_commit_duration_seconds",
+            "From storing a cycle's segments to moving its heads, retries included.",
+            buckets=_COMMIT_BUCKETS_S,
+            registry=self.registry,
+        )
+        failures = self._counter("commit_failures", "Attempts that failed and were repeated.", "store")
+        self.segment_failures, self.metadata_failures = map(failures.labels, ("segments", "metadata"))
+        self.refusals = self._counter("refusals", "Nodes' connections that were ended by a refusal.", "code")
+        for code in get_args(Refuse.__annotations__["code"]):
+            self.refusals.labels(code)
+        self._seals = self._counter("seals", "Blocks that were sealed.")
+        self._missing = self._counter("missing_streams", "Streams named missing, once for each seal.")
+        self._sealed = self._counter(
+            "sealed_measurements", "Measurements in those seals, once for each experiment.", "tally"
+        )
+        for tally in "included", "washout", "excluded":
+            self._sealed.labels(tally)
+
+    def committed(self, steps: Iterable[Ready], took_us: int) -> None:
+        delivered = late = 0
+        for step in steps:
+            delivered += step.delivered
+            late += step.late
+            for report in step.reports:
+                if isinstance(report, Seal):
+                    self._count_seal(report)
+        self._acknowledged.inc(delivered - late)
+        self._late.inc(late)
+        self._commit_s.observe(took_us / SECOND_US)
+
+    def _count_seal(self, seal: Seal) -> None:
+        self._seals.inc()
+        self._missing.inc(len({gap.stream for gap in seal.missing if gap.stream}))
+        for tally, count in seal.counts.items():
+            self._sealed.labels(tally).inc(count)
+
+    def _counter(self, name: str, meaning: str, *labels: str) -> Counter:
+        return Counter(f"switchback_{name}_total", meaning, labels, registry=self.registry)
+
+
+class Parts(Protocol):
+    """Of a server's core."""
+
+    meters: Meters
+    membership: Membership
+    time: FleetTime
+    catalog: Catalog
+    placement: Placement
+
+    @property
+    def healthy(self) -> bool: ...
+
+
+async def of_process(core: Parts) -> Scrape:
     """What a server's own process and each of its workers have."""
     scrape = Scrape()
     scrape.include_process()
@@ -46,18 +117,20 @@ async def of_process(core: Core) -> Scrape:
         halted = {name for name, history in core.catalog.histories.items() if history.halted_us is not None}
         for shard in shards:
             if shard.held:
-                _add_cluster(scrape, shard, shard.held[1], now.low_us, halted)
+                _add_cluster(scrape, shard, shard.held.ledger, now.low_us, halted)
                 await asyncio.sleep(0)
     return scrape
 
 
-def _add_cluster(scrape: Scrape, shard: Shard, ledger: Ledger, now_us: int, halted: Collection[str]) -> None:
+def _add_cluster(
+    scrape: Scrape, shard: OwnedShard, ledger: Ledger, now_us: int, halted: Collection[str]
+) -> None:
     def gauge(name: str, meaning: str, value: float, **labels: str) -> None:
         scrape.gauge(f"cluster_{name}", meaning, value, cluster=shard.cluster, **labels)
 
     plans = [tally.plan for tally in ledger.state.tallies]
     roster = {key: stream for key, stream in ledger.state.roster.streams.items() if stream.ended_us is None}
-    connected = roster.keys() & shard.connections.keys()
+    connected = roster.keys() & shard.senders.by_stream.keys()
     gauge("streams", "Streams on the roster.", len(connected), state="connected")
     gauge("streams", "Streams on the roster.", len(roster) - len(connected), state="away")
     for each in shard.cache_troubles():
@@ -72,7 +145,7 @@ def _add_cluster(scrape: Scrape, shard: Shard, ledger: Ledger, now_us: int, halt
     gauge(
         "unconfirmed_streams",
         "Connected streams whose latest batch had measurements, but none with a confirmed arm.",
-        sum(_unconfirmed(shard.connections[key].groups, running) for key in connected),
+        sum(_unconfirmed(shard.senders.by_stream[key].groups, running) for key in connected),
     )
     gauge(
         "backlog_seconds",
@@ -97,7 +170,7 @@ def _unconfirmed(groups: tuple[Group, ...], running: list[BlockPlan]) -> bool:
     return any(plan.experiment not in confirmed and plan.start_us <= groups[0].first_us for plan in running)
 
 
-def add_install(scrape: Scrape, core: Core) -> None:
+def add_install(scrape: Scrape, core: Parts) -> None:
     """The whole install, as this server last saw it."""
     for name, member in core.membership.servers.items():
         scrape.gauge("server_up", "1 if that server's heartbeat is moving.", member.live, server=name)
@@ -110,7 +183,9 @@ def add_install(scrape: Scrape, core: Core) -> None:
     if now := core.time.now():
         offset_s = time.time() - now.middle_us / SECOND_US
         scrape.gauge("wall_clock_offset_seconds", "This machine's wall clock minus fleet time.", offset_s)
-        states = Counter(history.state(now.middle_us) for history in core.catalog.histories.values())
+        states = collections.Counter(
+            history.state(now.middle_us) for history in core.catalog.histories.values()
+        )
         for state in get_args(State):
             scrape.gauge("experiments", "Experiments, by state.", states[state], state=state)
 

@@ -1,0 +1,43 @@
+"""All that a shard's ledger remembers."""
+
+from typing import Literal
+
+import msgspec
+
+from switchback.ledger.caches import Caches
+from switchback.ledger.dedupe import DedupeMark
+from switchback.ledger.late import SealedTime
+from switchback.ledger.roster import Roster
+from switchback.ledger.tally import Tally
+from switchback.wire.messages import LateAnswer
+
+
+class State(msgspec.Struct, array_like=True):
+    """A checkpoint is this, encoded."""
+
+    format: Literal[1, 2]
+    cluster: str
+    at_us: int = 0
+    worked_us: int = 0
+    latest_us: int = 0
+    """The latest time of any measurement."""
+    held_until_worked_us: int = 0
+    progress: dict[str, DedupeMark] = {}
+    """Of every stream on the roster, and some that have left. The archive has the rest."""
+    late: dict[str, list[LateAnswer]] = {}
+    """Those that are not in the archive yet."""
+    roster: Roster = msgspec.field(default_factory=Roster)
+    opened: dict[str, int] = {}
+    """The last block opened, by experiment."""
+    tallies: list[Tally] = []
+    sealed: SealedTime = msgspec.field(default_factory=SealedTime)
+    caches: Caches = msgspec.field(default_factory=Caches)
+    heard_us: int = 0
+    """When any stream was last heard."""
+    lull_ended_us: int = 0
+    archived_marks: bytes | None = None
+    archived_answers: bytes | None = None
+    restored_us: int | None = None
+    """When it was last restored from a backup."""
+    lost_from: dict[str, int] = {}
+    """By experiment that a restore ended, the first block that will never be sealed."""

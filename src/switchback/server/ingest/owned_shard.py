@@ -1,0 +1,158 @@
+"""A shard that this process owns: its connections, and its state machine once the log is replayed."""
+
+import asyncio
+from typing import NamedTuple
+
+from switchback.clock import SECOND_US
+from switchback.errors import NotFoundError, UnavailableError
+from switchback.ledger.caches import CacheTrouble
+from switchback.ledger.ledger import Ledger
+from switchback.ledger.records import Mark
+from switchback.log.chain import LogWriter
+from switchback.metadata.store import MetaStore
+from switchback.segments.store import SegmentStore
+from switchback.server.catalog.catalog import Catalog
+from switchback.server.ingest.connection import Connection
+from switchback.server.ingest.senders import Sender, Senders
+from switchback.server.ingest.shard import Ready, Shard, ShardView
+from switchback.server.placement.demand import Demand
+from switchback.wire.messages import Close, Redirect, Refuse, Send, Welcome
+
+_LOAD_MEMORY_US = 10 * SECOND_US
+_STOPPED = Refuse("unavailable", "the cluster's shard has a fault, which `switchback status` shows")
+
+
+class Fault(NamedTuple):
+    error: str
+    at_us: int
+    """On the monotonic clock."""
+
+
+class OwnedShard:
+    def __init__(self, cluster: str, catalog: Catalog, meta: MetaStore, segments: SegmentStore) -> None:
+        self.cluster = cluster
+        self.held: Shard | None = None
+        """None while the shard is being claimed and replayed, and once it is given up."""
+        self.epoch = 0
+        self.fault: Fault | None = None
+        """The latest."""
+        self.stopped = False
+        """It has not been replayed since that fault."""
+        self.load_bytes_per_s = 0.0
+        self.demand = Demand()
+        self.senders = Senders()
+        self._catalog = catalog
+        self._meta = meta
+        self._segments = segments
+        self._connections: dict[Sender, Connection] = {}
+        self._marks: list[tuple[Mark, asyncio.Future[None]]] = []
+
+    @property
+    def marks(self) -> list[Mark]:
+        """Operators' marks that are not committed yet."""
+        return [mark for mark, _ in self._marks]
+
+    def claimed(self, epoch: int) -> None:
+        self.epoch = epoch
+
+    def hold(self, log: LogWriter, ledger: Ledger) -> None:
+        self.held = Shard(log, ledger, self.senders, self._catalog, self._meta, self._segments)
+        self.stopped = False
+
+    def fail(self, error: str, now_us: int) -> None:
+        """The ledger may be half changed, so it is thrown away. The log has all that was answered."""
+        self.fault, self.stopped = Fault(error, now_us), True
+        self.give_up(_STOPPED)
+
+    def give_up(self, why: Redirect | Refuse) -> None:
+        if self.held:
+            self.held.stop()
+        self.held = None
+        self.dismiss(why)
+        marks, self._marks = self._marks, []
+        for _, done in marks:
+            if not done.done():
+                done.set_exception(
+                    UnavailableError("The shard changed owners before the mark was confirmed.")
+                )
+
+    def dismiss(self, why: Redirect | Refuse) -> None:
+        for connection in list(self._connections.values()):
+            connection.finish(why)
+
+    def attach(self, connection: Connection) -> None:
+        sender = connection.sender
+        if self.stopped:
+            return connection.finish(_STOPPED)
+        if not sender.hello.courier and (earlier := self.senders.by_stream.get(sender.hello.stream)):
+            self._connections[earlier].refuse("unavailable", "the stream has connected again")
+        self._connections[sender] = connection
+        self.senders.add(sender)
+        connection.taken_by(self)
+        if self.held:
+            self.held.arrived(sender)
+
+    def detach(self, sender: Sender) -> None:
+        del self._connections[sender]
+        self.senders.remove(sender)
+        if self.held:
+            self.held.left(sender)
+
+    def receive(self, sender: Sender, message: Send | Close) -> None:
+        self.senders.put(sender, message)
+
+    def send_grant(self, sender: Sender) -> None:
+        if self.held and (grant := self.held.grant(sender)) and (connection := self._connections.get(sender)):
+            connection.send(grant)
+
+    def send_grants(self) -> None:
+        for sender in list(self.senders.by_stream.values()):
+            self.send_grant(sender)
+
+    def answer(self, ready: Ready, welcome: Welcome) -> None:
+        """Call only after the step is committed."""
+        for sender, answer in ready.answers:
+            if (connection := self._connections.get(sender)) is None:
+                continue
+            sender.note_answer(answer.welcome, answer.ack.credit_bytes if answer.ack else None)
+            if answer.welcome:
+                connection.send(welcome)
+            if answer.ack:
+                connection.send(answer.ack)
+            if answer.welcome:
+                self.send_grant(sender)
+            if answer.last:
+                connection.finish(answer.last)
+            connection.read_on(True)
+        for _, done in self._marks[: len(ready.marks)]:
+            if not done.done():
+                done.set_result(None)
+        del self._marks[: len(ready.marks)]
+
+    async def mark(self, stream: str, gone: bool, by: str) -> None:
+        """Return once the mark is committed."""
+        if not self._shard().ledger.state.roster.active(stream):
+            raise NotFoundError(f"Stream {stream} is not on the roster of {self.cluster}.")
+        done = asyncio.get_running_loop().create_future()
+        self._marks.append((Mark(stream, gone, by), done))
+        await done
+
+    def view(self) -> ShardView:
+        return self._shard().view()
+
+    def cache_troubles(self) -> list[CacheTrouble]:
+        return self._shard().cache_troubles()
+
+    def note_load(self, cost_bytes: int, worked_us: int) -> None:
+        weight = min(1.0, worked_us / _LOAD_MEMORY_US)
+        self.load_bytes_per_s += cost_bytes * SECOND_US / _LOAD_MEMORY_US - weight * self.load_bytes_per_s
+        if self.demand.add(cost_bytes, worked_us):
+            streams = self._shard().ledger.state.roster.streams.items()
+            self.demand.sample(
+                {key: stream.watermark_us for key, stream in streams if stream.ended_us is None}
+            )
+
+    def _shard(self) -> Shard:
+        if self.held is None:
+            raise UnavailableError(f"The shard of {self.cluster} is changing owners.")
+        return self.held

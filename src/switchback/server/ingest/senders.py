@@ -1,0 +1,90 @@
+"""Who is sending to a shard, and what each has sent that no step has taken yet. There are no sockets here."""
+
+from collections import deque
+from collections.abc import Iterator
+
+from switchback.server.ingest.flow_control import BASE_BYTES
+from switchback.wire.batch import Group
+from switchback.wire.messages import Close, Hello, Send
+
+_MESSAGE_OVERHEAD_BYTES = 64
+
+
+class Sender:
+    """One connection, as its shard sees it. A stream has one of its own, and may have couriers too."""
+
+    def __init__(self, hello: Hello, born_us: int) -> None:
+        self.hello = hello
+        self.born_us = born_us
+        """The stream's birth, reckoned when its Hello arrived: that may wait seconds for a commit."""
+        self.inbox: deque[Hello | Send | Close] = deque([hello])
+        self.queued_bytes = 0
+        self.credit_bytes = BASE_BYTES
+        self.welcomed = False
+        self.groups: tuple[Group, ...] = ()
+        """Of its latest batch."""
+
+    def put(self, message: Send | Close) -> None:
+        if isinstance(message, Send):
+            self.queued_bytes += len(message.batch) + _MESSAGE_OVERHEAD_BYTES
+        self.inbox.append(message)
+
+    def take(self) -> None:
+        if isinstance(message := self.inbox.popleft(), Send):
+            self.queued_bytes -= len(message.batch) + _MESSAGE_OVERHEAD_BYTES
+
+    def note_batch(self, groups: tuple[Group, ...]) -> None:
+        self.groups = groups
+
+    def note_answer(self, welcomed: bool, credit_bytes: int | None) -> None:
+        self.welcomed |= welcomed
+        self.credit_bytes = credit_bytes or self.credit_bytes
+
+
+class Senders:
+    def __init__(self) -> None:
+        self.by_stream: dict[str, Sender] = {}
+        """Couriers are not among them."""
+        self.couriers: dict[Sender, None] = {}
+        self._pending: dict[Sender, None] = {}
+        """Those with messages, in the order of their turns."""
+        self._parked: dict[Sender, None] = {}
+        """Their next messages wait for the archive, or for older blocks to seal."""
+
+    @property
+    def pending(self) -> int:
+        return len(self._pending)
+
+    def waiting(self) -> list[Sender]:
+        return [*self._pending, *self._parked]
+
+    def add(self, sender: Sender) -> None:
+        if sender.hello.courier:
+            self.couriers[sender] = None
+        else:
+            self.by_stream[sender.hello.stream] = sender
+        self._pending[sender] = None
+
+    def remove(self, sender: Sender) -> None:
+        if sender.hello.courier:
+            del self.couriers[sender]
+        else:
+            del self.by_stream[sender.hello.stream]
+        self._pending.pop(sender, None)
+        self._parked.pop(sender, None)
+
+    def put(self, sender: Sender, message: Send | Close) -> None:
+        sender.put(message)
+        self._pending[sender] = None
+
+    def unpark(self) -> None:
+        self._pending, self._parked = self._parked | self._pending, {}
+
+    def turns(self) -> Iterator[Sender]:
+        """Each pending sender, once. Give one that has messages left to `requeue`."""
+        for sender in list(self._pending):
+            del self._pending[sender]
+            yield sender
+
+    def requeue(self, sender: Sender, parked: bool) -> None:
+        (self._parked if parked else self._pending)[sender] = None
