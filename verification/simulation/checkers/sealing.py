@@ -62,6 +62,9 @@ def _complete(
         elif isinstance(record, Mark) and record.gone:
             until_us[record.stream] = at_us
     for stream, gone_us in until_us.items():
+        if stream not in evidence.clients:
+            yield f"stream {stream[:8]} joined, and no node speaks for it"
+            continue
         from_us = max(plan.start_us, evidence.fleet_time(evidence.clients[stream].announced_us).high_us)
         to_us = min(plan.end_us, gone_us)
         gaps = [gap for gap in seal.missing if gap.stream in (stream, "")]
