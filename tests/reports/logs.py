@@ -39,6 +39,7 @@ def history(name="e", clusters=("a", "b"), blocks=40, metrics=("x",), seed=1):
         primary=metrics[0],
         metrics={metric: Metric("lower", (0.5,)) for metric in metrics},
         missing_after_us=5 * S,
+        coin="matched",
     )
     return msgspec.structs.replace(History.begin(experiment), horizon=blocks)
 
