@@ -64,9 +64,9 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
     at_start = sum(span.from_us <= plan.start_us for span in silences)
     fell_silent = [span for span in silences if span.from_us > plan.start_us]
     outlived_us = min(OUTLIVES_REPORT_US, plan.end_us - plan.start_us)
-    serving = {each.stream for each in seal.roster if each.role == "app"}
-    serving = serving or {each.stream for each in seal.roster}
-    nodes = max(len(serving - {span.stream for span in silences if span.from_us <= plan.start_us}), 1)
+    serving = seal.serving()
+    reporting = serving - {span.stream for span in silences if span.from_us <= plan.start_us}
+    nodes = max(len(reporting) + seal.unlisted_serving, 1)
 
     edges_us = plan.edges_us()
     kept_from_us, kept_to_us = edges_us[KEPT.start], edges_us[KEPT.stop]
@@ -84,7 +84,7 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
     certain = sum(declared(span) for span in seal.missing if not span.stream or span.reason == "dropped")
     certain += sum(kept(s.from_us, min(s.to_us, s.from_us + BATCH_INTERVAL_US)) for s in fell_silent) / nodes
     to_the_end = {span.stream: span.from_us for span in silences if span.to_us >= plan.end_us}
-    if serving and serving <= to_the_end.keys():
+    if serving and not seal.unlisted_serving and serving <= to_the_end.keys():
         certain = max(certain, kept(max(to_the_end[stream] for stream in serving), plan.end_us))
     elif seal.gone and not (seal.roster or seal.unlisted or reported):
         certain = 1.0

@@ -25,6 +25,7 @@ from switchback.ledger import sealing
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import Fold
+from switchback.ledger.merge import SealPart, merge
 from switchback.ledger.records import (
     AnswersArchived,
     Deliver,
@@ -33,17 +34,20 @@ from switchback.ledger.records import (
     Mark,
     MarksArchived,
     Open,
+    PartClosed,
+    PartMerged,
     Record,
     Resume,
     Rewind,
     Sealed,
+    Split,
     Step,
     Unlist,
     Upgrade,
     Withdraw,
 )
 from switchback.ledger.refold import withdraw
-from switchback.ledger.roster import RosterEntry, condensed
+from switchback.ledger.roster import RosterEntry
 from switchback.ledger.seal import LateNote, Missing, Report, Seal
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
@@ -89,8 +93,14 @@ class Ledger:
             case Deliver():
                 batch = decode_batch(record.batch)
                 return self.deliver(record, batch, unpack_payload(batch))
+            case Sealed() | PartMerged() if self.state.is_split:
+                self.state.parts.remove(self.part(record.experiment, record.block))
             case Sealed():
                 return [self.seal(record.experiment, record.block)]
+            case PartClosed():
+                self.state.parts.append(self._close(record.experiment, record.block))
+            case Split():
+                self._narrow(record)
             case Open():
                 self._open(record.plan)
             case Resume():
@@ -178,20 +188,39 @@ class Ledger:
         raise KeyError(f"block {block} of {experiment} is not open")
 
     def seal(self, experiment: str, block: int) -> Seal:
-        """`apply`, for a caller that needs the seal in order to write its record."""
+        """`apply`, for a cluster's only shard, whose owner needs the seal in order to write its record."""
+        return merge(self.state.cluster, self.state.at_us, [self._close(experiment, block)])
+
+    def part(self, experiment: str, block: int) -> SealPart:
+        for part in self.state.parts:
+            if (part.plan.experiment, part.plan.block) == (experiment, block):
+                return part
+        raise KeyError(f"block {block} of {experiment} has no part here")
+
+    def _close(self, experiment: str, block: int) -> SealPart:
         state = self.state
         tally = self.tally(experiment, block)
         state.tallies.remove(tally)
         plan = tally.plan
         members, missing = state.roster.roll_call(plan)
-        if state.format > 1:
-            missing = condensed(missing)
-        seal = tally.finish(state.cluster, state.at_us, members, missing, state.roster.gone_before(plan))
-        seal = msgspec.structs.replace(seal, doubts=state.caches.doubts(plan))
+        gone, doubts = state.roster.gone_before(plan), state.caches.doubts(plan)
         state.caches.forget(plan)
         state.sealed.add(experiment, block, plan.end_us - plan.start_us, plan.start_us, plan.end_us)
         self._forget()
-        return seal
+        return SealPart(state.end, tally, members, missing, gone, doubts)
+
+    def _narrow(self, split: Split) -> None:
+        """A stream that is off the roster may be an agent's, so the first shard keeps its mark too."""
+        state, roster = self.state, self.state.roster
+        state.start, state.end = split.start, split.end
+        for key in list(state.progress):
+            entry = roster.streams.get(key)
+            roles = [entry.role] if entry else ["app", "agent"]
+            if not any(state.holds(key, role) for role in roles):
+                del state.progress[key]
+                roster.streams.pop(key, None)
+                self.late_bytes -= sum(map(answer_bytes, state.late.pop(key, ())))
+        roster.gone = {key: gone for key, gone in roster.gone.items() if state.holds(key, gone.role)}
 
     def _fold(self) -> None:
         if self._folding is not None:

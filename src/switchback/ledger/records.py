@@ -58,13 +58,15 @@ class Mark(_Record, frozen=True, tag=6):
 
 
 class Sealed(_Record, frozen=True, tag=7):
+    """Only a cluster's first shard seals. If there are others, it has closed its own part before."""
+
     experiment: str
     block: int
     digest: str
 
 
 class Withdraw(_Record, frozen=True, tag=8):
-    """The fold of the confirmed measurements that finished in a block's doubts. Sealed comes next."""
+    """The fold of the confirmed measurements that finished in a block's doubts. The block closes next."""
 
     experiment: str
     block: int
@@ -96,6 +98,27 @@ class AnswersArchived(_Record, frozen=True, tag=13):
     """By stream: how many of its oldest late answers leave the ledger."""
 
 
+class Split(_Record, frozen=True, tag=14):
+    """The shard holds only the streams in this range from here on. A new shard has taken the rest."""
+
+    start: str
+    end: str
+
+
+class PartClosed(_Record, frozen=True, tag=15):
+    """One of several shards has made its part of a seal. What it gets for the block from here on is late."""
+
+    experiment: str
+    block: int
+
+
+class PartMerged(_Record, frozen=True, tag=16):
+    """The first shard has sealed the block, so this one need not keep its part."""
+
+    experiment: str
+    block: int
+
+
 Record = (
     Open
     | Resume
@@ -110,6 +133,9 @@ Record = (
     | Rewind
     | MarksArchived
     | AnswersArchived
+    | Split
+    | PartClosed
+    | PartMerged
 )
 
 

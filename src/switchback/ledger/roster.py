@@ -82,7 +82,8 @@ class Roster(msgspec.Struct, array_like=True):
         ]
 
     def list_as_gone(self, stream_id: str, at_us: int) -> None:
-        self.gone[stream_id] = Gone(stream_id, self.streams[stream_id].node, at_us)
+        stream = self.streams[stream_id]
+        self.gone[stream_id] = Gone(stream_id, stream.node, at_us, stream.role)
         if len(self.gone) > MAX_GONE:
             del self.gone[next(iter(self.gone))]
 

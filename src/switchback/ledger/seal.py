@@ -60,6 +60,7 @@ class Gone(msgspec.Struct, frozen=True, array_like=True):
     stream: str
     node: str
     since_us: int
+    role: str = "app"
 
 
 CACHE_UNCONFIRMED = "cache_unconfirmed"
@@ -97,7 +98,14 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     """Only the metrics that an excluded measurement had."""
     gone: tuple[Gone, ...] = ()
     unlisted: int = 0
-    """How many more streams reported and closed in order, for which `roster` had no room."""
+    """How many more streams there were, for which `roster` had no room. They reported everything."""
+    unlisted_serving: int = 0
+    """How many of those a large seal left out, and would otherwise be among `serving`."""
+
+    def serving(self) -> set[str]:
+        """The listed streams that share the cluster's requests: its apps, or all if it has none."""
+        apps = {member.stream for member in self.roster if member.role == "app"}
+        return apps or {member.stream for member in self.roster}
 
     @property
     def counts(self) -> dict[str, int]:

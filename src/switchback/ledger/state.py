@@ -7,8 +7,11 @@ import msgspec
 from switchback.ledger.caches import Caches
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.late import SealedTime
+from switchback.ledger.merge import SealPart
 from switchback.ledger.roster import Roster
+from switchback.ledger.shards import END, FIRST, place_of
 from switchback.ledger.tally import Tally
+from switchback.schedule.plan import BlockPlan
 from switchback.wire.messages import LateAnswer
 
 
@@ -41,3 +44,18 @@ class State(msgspec.Struct, array_like=True):
     """When it was last restored from a backup."""
     lost_from: dict[str, int] = {}
     """By experiment that a restore ended, the first block that will never be sealed."""
+    start: str = FIRST
+    end: str = END
+    """The shard's range of stream ids."""
+    parts: list[SealPart] = []
+    """Of the blocks that this shard has closed, and the cluster's first shard has yet to seal."""
+
+    @property
+    def is_split(self) -> bool:
+        return (self.start, self.end) != (FIRST, END)
+
+    def unsealed(self) -> list[BlockPlan]:
+        return [each.plan for some in (self.parts, self.tallies) for each in some]
+
+    def holds(self, stream: str, role: str) -> bool:
+        return self.start <= place_of(stream, role) < self.end

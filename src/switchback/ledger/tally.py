@@ -2,6 +2,7 @@
 
 import math
 from itertools import chain
+from operator import add, attrgetter
 from typing import Literal
 
 import msgspec
@@ -47,6 +48,12 @@ class MetricTally(msgspec.Struct, array_like=True):
             for key, count in summary.buckets.items():
                 buckets[key] = buckets.get(key, 0) + count
 
+    def absorb(self, other: "MetricTally") -> None:
+        for index in range(SLICES):
+            self.add(index, Summary(other.counts[index], other.invalid[index], other.parts[index], {}))
+        for key, count in other.buckets.items():
+            self.buckets[key] = self.buckets.get(key, 0) + count
+
     def finish(self) -> MetricSummary:
         keys = sorted(self.buckets)
         return MetricSummary(
@@ -67,6 +74,10 @@ class ExcludedTally(msgspec.Struct, array_like=True):
     def add(self, slice_index: int, summary: Summary) -> None:
         self.counts[slice_index] += summary.valid
         self.parts[slice_index] = add_parts(self.parts[slice_index], summary.parts)
+
+    def absorb(self, other: "ExcludedTally") -> None:
+        for index in range(SLICES):
+            self.add(index, Summary(other.counts[index], 0, other.parts[index], {}))
 
     def finish(self) -> ExcludedSummary:
         return ExcludedSummary(tuple(self.counts), tuple(map(math.fsum, self.parts)))
@@ -101,6 +112,20 @@ class Tally(msgspec.Struct, array_like=True):
         counts = self.confirmed if reason is None else self.excluded.setdefault(reason, _zeros())
         counts[slice_index] += measurements
         return reason is None
+
+    def absorb(self, other: "Tally") -> None:
+        """Add another shard's tally of the same block."""
+        self.versions |= other.versions
+        self.unlisted += other.unlisted
+        self.confirmed = list(map(add, self.confirmed, other.confirmed))
+        for reason, counts in other.excluded.items():
+            self.excluded[reason] = list(map(add, self.excluded.get(reason, _zeros()), counts))
+        for name, metric in other.metrics.items():
+            self.metric(name).absorb(metric)
+        for name, excluded in other.excluded_metrics.items():
+            self.excluded_metric(name).absorb(excluded)
+        unscheduled = filter(None, (self.unscheduled, other.unscheduled))
+        self.unscheduled = max(unscheduled, key=attrgetter("to_us"), default=None)
 
     def finish(
         self, cluster: str, sealed_us: int, roster: list[Member], missing: list[Missing], gone: list[Gone]
