@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from switchback.ledger import ledger, roster, sealing
+from switchback.log import chain
 from switchback.node import dating, stamper, stream
 from switchback.node.link import session
 from switchback.node.spool import adoption, batching, spool
@@ -150,7 +151,17 @@ def a_clone_takes_any_answer_for_its_own(patch):
     patch(spool.Spool, "contradicts", lambda *_: False)
 
 
+def a_stream_is_live_in_two_shards(patch):
+    """Each server keeps a log of its own for the cluster."""
+    claim = chain.LogWriter.claim
+    starts = {"s2": "/40", "s3": "/80"}
+    patch(
+        chain.LogWriter, "claim", lambda meta, name, owner: claim(meta, name + starts.get(owner, ""), owner)
+    )
+
+
 BUGS = [
+    ("one shard", a_stream_is_live_in_two_shards),
     ("promise 1", a_cut_uses_its_latest_stamps),
     ("promise 1", an_arm_is_confirmed_before_it_is_applied),
     ("promise 2", a_lease_never_ends),

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 import zstandard
 
-from switchback.ledger.records import Deliver, Open, Record, Sealed
+from switchback.ledger.records import Deliver, Join, Open, PartClosed, Record, Sealed, Step
 from switchback.ledger.seal import LateNote, Seal
 from switchback.log.chain import Head, Reports, Segment
 from switchback.schedule.versions import History
@@ -38,9 +38,29 @@ class Logged(NamedTuple):
     """True time."""
 
 
+class Written(NamedTuple):
+    order: int
+    at_us: int
+    head: Head
+
+
+class Commit(NamedTuple):
+    order: int
+    committed_us: int
+    shard: str
+    step: Step
+
+
 @dataclass
 class Log:
+    """The logs of a cluster's shards as one, in the order of their commits. A shard goes by its first id."""
+
     records: list[Logged] = field(default_factory=list)
+    shards: list[str] = field(default_factory=list)
+    """Whose each record is."""
+    born_us: dict[str, int] = field(default_factory=dict)
+    """When each shard's head was first written."""
+    agents: set[str] = field(default_factory=set)
     batches: list[tuple[int, Batch, bytes]] = field(default_factory=list)
     rows: list[Row] = field(default_factory=list)
     seals: list[Seal] = field(default_factory=list)
@@ -49,13 +69,20 @@ class Log:
     """Everything that a head has led to."""
     broken: list[str] = field(default_factory=list)
     """Commits that the final head does not lead to, or that no disk holds."""
-    opened: dict[tuple[str, int], int] = field(default_factory=dict)
+    opened: dict[tuple[str, str, int], int] = field(default_factory=dict)
+    closed: dict[tuple[str, int], dict[str, int]] = field(default_factory=dict)
     sealed: dict[tuple[str, int], int] = field(default_factory=dict)
 
-    def span_of(self, seal: Seal) -> tuple[int, int]:
-        """The positions of the records that opened and sealed its block."""
-        block = seal.plan.experiment, seal.plan.block
-        return self.opened.get(block, -1), self.sealed.get(block, len(self.records))
+    def closed_at(self, seal: Seal, stream: str) -> int:
+        """The position of the record that closed its block in the shard that then held the stream."""
+        closed = self.closed.get((seal.plan.experiment, seal.plan.block), {})
+        place = "" if stream in self.agents else stream
+        return closed.get(max((start for start in closed if start <= place), default=""), len(self.records))
+
+    def in_time(self, seal: Seal, row: Row) -> bool:
+        """Whether it came while its block was open."""
+        opened = self.opened.get((self.shards[row.position], seal.plan.experiment, seal.plan.block), -1)
+        return opened < row.position < self.closed_at(seal, row.stream)
 
 
 class Stored:
@@ -66,13 +93,15 @@ class Stored:
         self._disks = [machine.disk for machine in install.machines.values()]
         self.histories: dict[str, list[tuple[int, History]]] = {}
         """Every value that each experiment's key has had, and from when."""
-        heads: dict[str, list[tuple[int, Head]]] = {}
-        for at_us, key, value in install.metadata.writes:
+        heads: dict[str, dict[str, list[Written]]] = {}
+        for order, (at_us, key, value) in enumerate(install.metadata.writes):
             kind, _, name = key.partition("/")
             if kind == "experiments":
                 self.histories.setdefault(name, []).append((at_us, msgspec.json.decode(value, type=History)))
             elif kind == "shards":
-                heads.setdefault(name, []).append((at_us, msgspec.msgpack.decode(value, type=Head)))
+                cluster, _, start = name.partition("/")
+                written = Written(order, at_us, msgspec.msgpack.decode(value, type=Head))
+                heads.setdefault(cluster, {}).setdefault(start, []).append(written)
         self.final = {name: values[-1][1] for name, values in self.histories.items()}
         self.logs = {cluster: self._read_log(values) for cluster, values in heads.items()}
 
@@ -84,38 +113,55 @@ class Stored:
         log.broken.append(f"no disk holds {ref.pack} at {ref.offset}")
         return None
 
-    def _read_log(self, heads: list[tuple[int, Head]]) -> Log:
+    def _read_log(self, shards: dict[str, list[Written]]) -> Log:
         log = Log()
-        committed_us = {head.tail: at_us for at_us, head in reversed(heads) if head.tail}
-        steps = []
-        ref = heads[-1][1].tail
-        while ref and (data := self._read(ref, log)):
-            segment = msgspec.msgpack.decode(data, type=Segment)
-            steps.append((segment.step, committed_us.pop(ref, 0)))
-            ref = segment.previous
-        log.broken += [f"the log does not lead to the commit made at {us}" for us in committed_us.values()]
-        for step, at_us in reversed(steps):
+        log.born_us = {start: heads[0].at_us for start, heads in shards.items()}
+        commits = [
+            commit for start, heads in shards.items() for commit in self._read_shard(start, heads, log)
+        ]
+        for _, committed_us, start, step in sorted(commits, key=lambda commit: commit.order):
             for record in step.records:
+                position = len(log.records)
                 if isinstance(record, Deliver):
                     batch = msgspec.msgpack.decode(record.batch, type=Batch)
-                    log.batches.append((len(log.records), batch, record.batch))
-                    rows = rows_of(batch, len(log.records), record.shift_us, step.at_us)
+                    log.batches.append((position, batch, record.batch))
+                    rows = rows_of(batch, position, record.shift_us, step.at_us)
                     log.rows += (row._replace(clock_in_doubt=record.clock_in_doubt) for row in rows)
+                elif isinstance(record, Join) and record.role == "agent":
+                    log.agents.add(record.stream)
                 elif isinstance(record, Open):
-                    log.opened[record.plan.experiment, record.plan.block] = len(log.records)
-                elif isinstance(record, Sealed):
-                    log.sealed[record.experiment, record.block] = len(log.records)
-                log.records.append(Logged(record, step.at_us, at_us))
-        ref = heads[-1][1].reports
+                    log.opened[start, record.plan.experiment, record.plan.block] = position
+                elif isinstance(record, PartClosed | Sealed):
+                    log.closed.setdefault((record.experiment, record.block), {}).setdefault(start, position)
+                    if isinstance(record, Sealed):
+                        log.sealed[record.experiment, record.block] = position
+                log.records.append(Logged(record, step.at_us, committed_us))
+                log.shards.append(start)
+        return log
+
+    def _read_shard(self, start: str, heads: list[Written], log: Log) -> list[Commit]:
+        """Its commits, oldest first. Its reports go straight to `log`."""
+        written = {each.head.tail: each for each in reversed(heads) if each.head.tail}
+        commits, each = [], heads[-1]
+        ref = heads[-1].head.tail
+        while ref and (data := self._read(ref, log)):
+            segment = msgspec.msgpack.decode(data, type=Segment)
+            each = written.pop(ref, each._replace(at_us=0))
+            commits.append(Commit(each.order, each.at_us, start, segment.step))
+            ref = segment.previous
+        log.broken += [
+            f"the log does not lead to the commit made at {each.at_us}" for each in written.values()
+        ]
+        ref = heads[-1].head.reports
         while ref and (data := self._read(ref, log)):
             reports = msgspec.msgpack.decode(data, type=Reports)
             log.seals[:0] = [report for report in reports.reports if isinstance(report, Seal)]
             log.late += [report for report in reports.reports if isinstance(report, LateNote)]
             ref = reports.previous
-        for checkpoint in dict.fromkeys(head.checkpoint for _, head in heads if head.checkpoint):
+        for checkpoint in dict.fromkeys(each.head.checkpoint for each in heads if each.head.checkpoint):
             self._read(checkpoint.state, log)
             self._read(checkpoint.chapter, log)
-        return log
+        return commits[::-1]
 
 
 def rows_of(batch: Batch, position: int, shift_us: int, arrived_us: int) -> Iterator[Row]:

@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 
 from switchback.clock import SECOND_US
-from switchback.ledger.records import Deliver, Join, Leave, Mark, Open, Sealed
+from switchback.ledger.records import Deliver, Join, Leave, Mark, Open, PartClosed, Sealed, Split
+from switchback.ledger.shards import shard_name
 from verification.simulation.clocks import EPOCH_US
 from verification.simulation.evidence import Evidence
 from verification.simulation.rawlog import Log, Stored
@@ -17,8 +18,8 @@ def seconds(instant_us: int | None) -> str:
 def story(evidence: Evidence, stored: Stored) -> list[str]:
     notes = list(evidence.trace)
     for cluster, log in stored.logs.items():
-        texts = zip(log.records, _describe(log, evidence), strict=True)
-        notes += [(logged.committed_us, f"    {cluster} log: {text}") for logged, text in texts]
+        for logged, start, text in zip(log.records, log.shards, _describe(log, evidence), strict=True):
+            notes.append((logged.committed_us, f"    {shard_name(cluster, start)} log: {text}"))
     return [f"{seconds(at_us):>9}  {text}" for at_us, text in sorted(notes, key=lambda note: note[0])]
 
 
@@ -45,5 +46,9 @@ def _describe(log: Log, evidence: Evidence) -> Iterator[str]:
             case Sealed() if seal := seals.get((record.experiment, record.block)):
                 gaps = [f"{m.node} {m.reason} {seconds(m.from_us)}-{seconds(m.to_us)}" for m in seal.missing]
                 yield f"SEAL {record.experiment} {record.block}: {seal.counts}, missing {gaps}"
+            case PartClosed():
+                yield f"close its part of {record.experiment} {record.block}"
+            case Split():
+                yield f"SPLIT at {record.end}"
             case _:
                 yield type(record).__name__.lower()

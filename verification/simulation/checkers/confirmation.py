@@ -41,7 +41,7 @@ def _included_in_time(evidence: Evidence, stored: Stored) -> Iterator[str]:
     """What a node confirms while its clock lies must reach no other block's sum."""
     for log in stored.logs.values() if evidence.time_was_steady else ():
         for seal in log.seals:
-            plan, (opened, sealed) = seal.plan, log.span_of(seal)
+            plan = seal.plan
             for row in log.rows:
                 served, stamp = evidence.requests[row.n], stamp_for(plan.experiment, row.stamps)
                 if (
@@ -49,7 +49,7 @@ def _included_in_time(evidence: Evidence, stored: Stored) -> Iterator[str]:
                     and (stamp.status, stamp.block, row.clock_in_doubt)
                     == (Status.CONFIRMED, plan.block, False)
                     and plan.start_us <= row.time_us < plan.end_us
-                    and opened < row.position < sealed
+                    and log.in_time(seal, row)
                 ):
                     low_us, high_us = evidence.fleet_time(served.finished_us or 0)
                     error_us = served.client.clock_error_us or 0

@@ -26,10 +26,9 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
         yield from _times(evidence, log)
         late: list[tuple[Row, Seal]] = []
         for seal in log.seals:
-            opened, sealed = log.span_of(seal)
             rows = [row for row in log.rows if seal.plan.start_us <= row.time_us < seal.plan.end_us]
-            late += [(row, seal) for row in rows if row.position > sealed]
-            yield from _recount(seal, [row for row in rows if opened < row.position < sealed])
+            late += [(row, seal) for row in rows if row.position > log.closed_at(seal, row.stream)]
+            yield from _recount(seal, [row for row in rows if log.in_time(seal, row)])
         noted: Counter[tuple[str, str, int]] = Counter()
         for note in log.late:
             noted[note.stream, note.experiment, note.block] += note.count

@@ -48,15 +48,16 @@ def _complete(
 ) -> Iterator[str]:
     """What a registered stream recorded in the block is in the seal, or in a span named missing."""
     plan = seal.plan
-    opened, sealed = log.span_of(seal)
-    if (
-        sealed < len(log.records)
-        and evidence.fleet_time(log.records[sealed].committed_us).high_us < plan.end_us
-    ):
-        yield "it was sealed before its end"
+    for closed in log.closed.get((plan.experiment, plan.block), {}).values():
+        if evidence.fleet_time(log.records[closed].committed_us).high_us < plan.end_us:
+            yield "it was sealed before its end"
+        if closed > log.sealed.get((plan.experiment, plan.block), closed):
+            yield "it was sealed before every part of it was closed"
     roster = {member.stream for member in seal.roster}
     until_us: dict[str, float] = {}
-    for record, at_us, _ in log.records[:sealed]:
+    for position, (record, at_us, _) in enumerate(log.records):
+        if not isinstance(record, Join | Mark) or position > log.closed_at(seal, record.stream):
+            continue
         if isinstance(record, Join) and not record.courier:
             until_us[record.stream] = math.inf
         elif isinstance(record, Mark) and record.gone:
@@ -70,7 +71,7 @@ def _complete(
         gaps = [gap for gap in seal.missing if gap.stream in (stream, "")]
         for n, served in recorded[stream]:
             row = rows.get(n)
-            if row and opened < row.position < sealed:
+            if row and log.in_time(seal, row):
                 if plan.start_us <= row.time_us < plan.end_us and stream not in roster:
                     yield f"it counts measurement {n} of {served.client.name}, which is not on its roster"
                 continue
@@ -89,8 +90,8 @@ def _complete(
 
 def _justified(evidence: Evidence, log: Log, seal: Seal) -> Iterator[str]:
     """Only an operator or a long silence makes a stream missing."""
-    _, sealed = log.span_of(seal)
     for gap in seal.missing:
+        sealed = log.closed_at(seal, gap.stream)
         if gap.reason == "operator" and not any(
             c.marked and c.owns(gap.stream) for c in evidence.clients.values()
         ):
