@@ -154,6 +154,7 @@ def a_clone_takes_any_answer_for_its_own(patch):
 def a_stream_is_live_in_two_shards(patch):
     """Each server keeps a log of its own for the cluster."""
     claim = chain.LogWriter.claim
+    patch(chain, "start_of", lambda _: "")
     starts = {"s2": "/40", "s3": "/80"}
     patch(
         chain.LogWriter, "claim", lambda meta, name, owner: claim(meta, name + starts.get(owner, ""), owner)

@@ -207,7 +207,7 @@ class Ledger:
         state.caches.forget(plan)
         state.sealed.add(experiment, block, plan.end_us - plan.start_us, plan.start_us, plan.end_us)
         self._forget()
-        return SealPart(state.end, tally, members, missing, gone, doubts)
+        return SealPart(state.end, tally, members, missing, gone, doubts).abridged()
 
     def _narrow(self, split: Split) -> None:
         """A stream that is off the roster may be an agent's, so the first shard keeps its mark too."""

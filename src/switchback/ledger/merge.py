@@ -4,6 +4,7 @@ A part holds exact totals, so the seal has the same bits however the streams wer
 shard makes its seals the same way, from one part.
 """
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from operator import attrgetter
 
@@ -30,10 +31,24 @@ class SealPart(msgspec.Struct, frozen=True, array_like=True):
     gone: list[Gone]
     doubts: tuple[Doubt, ...]
     """Only the first part has them."""
+    left_out: dict[str, int] = {}
+    """By role, how many streams that reported everything are not in `roster`."""
 
     @property
     def plan(self) -> BlockPlan:
         return self.tally.plan
+
+    def abridged(self) -> "SealPart":
+        """If it is too large to list every stream. So is its seal, then."""
+        if self.tally.format == 1 or not (self.left_out or len(self.roster) > MAX_LISTED):
+            return self
+        named, listed, left_out = {span.stream for span in self.missing}, [], Counter(self.left_out)
+        for member in self.roster:
+            if member.role == "agent" or member.stream in named:
+                listed.append(member)
+            else:
+                left_out[member.role] += 1
+        return msgspec.structs.replace(self, roster=listed, left_out=dict(left_out))
 
 
 def whole(parts: Mapping[str, SealPart]) -> list[SealPart] | None:
@@ -49,23 +64,29 @@ def whole(parts: Mapping[str, SealPart]) -> list[SealPart] | None:
 
 def merge(cluster: str, sealed_us: int, parts: Sequence[SealPart]) -> Seal:
     """`parts` is a result of `whole`."""
+    part = _joined(parts).abridged()
+    missing = condensed(part.missing) if part.tally.format > 1 else part.missing
+    seal = part.tally.finish(cluster, sealed_us, part.roster, missing, part.gone[-MAX_GONE:])
+    left_out = sum(part.left_out.values())
+    has_apps = "app" in part.left_out or any(member.role == "app" for member in part.roster)
+    serving = part.left_out.get("app", 0) if has_apps else left_out
+    return msgspec.structs.replace(
+        seal, doubts=part.doubts, unlisted=seal.unlisted + left_out, unlisted_serving=serving
+    )
+
+
+def _joined(parts: Sequence[SealPart]) -> SealPart:
     first, by_stream = parts[0], attrgetter("stream")
-    tally = Tally(first.plan, 0, format=first.tally.format)
+    tally, left_out = Tally(first.plan, 0, format=first.tally.format), Counter[str]()
     for part in parts:
         tally.absorb(part.tally)
-    roster = sorted((member for part in parts for member in part.roster), key=by_stream)
-    missing = sorted((span for part in parts for span in part.missing), key=by_stream)
-    gone = sorted((each for part in parts for each in part.gone), key=attrgetter("since_us", "stream"))
-    if tally.format > 1:
-        missing = condensed(missing)
-    seal = tally.finish(cluster, sealed_us, roster, missing, gone[-MAX_GONE:])
-    seal = msgspec.structs.replace(seal, doubts=first.doubts)
-    return _abridged(seal) if len(roster) > MAX_LISTED and seal.format > 1 else seal
-
-
-def _abridged(seal: Seal) -> Seal:
-    named = {span.stream for span in seal.missing}
-    listed = tuple(member for member in seal.roster if member.role == "agent" or member.stream in named)
-    serving = seal.serving() - {member.stream for member in listed}
-    unlisted = seal.unlisted + len(seal.roster) - len(listed)
-    return msgspec.structs.replace(seal, roster=listed, unlisted=unlisted, unlisted_serving=len(serving))
+        left_out.update(part.left_out)
+    return SealPart(
+        end=END,
+        tally=tally,
+        roster=sorted((member for part in parts for member in part.roster), key=by_stream),
+        missing=sorted((span for part in parts for span in part.missing), key=by_stream),
+        gone=sorted((each for part in parts for each in part.gone), key=attrgetter("since_us", "stream")),
+        doubts=first.doubts,
+        left_out=dict(left_out),
+    )

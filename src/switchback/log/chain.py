@@ -7,6 +7,7 @@ but never commit them.
     head.tail        -> Segment -> Segment -> ...     every step, back to the first
     head.checkpoint  -> Chapter -> Chapter -> ...     the ledger's state, and the segments since the last
     head.reports     -> Reports -> Reports -> ...     seals and late notes, for readers that need no more
+    head.parts       -> SealPart, ...                 in a split cluster: what waits for the other shards
 
 The ledger's state leads to its archive. A checkpoint or a link of reports may be stored in parts.
 
@@ -22,11 +23,13 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from switchback.errors import FormatError
+from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Join, Open, Sealed, Step
+from switchback.ledger.merge import SealPart
+from switchback.ledger.records import Join, Open, PartClosed, PartMerged, Sealed, Step
 from switchback.ledger.seal import Report
+from switchback.ledger.shards import FIRST, cluster_of, shard_name, start_of
 from switchback.log.parts import get_whole, needs_parts, parts_in
 from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
@@ -63,6 +66,9 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     tail: Ref | None = None
     checkpoint: Checkpoint | None = None
     reports: Ref | None = None
+    ready: dict[str, int] = {}
+    """By experiment, the last block that this shard could close. Its cluster's first shard waits for that."""
+    parts: Ref | None = None
 
     @property
     def frozen(self) -> bool:
@@ -86,6 +92,7 @@ class Chapter(msgspec.Struct, frozen=True, array_like=True):
     format: Literal[1]
     previous: Checkpoint | None
     segments: list[Ref]
+    """Empty only where a split begins a log."""
     at_us: int
     """The latest of their steps. No measurement in them is later."""
 
@@ -94,6 +101,11 @@ class Reports(msgspec.Struct, frozen=True, array_like=True):
     format: Literal[1, 2]
     previous: Ref | None
     reports: list[Report]
+
+
+class SealParts(msgspec.Struct, frozen=True, array_like=True):
+    format: Literal[1]
+    parts: list[SealPart]
 
 
 class Retired(msgspec.Struct, frozen=True, array_like=True):
@@ -106,6 +118,7 @@ _heads = msgspec.msgpack.Decoder(Head)
 _segments = msgspec.msgpack.Decoder(Segment)
 _chapters = msgspec.msgpack.Decoder(Chapter)
 _reports = msgspec.msgpack.Decoder(Reports)
+_seal_parts = msgspec.msgpack.Decoder(SealParts)
 _retired = msgspec.msgpack.Decoder(Retired)
 
 
@@ -124,6 +137,14 @@ async def read_segment(store: SegmentStore, ref: Ref) -> Segment:
 
 async def read_reports(store: SegmentStore, ref: Ref) -> Reports:
     return decode(_reports, await get_whole(store, ref), "reports")
+
+
+async def read_seal_parts(store: SegmentStore, ref: Ref) -> list[SealPart]:
+    return decode(_seal_parts, await get_whole(store, ref), "parts of seals").parts
+
+
+async def seal_part_refs(store: SegmentStore, head: Head) -> list[Ref]:
+    return [head.parts, *parts_in(await store.get(head.parts))] if head.parts else []
 
 
 async def read_chapter(store: SegmentStore, checkpoint: Checkpoint) -> Chapter:
@@ -160,8 +181,8 @@ async def state_refs(store: SegmentStore, checkpoint: Checkpoint) -> list[Ref]:
 
 async def read_tail(store: SegmentStore, head: Head) -> list[tuple[Ref, Step]]:
     """The steps after the head's checkpoint, oldest first."""
-    stop = (await read_chapter(store, head.checkpoint)).segments[-1] if head.checkpoint else None
-    return await _read_back(store, head.tail, stop)
+    before = (await read_chapter(store, head.checkpoint)).segments if head.checkpoint else []
+    return await _read_back(store, head.tail, before[-1] if before else None)
 
 
 async def _read_back(store: SegmentStore, ref: Ref | None, stop: Ref | None) -> list[tuple[Ref, Step]]:
@@ -190,13 +211,13 @@ async def open_plans(
 ) -> OpenPlans:
     """At a head whose tail is given."""
     state = (await read_ledger(store, cluster, head.checkpoint)).state
-    plans = {(tally.plan.experiment, tally.plan.block): tally.plan for tally in state.tallies}
-    has_caches = bool(state.caches.known)
+    plans = {(plan.experiment, plan.block): plan for plan in state.unsealed()}
+    has_caches = bool(state.caches.known) or state.start != FIRST  # Only the first shard knows.
     for _, step in tail:
         for record in step.records:
             if isinstance(record, Open):
                 plans[record.plan.experiment, record.plan.block] = record.plan
-            elif isinstance(record, Sealed):
+            elif isinstance(record, Sealed | PartMerged):
                 plans.pop((record.experiment, record.block), None)
             elif isinstance(record, Join):
                 has_caches |= record.role == "agent"
@@ -210,6 +231,8 @@ async def read_since(
     chapters: list[Checkpoint] = []
     start = head.checkpoint
     while start is not None and (chapter := await read_chapter(store, start)).at_us >= since_us:
+        if not chapter.segments:
+            break
         chapters.append(start)
         start = chapter.previous
 
@@ -232,25 +255,43 @@ class Draft(NamedTuple):
     """The bytes of one commit, by kind. Once they are stored, `LogWriter.next_head` leads to them."""
 
     raw: list[bytes]
+    """The step, and then whichever of the following it has, in that order."""
     kept: list[bytes]
+    has_checkpoint: bool = False
+    has_parts: bool = False
+    new_shard: str | None = None
+    """The name of the shard that this commit splits off. Its checkpoint comes last."""
+    ready: dict[str, int] = {}  # noqa: RUF012
+    keeps_parts: bool = False
+    """Those that the head already leads to."""
+
+
+class Move(NamedTuple):
+    """A commit, for one transaction that expects the writer's revision. That guards a new shard too."""
+
+    head: Head
+    puts: dict[str, bytes]
 
 
 class LogWriter:
     """An owner's end of the log."""
 
-    def __init__(self, cluster: str, head: Head, revision: int) -> None:
-        self.cluster = cluster
-        self.key = HEADS + cluster
+    def __init__(self, shard: str, head: Head, revision: int) -> None:
+        self.shard = shard
+        self.cluster = cluster_of(shard)
+        self.key = HEADS + shard
         self.head = head
         self.revision = revision
         self._chapter: list[Ref] = []
         self._chapter_at_us = 0
 
     @classmethod
-    async def claim(cls, meta: MetaStore, cluster: str, owner: str) -> "LogWriter":
+    async def claim(cls, meta: MetaStore, shard: str, owner: str) -> "LogWriter":
         """Start a new epoch, which fences every earlier owner."""
-        key = HEADS + cluster
+        key = HEADS + shard
         outcome = await meta.transact(read=[key])
+        if key not in outcome.entries and start_of(shard) != FIRST:
+            raise UnavailableError(f"no split has made a shard named {shard}")
         while True:
             old = decode_head(outcome.entries[key].value) if key in outcome.entries else Head()
             head = msgspec.structs.replace(old, format=FORMAT, epoch=old.epoch + 1, owner=owner)
@@ -258,7 +299,7 @@ class LogWriter:
                 expect={key: outcome.revision_of(key)}, put={key: msgspec.msgpack.encode(head)}, read=[key]
             )
             if outcome.succeeded:
-                return cls(cluster, head, outcome.revision)
+                return cls(shard, head, outcome.revision)
 
     async def load(self, store: SegmentStore) -> Ledger:
         """Raises UnavailableError rather than skip a segment that it cannot reach."""
@@ -280,7 +321,15 @@ class LogWriter:
             len(self._chapter) >= CHAPTER_SEGMENTS or sum(ref.size for ref in self._chapter) >= CHAPTER_BYTES
         )
 
-    def draft(self, step: Step, reports: list[Report], state_before: bytes | None) -> Draft:
+    def draft(
+        self,
+        step: Step,
+        reports: list[Report],
+        state_before: bytes | None,
+        ready: dict[str, int] | None = None,
+        parts: Sequence[SealPart] = (),
+    ) -> Draft:
+        """`ready` and `parts` are what the cluster's other shards must know after the step."""
         encode, head = msgspec.msgpack.encode, self.head
         shortcuts: Sequence[Ref] = ()
         if state_before is None and len(self._chapter) % STRETCH_SEGMENTS == STRETCH_SEGMENTS - 1:
@@ -290,18 +339,38 @@ class LogWriter:
             raise FormatError(f"a step of {len(raw[0]):,} bytes does not fit in a segment")
         if state_before is not None:
             raw += state_before, encode(Chapter(1, head.checkpoint, self._chapter, self._chapter_at_us))
-        return Draft(raw, [encode(Reports(FORMAT, head.reports, reports))] if reports else [])
+        kept = [encode(Reports(FORMAT, head.reports, reports))] if reports else []
+        changed = any(isinstance(record, PartClosed | PartMerged | Sealed) for record in step.records)
+        if has_parts := bool(parts) and (changed or state_before is not None):
+            raw.append(encode(SealParts(1, list(parts))))
+        return Draft(raw, kept, state_before is not None, has_parts, None, ready or {}, bool(parts))
+
+    def with_new_shard(self, draft: Draft, upper: Ledger) -> Draft:
+        """The draft's step is a split, and `upper` is the half that leaves."""
+        checkpoint = upper.checkpoint(), msgspec.msgpack.encode(Chapter(1, None, [], 0))
+        name = shard_name(self.cluster, upper.state.start)
+        return draft._replace(raw=[*draft.raw, *checkpoint], new_shard=name)
 
     def next_head(self, draft: Draft, raw: list[Ref], kept: list[Ref]) -> Head:
         """Given where the draft has been stored."""
         checkpoint = self.head.checkpoint
-        if raw[1:]:
+        if draft.has_checkpoint:
             retired = checkpoint.retired if checkpoint else None
             checkpoint = Checkpoint(raw[1], raw[2], retired, needs_parts(draft.raw[1]))
         reports = kept[0] if kept else self.head.reports
-        return msgspec.structs.replace(
-            self.head, format=FORMAT, tail=raw[0], checkpoint=checkpoint, reports=reports
-        )
+        parts = self.head.parts if draft.keeps_parts else None
+        if draft.has_parts:
+            parts = raw[3 if draft.has_checkpoint else 1]
+        return Head(FORMAT, self.head.epoch, self.head.owner, raw[0], checkpoint, reports, draft.ready, parts)
+
+    def move(self, draft: Draft, raw: list[Ref], kept: list[Ref]) -> Move:
+        """Given where the draft has been stored."""
+        head = self.next_head(draft, raw, kept)
+        puts = {self.key: msgspec.msgpack.encode(head)}
+        if name := draft.new_shard:
+            checkpoint = Checkpoint(raw[-2], raw[-1], None, needs_parts(draft.raw[-2]))
+            puts |= {HEADS + name: msgspec.msgpack.encode(Head(checkpoint=checkpoint)), SPLITS + name: b""}
+        return Move(head, puts)
 
     def committed(self, head: Head, revision: int, at_us: int) -> None:
         assert head.tail is not None
