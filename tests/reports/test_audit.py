@@ -121,7 +121,7 @@ async def test_any_unreadable_segment_or_report_fails_the_audit(store, a):
 
 @pytest.fixture
 async def pool(meta, store, tmp_path):
-    pool = ScanPool(store, Retention(meta, store, lambda: None), tmp_path / "packs")
+    pool = ScanPool(store, meta, Retention(meta, store, lambda: None), tmp_path / "packs")
     yield pool
     await pool.close()
     assert not workers()

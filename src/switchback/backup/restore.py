@@ -28,7 +28,8 @@ from switchback.errors import FormatError, InputError, UnavailableError
 from switchback.ledger import lost
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Step
-from switchback.log.chain import HEADS, Head, LogWriter, decode_head
+from switchback.ledger.shards import FIRST, start_of
+from switchback.log.chain import HEADS, SPLITS, Head, LogWriter, decode_head
 from switchback.log.parts import put_whole
 from switchback.log.retention import RETENTION
 from switchback.metadata import audit_trail
@@ -125,7 +126,8 @@ async def _restore(
                 | under(snapshot, EXPERIMENTS)
             )
             put |= {EXPERIMENTS + history.name: history.encode() for history in histories}
-            put |= {HEADS + cluster: msgspec.msgpack.encode(head) for cluster, head in heads.items()}
+            put |= {HEADS + shard: msgspec.msgpack.encode(head) for shard, head in heads.items()}
+            put |= {SPLITS + shard: b"" for shard in heads if start_of(shard) != FIRST}
             _check_empty(await target.transact(read=[HEADS]))  # A node may have got in just before step 2.
             for some in _transactions(put):
                 await target.transact(expect=guard, put=some)
@@ -195,16 +197,16 @@ async def _new_epoch(
             histories.append(decode_history(value))
     heads, period = heads_of(backup.snapshot), policy_of(backup.snapshot).period
     logs: dict[str, tuple[LogWriter, Ledger]] = {}
-    for cluster in sorted(
-        {*heads, *(c for h in histories for v in h.versions for c in v.experiment.weights)}
-    ):
-        head = heads.get(cluster, Head())
-        log = LogWriter(cluster, replace(head, epoch=head.epoch + 1, owner=OWNER), 0)
-        logs[cluster] = log, await log.load(store)
+    for shard in sorted({*heads, *(c for h in histories for v in h.versions for c in v.experiment.weights)}):
+        head = heads.get(shard, Head())
+        log = LogWriter(shard, replace(head, epoch=head.epoch + 1, owner=OWNER), 0)
+        logs[shard] = log, await log.load(store)
 
     def ended(history: History) -> History:
         unsealed = {
-            cluster: lost.first_unsealed(ledger, history.name) for cluster, (_, ledger) in logs.items()
+            shard: lost.first_unsealed(ledger, history.name)
+            for shard, (_, ledger) in logs.items()
+            if start_of(shard) == FIRST
         }
         return end_by_restore(history, unsealed, now_us)
 
@@ -220,7 +222,7 @@ async def _new_epoch(
         await append(log, step, None)
         lost.lose(ledger, histories)
         await append(log, replace(step, records=[]), ledger.checkpoint())
-    return histories, {cluster: log.head for cluster, (log, _) in logs.items()}
+    return histories, {shard: log.head for shard, (log, _) in logs.items()}
 
 
 def _transactions(put: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:

@@ -98,7 +98,7 @@ class Ledger:
             case Sealed():
                 return [self.seal(record.experiment, record.block)]
             case PartClosed():
-                self.state.parts.append(self._close(record.experiment, record.block))
+                self.state.parts.append(self.close(record.experiment, record.block))
             case Split():
                 self._narrow(record)
             case Open():
@@ -189,7 +189,7 @@ class Ledger:
 
     def seal(self, experiment: str, block: int) -> Seal:
         """`apply`, for a cluster's only shard, whose owner needs the seal in order to write its record."""
-        return merge(self.state.cluster, self.state.at_us, [self._close(experiment, block)])
+        return merge(self.state.cluster, self.state.at_us, [self.close(experiment, block)])
 
     def part(self, experiment: str, block: int) -> SealPart:
         for part in self.state.parts:
@@ -197,7 +197,8 @@ class Ledger:
                 return part
         raise KeyError(f"block {block} of {experiment} has no part here")
 
-    def _close(self, experiment: str, block: int) -> SealPart:
+    def close(self, experiment: str, block: int) -> SealPart:
+        """Whatever comes for the block after this is late."""
         state = self.state
         tally = self.tally(experiment, block)
         state.tallies.remove(tally)

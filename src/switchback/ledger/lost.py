@@ -13,10 +13,17 @@ from switchback.ledger.records import Mark, Record, Upgrade
 from switchback.schedule.versions import History
 
 
-def first_unsealed(ledger: Ledger, experiment: str) -> int:
+def first_open(ledger: Ledger, experiment: str) -> int:
+    """Measurements for any earlier block are late in this shard."""
     state = ledger.state
-    unsealed = (tally.plan.block for tally in state.tallies if tally.plan.experiment == experiment)
-    return min(unsealed, default=state.opened.get(experiment, -1) + 1)
+    blocks = (tally.plan.block for tally in state.tallies if tally.plan.experiment == experiment)
+    return min(blocks, default=state.opened.get(experiment, -1) + 1)
+
+
+def first_unsealed(ledger: Ledger, experiment: str) -> int:
+    """Given a cluster's first shard."""
+    closed = (part.plan.block for part in ledger.state.parts if part.plan.experiment == experiment)
+    return min(closed, default=first_open(ledger, experiment))
 
 
 def farewells(ledger: Ledger) -> list[Record]:
@@ -34,8 +41,10 @@ def lose(ledger: Ledger, histories: Iterable[History]) -> None:
     ledger.checkpoint()  # Folds whatever still waits for these tallies.
     state = ledger.state
     for history in histories:
-        grid, first = history.experiment, first_unsealed(ledger, history.name)
-        for version, blocks in history.spans(first):
+        grid = history.experiment
+        if history.loss and state.cluster in history.loss.first_blocks:
+            state.lost_from.setdefault(history.name, history.loss.first_blocks[state.cluster])
+        for version, blocks in history.spans(first := first_open(ledger, history.name)):
             if state.cluster in version.experiment.weights:
                 state.lost_from.setdefault(history.name, first)
                 start_us, end_us = grid.start_of(blocks.start), min(grid.start_of(blocks.stop), state.at_us)
@@ -45,4 +54,5 @@ def lose(ledger: Ledger, histories: Iterable[History]) -> None:
     for tally in state.tallies:
         state.caches.forget(tally.plan)
     state.tallies.clear()
+    state.parts.clear()
     state.restored_us = state.at_us

@@ -131,6 +131,13 @@ async def read_heads(meta: MetaStore) -> dict[str, Head]:
     return {key.removeprefix(HEADS): decode_head(entry.value) for key, entry in entries.items()}
 
 
+async def read_cluster_heads(meta: MetaStore, cluster: str) -> tuple[int, dict[str, Head]]:
+    """A revision, and the heads of all the cluster's shards at it, by the starts of their ranges."""
+    outcome = await meta.transact(read=[HEADS + cluster, f"{HEADS}{cluster}/"])
+    entries = outcome.entries.items()
+    return outcome.revision, {start_of(key.removeprefix(HEADS)): decode_head(e.value) for key, e in entries}
+
+
 async def read_segment(store: SegmentStore, ref: Ref) -> Segment:
     return decode(_segments, await store.get(ref), "segment")
 

@@ -74,7 +74,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         here = LocalShards(core, identity(settings), segments.health)
         owners = Owners(core, here, settings.calling_tls(), settings.server_token)
         keeper = Retention(meta, segments, core.time.now)
-        scans = ScanPool(segments, keeper, settings.data / "segments")
+        scans = ScanPool(segments, meta, keeper, settings.data / "segments")
         cleanup.push_async_callback(scans.close)
 
         routes = [

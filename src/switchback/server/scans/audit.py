@@ -3,24 +3,36 @@
 Replay starts at a checkpoint from before the first block, so no count or sum is taken on trust: only the
 roster as it stood then. Each seal must have the same digest in four places: the replay, the log's record of
 the sealing, the chain of reports, and this server's index. Its plan must be the one that the schedule gives.
+In a split cluster every shard's part is recomputed, and they are merged anew.
 The catalog has already checked the schedule's hash chain, and refuses to hand out a broken one.
 """
 
 from collections.abc import AsyncIterator, Iterator
+from typing import NamedTuple
 
 import msgspec
 
 from switchback.api.scans import Audited, Event, Problem, Progress
 from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Deliver, Open, Sealed, Step, Withdraw
+from switchback.ledger.merge import SealPart, merge
+from switchback.ledger.records import Deliver, Open, PartClosed, Sealed, Withdraw
 from switchback.ledger.refold import Refold
 from switchback.ledger.seal import Doubt, Seal
-from switchback.log.chain import read_ledger, read_since
+from switchback.ledger.shards import END, FIRST, shard_name
+from switchback.log.chain import Head, read_ledger, read_since
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
 from switchback.server.scans.scan import Scan, published_seals, unexpired
+
+_Doubts = dict[BlockPlan, tuple[Doubt, ...]]
+
+
+class _Closed(NamedTuple):
+    part: SealPart
+    at_us: int
+    digest: str
 
 
 async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
@@ -41,23 +53,19 @@ async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
         async for seal in published_seals(store, scan):
             published[seal.plan.block] = seal.digest()
             doubts[seal.plan] = seal.doubts
-        refolds: dict[tuple[str, int], Refold] = {}
         if left:
-            checkpoint, steps = await read_since(store, scan.head, scan.since_us)
-            ledger = await read_ledger(store, scan.cluster, checkpoint)
-            async for step in steps:
-                for seal, logged in _replay(ledger, step, doubts, refolds):
-                    if seal.plan.experiment == scan.history.name and (block := seal.plan.block) in left:
-                        left.remove(block)
-                        claims = {
-                            "the log recorded": logged,
-                            "the published seal has": published.get(block),
-                            "this server shows": scan.digests[block],
-                        }
-                        for problem in _disagreements(seal, claims, plans.get(block)):
-                            found(block, problem)
-                        measurements += sum(seal.counts.values())
-                        yield Progress(measurements)
+            async for seal, logged in _recomputed(store, scan, doubts):
+                if (block := seal.plan.block) in left:
+                    left.remove(block)
+                    claims = {
+                        "the log recorded": logged,
+                        "the published seal has": published.get(block),
+                        "this server shows": scan.digests[block],
+                    }
+                    for problem in _disagreements(seal, claims, plans.get(block)):
+                        found(block, problem)
+                    measurements += sum(seal.counts.values())
+                    yield Progress(measurements)
                 if not left:
                     break
         for block in left:
@@ -77,35 +85,63 @@ def _scheduled_plans(scan: Scan) -> dict[int, BlockPlan]:
     return {plan.block: plan for plan in plans or ()}
 
 
-def _replay(
-    ledger: Ledger,
-    step: Step,
-    doubts: dict[BlockPlan, tuple[Doubt, ...]],
-    refolds: dict[tuple[str, int], Refold],
-) -> Iterator[tuple[Seal, str]]:
-    """The seals that the step makes, each with the digest that its owner logged.
+async def _recomputed(store: SegmentStore, scan: Scan, doubts: _Doubts) -> AsyncIterator[tuple[Seal, str]]:
+    """The scan's seals, each with the digest that its owner logged. The shards are replayed side by side."""
+    replays = {start: _replay(store, scan, head, doubts) for start, head in scan.heads.items()}
+    async for first, at_us, logged in replays[FIRST]:
+        parts = [first]
+        while (start := parts[-1].end) != END:
+            closed = await anext(replays[start], None) if start in replays else None
+            if closed is None or closed.part.plan != first.plan:
+                name = shard_name(scan.cluster, start)
+                raise FormatError(f"the shard {name} has no part of block {first.plan.block}")
+            parts.append(closed.part)
+        yield merge(scan.cluster, at_us, parts), logged
+
+
+async def _replay(store: SegmentStore, scan: Scan, head: Head, doubts: _Doubts) -> AsyncIterator[_Closed]:
+    """One shard's parts of the scan's blocks. The first shard's come when it seals them.
 
     What the owner withdrew is ignored, and folded anew. The published `doubts` only say where to look: the
-    replay works out its own, and they are in the digest.
+    first shard's replay works out its own, and they are in the digest.
     """
-    ledger.advance(step.at_us, step.worked_us)
-    for record in step.records:
-        try:
-            if isinstance(record, Open) and doubts.get(record.plan):
-                refolds[record.plan.experiment, record.plan.block] = Refold(record.plan, doubts[record.plan])
-            elif isinstance(record, Deliver):
-                for each in refolds.values():
-                    each.add(record, step.at_us)
-            if isinstance(record, Sealed):
-                if refold := refolds.pop((record.experiment, record.block), None):
-                    ledger.apply(refold.finish())
-                yield ledger.seal(record.experiment, record.block), record.digest
-            elif not isinstance(record, Withdraw):
-                ledger.apply(record)
-        except (KeyError, ValueError) as error:
-            raise FormatError(
-                f"a {type(record).__name__} record does not follow from those before it"
-            ) from error
+    checkpoint, steps = await read_since(store, head, scan.since_us)
+    ledger = await read_ledger(store, scan.cluster, checkpoint)
+    refolds: dict[tuple[str, int], Refold] = {}
+    async for step in steps:
+        ledger.advance(step.at_us, step.worked_us)
+        for record in step.records:
+            try:
+                if isinstance(record, Open) and (spans := doubts.get(record.plan)):
+                    refolds[record.plan.experiment, record.plan.block] = Refold(record.plan, spans)
+                elif isinstance(record, Deliver):
+                    for each in refolds.values():
+                        each.add(record, step.at_us)
+                if isinstance(record, Sealed | PartClosed):
+                    if refold := refolds.pop((record.experiment, record.block), None):
+                        ledger.apply(refold.finish())
+                    part = _apply_closing(ledger, record)
+                    if part and record.experiment == scan.history.name and record.block in scan.digests:
+                        yield _Closed(part, step.at_us, record.digest if isinstance(record, Sealed) else "")
+                elif not isinstance(record, Withdraw):
+                    ledger.apply(record)
+            except (KeyError, ValueError) as error:
+                raise FormatError(
+                    f"a {type(record).__name__} record does not follow from those before it"
+                ) from error
+
+
+def _apply_closing(ledger: Ledger, record: Sealed | PartClosed) -> SealPart | None:
+    """Return the block's part, unless this is a first shard that has yet to seal it."""
+    name = record.experiment, record.block
+    if not ledger.state.is_split:
+        return ledger.close(*name)
+    if isinstance(record, PartClosed):
+        ledger.apply(record)
+        return None if ledger.state.start == FIRST else ledger.part(*name)
+    part = ledger.part(*name)
+    ledger.apply(record)
+    return part
 
 
 def _disagreements(seal: Seal, claims: dict[str, str | None], plan: BlockPlan | None) -> Iterator[str]:

@@ -1,12 +1,14 @@
 """One cluster's sealed blocks as two Parquet files: every stored measurement, and the seals.
 
 A row's tally is worked out here from its stamp and its time, not read from the ledger, so the two files
-check each other. A measurement is late if the log has it after the record that sealed its block. That can be
-at any later time, so the scan goes on until it has met as many late ones as the reports announce.
+check each other. A measurement is late if the log has it after the record that closed its block. That can be
+at any later time, so the scan goes on until it has met as many late ones as the reports announce. The logs
+of a cluster's shards are read one after another.
 """
 
 import io
 import sys
+from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 from typing import Any, Literal
 
@@ -15,15 +17,15 @@ import pyarrow.parquet as pq
 
 from switchback.api.scans import Chunk, Event, Exported, Progress
 from switchback.errors import FormatError
-from switchback.ledger.lost import first_unsealed
-from switchback.ledger.records import Deliver, Join, Open, Sealed
+from switchback.ledger.lost import first_open
+from switchback.ledger.records import Deliver, Join, Open, PartClosed, Sealed
 from switchback.ledger.refold import doubt_edges_us
-from switchback.log.chain import open_plans, read_ledger, read_since, read_tail
+from switchback.log.chain import Head, open_plans, read_ledger, read_since, read_tail
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
 from switchback.server.scans.export_rows import RawRows
 from switchback.server.scans.export_seals import sealed_schema, sealed_table
-from switchback.server.scans.scan import Scan, published_seals, unexpired
+from switchback.server.scans.scan import Scan, late_by_shard, published_seals, unexpired
 
 _CHUNK_BYTES = 1 << 19
 _SEALS_A_GROUP = 64
@@ -63,6 +65,8 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
     doubts: dict[int, list[int]] = {}
     counted = blocks = 0
     whole, expired = await unexpired(store, scan)
+    late_in = await late_by_shard(store, scan)
+    late_by_block = sum(late_in.values(), Counter[int]())
     sealed = _ParquetStream("sealed", sealed_schema())
     seals = []
     async for seal in published_seals(store, scan):
@@ -73,7 +77,7 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
         blocks += 1
         seals.append(seal)
         if len(seals) == _SEALS_A_GROUP or blocks == len(scan.digests):
-            for chunk in sealed.write(sealed_table(seals, scan.late, whole.first_block)):
+            for chunk in sealed.write(sealed_table(seals, late_by_block, whole.first_block)):
                 yield chunk
             seals = []
     for chunk in sealed.close():
@@ -82,9 +86,10 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
     unsealed_us = [*scan.lost_spans_us, (await _others_open_us(store, scan), sys.maxsize)]
     rows = RawRows(scan.history, scan.cluster, plans, doubts, unsealed_us)
     raw = _ParquetStream("raw", rows.schema, **rows.parquet_options)
-    late = sum(whole.late.values())
-    if plans:
-        async for _ in _gather(store, whole, rows, late):
+    late = 0
+    for start, head in whole.heads.items() if plans else ():
+        late += sum(late_in[start][block] for block in whole.digests)
+        async for _ in _gather(store, whole, head, rows, late):
             for chunk in raw.write(rows.take()):
                 yield chunk
             yield Progress(rows.count)
@@ -104,15 +109,17 @@ async def _others_open_us(store: SegmentStore, scan: Scan) -> int:
     return min((p.start_us for p in plans if p.experiment != scan.history.name), default=sys.maxsize)
 
 
-async def _gather(store: SegmentStore, scan: Scan, rows: RawRows, late: int) -> AsyncIterator[None]:
-    """Feed the log to `rows`, and pause whenever they should be taken."""
+async def _gather(
+    store: SegmentStore, scan: Scan, head: Head, rows: RawRows, late: int
+) -> AsyncIterator[None]:
+    """Feed one shard's log to `rows`, and pause whenever they should be taken."""
     name, last_block = scan.history.name, max(scan.digests)
-    checkpoint, steps = await read_since(store, scan.head, scan.since_us)
+    checkpoint, steps = await read_since(store, head, scan.since_us)
     ledger = await read_ledger(store, scan.cluster, checkpoint)
     state = ledger.state
     joined = {stream_id: (stream.node, stream.role) for stream_id, stream in state.roster.streams.items()}
     rows.opened = state.opened.get(name, -1)
-    rows.sealed = first_unsealed(ledger, name) - 1
+    rows.sealed = first_open(ledger, name) - 1
     async for step in steps:
         for record in step.records:
             match record:
@@ -120,8 +127,8 @@ async def _gather(store: SegmentStore, scan: Scan, rows: RawRows, late: int) -> 
                     joined[record.stream] = record.node, record.role
                 case Open() if record.plan.experiment == name:
                     rows.opened = record.plan.block
-                case Sealed() if record.experiment == name:
-                    rows.sealed = record.block
+                case Sealed() | PartClosed() if record.experiment == name:
+                    rows.sealed = max(rows.sealed, record.block)
                 case Deliver():
                     rows.add(record, step.at_us, joined)
                     if rows.full:

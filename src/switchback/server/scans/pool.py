@@ -17,8 +17,9 @@ import msgspec
 from switchback.api.scans import Failed
 from switchback.errors import SwitchbackError, UnavailableError
 from switchback.log.retention import Retention
+from switchback.metadata.store import MetaStore
 from switchback.segments.store import Ref, SegmentStore
-from switchback.server.scans.scan import Scan
+from switchback.server.scans.scan import Scan, with_other_shards
 
 WORKERS = 2
 KEEP_IDLE_S = 5
@@ -38,9 +39,10 @@ def frame(message: Scan | Ask | Answer) -> bytes:
 
 
 class ScanPool:
-    def __init__(self, store: SegmentStore, retention: Retention, packs: Path) -> None:
+    def __init__(self, store: SegmentStore, meta: MetaStore, retention: Retention, packs: Path) -> None:
         """The folder `packs` need not exist."""
         self.retention = retention
+        self._meta = meta
         self._packs = packs
         self._store = store
         self._places = asyncio.Semaphore(WORKERS)
@@ -50,6 +52,7 @@ class ScanPool:
     async def lines(self, scan: Scan) -> AsyncGenerator[bytes, None]:
         """The scan's events, as lines of JSON. Closing the generator ends the scan."""
         async with self._places:
+            scan = await with_other_shards(self._meta, scan)
             child = await self._child()
             assert child.stdin and child.stdout
             try:

@@ -1,14 +1,17 @@
-"""What `audit` and `export` share: a request to read one cluster's log, and the seals published on it."""
+"""What `audit` and `export` share: a request to read one cluster's logs, and what they have published."""
 
+from collections import Counter
 from collections.abc import AsyncIterator
 from typing import Literal
 
 import msgspec
 
 from switchback.api.scans import Expired
-from switchback.ledger.seal import Seal
-from switchback.log.chain import Head, read_reports
+from switchback.ledger.seal import LateNote, Seal
+from switchback.ledger.shards import FIRST
+from switchback.log.chain import Head, read_cluster_heads, read_reports
 from switchback.log.expiry import whole_since_us
+from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
 from switchback.segments.expiry import Expiry
 from switchback.segments.store import SegmentStore
@@ -19,6 +22,7 @@ class Scan(msgspec.Struct, frozen=True):
     history: History
     cluster: str
     head: Head
+    """Of the cluster's first shard."""
     first_block: int
     digests: dict[int, str]
     """The blocks to cover, with the digests that `blocks` shows for them at this head."""
@@ -27,15 +31,27 @@ class Scan(msgspec.Struct, frozen=True):
     expiry: Expiry = Expiry()
     lost_spans_us: tuple[tuple[int, int], ...] = ()
     """The cluster's blocks that a restore lost, in any experiment. The log has dropped them."""
+    others: dict[str, Head] = {}
+    """The heads of its other shards, by the starts of their ranges."""
+
+    @property
+    def heads(self) -> dict[str, Head]:
+        return {FIRST: self.head} | self.others
 
     @property
     def since_us(self) -> int:
         return self.history.experiment.start_of(self.first_block)
 
 
+async def with_other_shards(meta: MetaStore, scan: Scan) -> Scan:
+    """A split cluster's heads must be of one revision, so the first shard's is read again."""
+    _, heads = await read_cluster_heads(meta, scan.cluster)
+    return msgspec.structs.replace(scan, head=heads.pop(FIRST), others=heads) if len(heads) > 1 else scan
+
+
 async def unexpired(store: SegmentStore, scan: Scan) -> tuple[Scan, Expired | None]:
     """The part of the scan whose raw measurements are all there, and the blocks before it."""
-    since_us = await whole_since_us(store, scan.head, scan.since_us, scan.expiry)
+    since_us = max([await whole_since_us(store, h, scan.since_us, scan.expiry) for h in scan.heads.values()])
     if since_us == scan.since_us:
         return scan, None
     first = scan.history.experiment.block_at(since_us - 1) + 1
@@ -64,3 +80,22 @@ async def published_seals(store: SegmentStore, scan: Scan) -> AsyncIterator[Seal
                 left.remove(seal.plan.block)
                 yield seal
         ref = link.previous
+
+
+async def late_by_shard(store: SegmentStore, scan: Scan) -> dict[str, Counter[int]]:
+    """How many measurements each shard's log has that were late for each of the scan's blocks."""
+    if not scan.others:
+        return {FIRST: Counter(scan.late)}
+    return {start: await _noted_late(store, scan, head) for start, head in scan.heads.items()}
+
+
+async def _noted_late(store: SegmentStore, scan: Scan, head: Head) -> Counter[int]:
+    late, ref = Counter[int](), head.reports
+    while ref is not None:
+        link = await read_reports(store, ref)
+        for note in link.reports:
+            if isinstance(note, LateNote) and note.experiment == scan.history.name:
+                late[note.block] += note.count
+        older = any(isinstance(seal, Seal) and seal.sealed_us < scan.since_us for seal in link.reports)
+        ref = None if older else link.previous
+    return Counter({block: count for block, count in late.items() if block in scan.digests})
