@@ -227,7 +227,7 @@ def _print_story(story: Story) -> None:
             say()
             print_table(headers, rows)
     if story.detail.unlisted:
-        say(f"{story.detail.unlisted:,} more streams reported and closed in order.")
+        say(f"{story.detail.unlisted:,} more streams reported everything, and are not listed.")
 
 
 COMMANDS = [blocks, nodes, mark]
