@@ -16,6 +16,7 @@ import numpy as np
 from playwright.sync_api import sync_playwright
 
 from switchback.analysis.panel import Panel
+from switchback.analysis.panel_parts import PartBuilder
 from switchback.analysis.results import results
 from switchback.ledger.seal import MetricSummary, Missing, Seal
 from switchback.schedule.experiment import Experiment, Metric
@@ -40,14 +41,16 @@ DRAW = """() => {
 
 
 def fill(history, blocks):
-    rng, panel, schedule = np.random.default_rng(1), Panel(), Schedule(history)
+    rng, builder, schedule = np.random.default_rng(1), PartBuilder(), Schedule(history)
     counts, zeros, rise = (1000,) * SLICES, (0,) * SLICES, 1 - np.exp(-np.arange(1, SLICES + 1))
     for cluster in history.experiment.weights:
         for plan in schedule.plans(cluster, 0, history.experiment.start_of(blocks - 1)):
             sums = tuple((1000 * (rng.normal(20, 1, SLICES) - 0.05 * plan.arm * rise)).tolist())
             metrics = dict.fromkeys(METRICS, MetricSummary(6000, 0, (), (), counts, sums, zeros))
             missing = (Missing("s", "n", plan.start_us, plan.end_us, "dropped", 5),) * (rng.random() < 0.001)
-            panel.add(Seal(cluster, plan, plan.end_us, (1,), (), missing, counts, {}, metrics), "00" * 32)
+            builder.add(Seal(cluster, plan, plan.end_us, (1,), (), missing, counts, {}, metrics), "00" * 32)
+    panel = Panel()
+    panel.merge(builder.build())
     return panel
 
 

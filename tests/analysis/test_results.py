@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Iterable
+from itertools import chain, groupby
 
 import msgspec
 import numpy as np
@@ -10,6 +11,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from switchback.analysis.panel import Panel
+from switchback.analysis.panel_parts import PartBuilder
 from switchback.analysis.report import Results
 from switchback.analysis.results import pilot, results
 from switchback.errors import InputError
@@ -25,10 +27,7 @@ BEGUN = History.begin(PLAN)
 
 
 def panel_of(sealed: Iterable[Seal]) -> Panel:
-    panel = Panel()
-    for seal in sealed:
-        panel.add(seal)
-    return panel
+    return Panel.of(sealed)
 
 
 def answer(sealed: Iterable[Seal], history: History = BEGUN) -> Results:
@@ -54,15 +53,23 @@ def test_means_and_quantiles_find_the_truth() -> None:
         assert row.relative.low < -0.2 < row.relative.high
 
 
-def test_order_repeats_and_looks_along_the_way_change_nothing() -> None:
+def test_order_and_the_division_into_parts_change_nothing() -> None:
+    pairs = [list(pair) for _, pair in groupby(sorted(SEALS, key=pair_of), pair_of)]
+    random.Random(0).shuffle(pairs)
     panel = Panel()
-    for index, seal in enumerate(random.Random(0).sample(2 * SEALS, 2 * len(SEALS))):
-        panel.add(seal)
-        if index % 40 == 0:
-            results(panel, BEGUN)
-    shuffled, ordered = results(panel, BEGUN), answer(SEALS)
-    assert (shuffled.seals, shuffled.metrics[0]) == (ordered.seals, ordered.metrics[0])
-    assert shuffled.metrics[2].low == pytest.approx(ordered.metrics[2].low)
+    for at in range(0, len(pairs), 7):
+        builder = PartBuilder()
+        for seal in chain(*pairs[at : at + 7]):
+            builder.add(seal, seal.digest())
+        panel.merge(part := builder.build())
+        results(panel, BEGUN)
+        panel.remove(part)
+        panel.merge(part)
+    assert msgspec.json.encode(results(panel, BEGUN)) == msgspec.json.encode(results(Panel.of(SEALS), BEGUN))
+
+
+def pair_of(seal: Seal) -> tuple[str, int]:
+    return seal.cluster, seal.plan.block // 2
 
 
 def test_only_the_unbroken_run_counts_and_its_seals_are_named() -> None:

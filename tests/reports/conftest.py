@@ -1,7 +1,8 @@
 import pytest
 
 from switchback.metadata.sqlite import SqliteMeta
-from tests.reports.logs import MemoryStore, Owner, following, history
+from switchback.server.results.reader import Reader
+from tests.reports.logs import MemoryStore, Owner, history
 
 
 @pytest.fixture
@@ -27,11 +28,5 @@ def b(meta, store):
 
 
 @pytest.fixture
-def path(tmp_path):
-    return tmp_path / "reports.sqlite"
-
-
-@pytest.fixture
-async def model(meta, store, path):
-    async with following(meta, store, path) as model:
-        yield model
+def reader(meta, store):
+    return Reader(meta, store)

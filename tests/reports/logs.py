@@ -1,7 +1,5 @@
 """Real shard logs, written as an owner would write them, in a store whose segments a test can take away."""
 
-import asyncio
-import contextlib
 from array import array
 
 import msgspec
@@ -17,7 +15,6 @@ from switchback.schedule.grants import Schedule
 from switchback.schedule.versions import History
 from switchback.segments.store import Ref
 from switchback.server.results.blocks import block_page
-from switchback.server.results.model import ReadModel
 from switchback.server.scans.scan import Scan
 from switchback.wire.batch import Rows, encode_batch
 from switchback.wire.stamp import Stamp, Status
@@ -145,21 +142,10 @@ class Owner:
         )
 
 
-@contextlib.asynccontextmanager
-async def following(meta, store, path):
-    model = ReadModel(meta, store, path)
-    task = asyncio.create_task(model.run())
-    try:
-        yield model
-    finally:
-        task.cancel()
-        await asyncio.wait([task])
-
-
-async def listed(model, name="e", clusters=("a", "b"), blocks=range(10**6)):
+async def listed(reader, name="e", clusters=("a", "b"), blocks=range(10**6)):
     found, after = [], None
     while True:
-        page = await block_page(model, name, clusters, blocks, after)
+        page = await block_page(reader, name, clusters, blocks, after)
         found += page.blocks
         if page.next is None:
             return found

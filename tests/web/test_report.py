@@ -26,15 +26,8 @@ SEALS = seals(PLAN)
 HISTORY = History.begin(PLAN)
 
 
-def panel_of(sealed):
-    panel = Panel()
-    for seal in sealed:
-        panel.add(seal)
-    return panel
-
-
 def view_of(sealed, history=HISTORY, block=PLAN.blocks, late=None):
-    view = overview(findings(panel_of(sealed), history), history, PLAN.start_of(block), late or {})
+    view = overview(findings(Panel.of(sealed), history), history, PLAN.start_of(block), late or {})
     return msgspec.json.decode(msgspec.json.encode(view), type=Overview)
 
 
@@ -47,7 +40,7 @@ def test_each_past_look_is_what_results_said_then():
     looks = view_of(SEALS).looks
     assert [look.pairs for look in looks] == list(range(6, 21))
     for look in looks:
-        then = results(panel_of(seal for seal in SEALS if seal.plan.block < 2 * look.pairs), HISTORY)
+        then = results(Panel.of(seal for seal in SEALS if seal.plan.block < 2 * look.pairs), HISTORY)
         expected = msgspec.structs.astuple(then.metrics[0].short_blocks)
         assert msgspec.structs.astuple(look.interval) == pytest.approx(expected)
 
@@ -88,7 +81,7 @@ def test_trouble_is_named_in_the_story_and_the_fleet_view():
         state="sealed",
         start_us=plan.start_us,
         end_us=plan.end_us,
-        seal=summarize(seal, seal.digest(), 1, 1234),
+        seal=summarize(seal, 1234),
         detail=detail(seal),
         late=[LateStream("s", "<tardy>", 1234)],
     )

@@ -54,10 +54,7 @@ def as_file(run: Run) -> Results:
 
 
 def panel_of(seals: Iterable[Seal]) -> Panel:
-    panel = Panel()
-    for seal in seals:
-        panel.add(seal)
-    return panel
+    return Panel.of(seals)
 
 
 def from_panel(panel: Panel, experiment: Experiment) -> Results:

@@ -8,6 +8,7 @@ A run has one planned end, which spends most of the error. It is the end that wa
 be seen. Someone who moves it afterwards may be reacting to them, so every other end is an interim look.
 """
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import msgspec
@@ -75,7 +76,7 @@ def pilot(panel: Panel, history: History) -> Pilot:
 def read_run(panel: Panel, history: History) -> tuple[Table, SealsUsed | None, list[str]]:
     """The run as a table, the seals in it, and notes on what was left out."""
     last_block = _last_block(history)
-    end = _sealed_everywhere(panel, history, last_block)
+    end = sealed_everywhere(history, panel.sealed_until)
     start = _restart(history, end)
     blocks = range(start, end)
     current = history.version_at(end - 1).experiment
@@ -159,11 +160,13 @@ def _last_block(history: History) -> int:
     return max(min(history.blocks, history.experiment.block_at(history.halted_us)), 0) // 2 * 2
 
 
-def _sealed_everywhere(panel: Panel, history: History, last_block: int) -> int:
+def sealed_everywhere(history: History, first_unsealed: Callable[[str, range], int]) -> int:
+    """Where the run ends now. `first_unsealed` takes a cluster and some of its blocks."""
+    last_block = _last_block(history)
     for version, blocks in history.spans(0, last_block):
-        end = min(panel.sealed_until(cluster, blocks) for cluster in version.experiment.weights)
+        end = min(first_unsealed(cluster, blocks) for cluster in version.experiment.weights)
         if end < blocks.stop:
-            return end // 2 * 2
+            return max(end, blocks.start) // 2 * 2
     return last_block
 
 

@@ -12,7 +12,7 @@ from switchback.segments.replicated.folder import FolderDisk
 from switchback.server.catalog.history import keep_trimmed
 from switchback.server.halting.announcer import Announcer
 from switchback.server.halting.halt_store import HaltDisk
-from switchback.server.halting.harm_watch import HarmWatch, OpenBlocks
+from switchback.server.halting.harm_watch import HarmWatch, OpenBlocks, is_senior
 from switchback.server.http import (
     about,
     backup,
@@ -29,9 +29,8 @@ from switchback.server.http import (
 )
 from switchback.server.placement.crew import Crew
 from switchback.server.process import Process, identity, open_bucket
-from switchback.server.results.model import ReadModel
 from switchback.server.results.owners import LocalShards, Owners
-from switchback.server.results.panels import Panels
+from switchback.server.results.reader import Reader
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
 from switchback.service.listener import bind
@@ -67,10 +66,9 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         core = process.core(segments)
         halt_disk = HaltDisk(core.halts, settings.data)
         crew = Crew(membership, meta, len(settings.worker_ports), command)
-        reports = ReadModel(meta, segments, settings.data / "reports.sqlite")
-        panels = Panels(reports, settings.data / "panels")
+        reader = Reader(meta, segments)
         open_blocks = OpenBlocks(core, process.transport)
-        announcer = Announcer(core, meta, reports, panels)
+        announcer = Announcer(core, meta, reader)
         here = LocalShards(core, identity(settings), segments.health)
         owners = Owners(core, here, settings.calling_tls(), settings.server_token)
         keeper = Retention(meta, segments, core.time.now)
@@ -84,11 +82,11 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *pack_routes,
             *experiments.routes(core.catalog, core.halts, halt_disk),
             *credentials.routes(core.catalog),
-            *blocks.routes(core.catalog, reports, panels, owners, scans),
+            *blocks.routes(core.catalog, reader, owners, scans),
             *retention.routes(core.catalog, keeper),
             *history.routes(core.catalog, meta),
             *backup.routes(core.catalog, meta, segments, settings.install),
-            *pages.routes(core.catalog, meta, reports, panels, owners),
+            *pages.routes(core.catalog, meta, reader, owners),
             *status.routes(core, owners),
             *status.peer_routes(owners),
             *open_blocks.routes(),
@@ -102,9 +100,8 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             tasks.create_task(halt_disk.keep_saved())
             tasks.create_task(upkeep())
             tasks.create_task(keeper.run(segments.expire))
-            tasks.create_task(reports.run())
-            tasks.create_task(panels.run(core.catalog))
-            tasks.create_task(HarmWatch(core, open_blocks, reports).run())
+            tasks.create_task(reader.follower.run(lambda: is_senior(membership)))
+            tasks.create_task(HarmWatch(core, open_blocks, reader).run())
             tasks.create_task(announcer.run())
             tasks.create_task(crew.run())
             tasks.create_task(keep_trimmed(meta))

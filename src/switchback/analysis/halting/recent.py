@@ -38,6 +38,18 @@ class BlockTotals(msgspec.Struct, frozen=True, array_like=True):
         return cls(seal.cluster, seal.plan.block, seal.plan.arm, _added(seal.metrics, seal.excluded_metrics))
 
     @classmethod
+    def of_kept(
+        cls, seal: Seal, *parts: Mapping[str, tuple[int, float, *tuple[float, ...]]]
+    ) -> "BlockTotals":
+        """For a block that no longer `needs_slices`. Each total starts with a kept window's count and sum."""
+        metrics: dict[str, Slices] = {}
+        for name, totals in (item for part in parts for item in part.items()):
+            counts, sums = metrics.setdefault(name, ([0] * SLICES, [0.0] * SLICES))
+            counts[KEPT.start] += totals[0]
+            sums[KEPT.start] += totals[1]
+        return cls(seal.cluster, seal.plan.block, seal.plan.arm, metrics)
+
+    @classmethod
     def of_tally(cls, cluster: str, tally: Tally) -> "BlockTotals":
         confirmed = {name: one.finish() for name, one in tally.metrics.items()}
         excluded = {name: one.finish() for name, one in tally.excluded_metrics.items()}
@@ -81,6 +93,9 @@ class RecentBlocks:
     def first_block(self, now_us: int) -> int:
         """Earlier ones are of no use."""
         return max(self.version.first_block, (self._experiment.block_at(now_us) + 2 - RECENT_BLOCKS) // 2 * 2)
+
+    def needs_slices(self, block: int, now_us: int) -> bool:
+        return any(self._limited) and self._experiment.start_of(block + 1) > now_us - FRESH_US
 
     def look(self, blocks: Iterable[BlockTotals], now_us: int) -> Trip | None:
         """Take in blocks that may have changed since the last look. Repeats do no harm."""

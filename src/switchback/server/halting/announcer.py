@@ -7,10 +7,11 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import cast, get_args
+from typing import get_args
 
-from switchback.analysis.report import Results, Verdict
-from switchback.analysis.results import results
+from switchback.analysis.report import Verdict
+from switchback.analysis.results import results, sealed_everywhere
+from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
@@ -18,10 +19,11 @@ from switchback.server.core import Core
 from switchback.server.halting.announcements import Announced, Announcements
 from switchback.server.halting.harm_watch import is_senior
 from switchback.server.halting.webhook import try_delivery
-from switchback.server.results.model import ReadModel, Snapshot
-from switchback.server.results.panels import RECENT_US, Panels
+from switchback.server.results.follower import Snapshot
+from switchback.server.results.reader import Reader
 from switchback.service.exposition import Scrape
 
+RECENT_US = 7 * 24 * 3600 * SECOND_US
 JUDGE_EVERY_S = 15
 _READ_EVERY_S = 5
 _DELIVER_EVERY_S = 0.5
@@ -30,10 +32,9 @@ log = logging.getLogger(__name__)
 
 
 class Announcer:
-    def __init__(self, core: Core, meta: MetaStore, model: ReadModel, panels: Panels) -> None:
+    def __init__(self, core: Core, meta: MetaStore, reader: Reader) -> None:
         self._core = core
-        self._model = model
-        self._panels = panels
+        self._reader = reader
         self._announcements = Announcements(meta)
         self._deliveries: dict[str, asyncio.Task[None]] = {}
 
@@ -86,26 +87,28 @@ class Announcer:
                 self._deliveries[name] = tasks.create_task(_contained(delivery))
 
     async def _judge_all(self) -> None:
-        for name in self._recent():
-            if is_senior(self._core.membership):
-                await _contained(partial(self._judge, name))
+        if is_senior(self._core.membership) and (histories := self._recent()):
+            snapshot = await self._reader.follower.snapshot()
+            for history in histories.values():
+                await _contained(partial(self._judge, history, snapshot))
 
-    async def _judge(self, name: str) -> None:
-        async def count(snapshot: Snapshot) -> tuple[int, int]:
-            sealings = [published.sealing for published in snapshot.clusters.values()]
-            return sum(one.count() for one in sealings), sum(sum(one.late.values()) for one in sealings)
-
-        history = self._core.catalog.history(name)
-        seals, late = await self._model.read(name, history.clusters(), count)
-        judged = f"{len(history.versions)} {history.halted_us} {seals} {late}"
-        if not seals or judged == self._announcements.of(name).judged:
+    async def _judge(self, history: History, snapshot: Snapshot) -> None:
+        """A verdict can change only when one more pair is sealed everywhere, or measurements come late."""
+        recent = await snapshot.recent(history.name, history.clusters())
+        end = sealed_everywhere(history, lambda cluster, _: recent.sealed_until.get(cluster, 0))
+        judged = f"{len(history.versions)} {history.halted_us} {end} {recent.late}"
+        if not recent.sealed_until or judged == self._announcements.of(history.name).judged:
             return
-        found = cast(Results, await self._panels.analyze(history, results))
-        planned = sum(len(blocks) * len(version.experiment.weights) for version, blocks in history.spans())
+        found = await self._reader.analyze(history, results)
         await self._announcements.change(
-            name,
+            history.name,
             lambda old: old.after_results(
-                history, self._now_us(), judged, found.verdict, found.headline, all_sealed=seals >= planned
+                history,
+                self._now_us(),
+                judged,
+                found.verdict,
+                found.headline,
+                all_sealed=end == history.blocks,
             ),
         )
 

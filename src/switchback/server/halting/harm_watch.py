@@ -1,6 +1,6 @@
 """Halts experiments that do harm. One server looks at every running experiment every few seconds.
 
-It takes sealed blocks from its read model, and asks every server for the open ones. A server asks its
+It takes sealed blocks from its reader, and asks every server for the open ones. A server asks its
 workers. Those answers pass only between the servers, and nothing is made of them but a halt. A server that
 takes over starts afresh, and needs four looks before a limit can trip.
 """
@@ -9,7 +9,6 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Iterable, Mapping
-from itertools import islice
 
 import msgspec
 from aiohttp import web
@@ -21,12 +20,11 @@ from switchback.segments.store import Peer
 from switchback.server.core import Core
 from switchback.server.halting.halts import AskedHalt
 from switchback.server.placement.membership import Beat, Membership
-from switchback.server.results.model import ReadModel, Snapshot
+from switchback.server.results.reader import Reader
 
 LOOK_EVERY_S = 5
 _WORKER_TIMEOUT_S = 2
 _TIMEOUT_S = 3
-_SEALS_AT_ONCE = 200
 _PATH = "open-blocks"
 
 ByExperiment = dict[str, list[BlockTotals]]
@@ -100,10 +98,10 @@ def _merged(answers: Iterable[ByExperiment]) -> ByExperiment:
 
 
 class HarmWatch:
-    def __init__(self, core: Core, open_blocks: OpenBlocks, model: ReadModel) -> None:
+    def __init__(self, core: Core, open_blocks: OpenBlocks, reader: Reader) -> None:
         self._core = core
         self._open_blocks = open_blocks
-        self._model = model
+        self._reader = reader
         self._watched: dict[str, tuple[RecentBlocks, dict[str, int]]] = {}
         """With each, by cluster, the first block whose seal it has not had."""
 
@@ -140,21 +138,20 @@ class HarmWatch:
     async def _new_seals(
         self, recent: RecentBlocks, unread: dict[str, int], now_us: int
     ) -> list[BlockTotals]:
-        """As many as can be had in time. A limit must not wait for a read model that is catching up."""
+        """As many as can be had in time. A limit must not wait for a reader that is catching up."""
         experiment, first, found = recent.version.experiment, recent.first_block(now_us), []
-
-        async def use(snapshot: Snapshot) -> None:
-            places = (
-                (cluster, block)
-                for cluster, published in snapshot.clusters.items()
-                for block in published.sealing.blocks(max(first, unread.get(cluster, 0)))
-            )
-            while some := list(islice(places, _SEALS_AT_ONCE)):
-                for row in await self._model.rows(experiment.name, some):
-                    found.append(BlockTotals.of_seal(row.seal))
-                    unread[row.seal.cluster] = row.seal.plan.block + 1
-
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(_TIMEOUT_S):
-                await self._model.read(experiment.name, experiment.weights, use)
+                seals = await self._reader.seals(experiment.name, experiment.weights)
+                wanted = {
+                    cluster: blocks
+                    for cluster in experiment.weights
+                    if (blocks := range(max(first, unread.get(cluster, 0)), seals.sealed_until(cluster)))
+                }
+                async for line in seals.lines(wanted):
+                    if recent.needs_slices(line.seal.plan.block, now_us):
+                        found.append(BlockTotals.of_seal(await seals.whole(line)))
+                    else:
+                        found.append(BlockTotals.of_kept(line.seal, line.totals, line.excluded_totals))
+                    unread[line.seal.cluster] = line.seal.plan.block + 1
         return found

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import re
 from collections.abc import Awaitable
-from typing import Annotated, Literal, TypeVar, cast
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -15,14 +15,14 @@ from switchback.analysis.results import pilot, results
 from switchback.api.blocks import BlockPage, Story, Waits
 from switchback.api.scans import Event, Failed
 from switchback.errors import InputError, NotFoundError, UnavailableError
+from switchback.log.chain import Head
 from switchback.schedule.rules import suggestion
 from switchback.schedule.versions import History
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.http.routes import get
 from switchback.server.results.blocks import block_page, sealed_story
-from switchback.server.results.model import ReadModel, Snapshot
 from switchback.server.results.owners import Owners, awaited
-from switchback.server.results.panels import Panels
+from switchback.server.results.reader import Reader
 from switchback.server.scans.pool import ScanPool
 from switchback.server.scans.scan import Scan
 from switchback.service.openapi import Media
@@ -32,7 +32,6 @@ T = TypeVar("T")
 PATIENCE_S = 10
 """A read that is not ready by then fails, so that the client tries another server. The work goes on."""
 KEEP_ALIVE_S = 2
-_DIGESTS_AT_ONCE = 1000
 _LINES = Media("application/x-ndjson", Event)
 _Events = Annotated[web.StreamResponse, _LINES]
 
@@ -56,9 +55,7 @@ class _Page(_Span, frozen=True):
     after: str | None = None
 
 
-def routes(
-    catalog: Catalog, model: ReadModel, panels: Panels, owners: Owners, scans: ScanPool
-) -> list[web.RouteDef]:
+def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) -> list[web.RouteDef]:
     def history_of(request: web.Request) -> History:
         return catalog.history(request.match_info["name"])
 
@@ -66,7 +63,7 @@ def routes(
         """Up to 1,000 sealed blocks, by cluster and number."""
         history = history_of(request)
         clusters = _clusters(history, query.cluster)
-        return await patiently(block_page(model, history.name, clusters, query.of(history), _after(query)))
+        return await patiently(block_page(reader, history.name, clusters, query.of(history), _after(query)))
 
     async def clusters(request: web.Request, query: _Clusters) -> list[str]:
         """The clusters that have a block."""
@@ -89,15 +86,15 @@ def routes(
     async def story(request: web.Request) -> Story:
         """One block: whom it waits for, or its seal and what came late."""
         cluster, block = request.match_info["cluster"], int(request.match_info["block"])
-        return await story_of(catalog, model, owners, history_of(request), cluster, block)
+        return await story_of(catalog, reader, owners, history_of(request), cluster, block)
 
     async def verdict(request: web.Request) -> Results:
         """The verdict, with effects, intervals and checks."""
-        return cast(Results, await patiently(panels.analyze(history_of(request), results)))
+        return await patiently(reader.analyze(history_of(request), results))
 
     async def as_pilot(request: web.Request) -> Pilot:
         """The run as history to plan another from."""
-        return cast(Pilot, await patiently(panels.analyze(history_of(request), pilot)))
+        return await patiently(reader.analyze(history_of(request), pilot))
 
     async def audit(request: web.Request, query: _Span) -> _Events:
         """Recompute seals from the raw measurements. Lines of JSON, which end with `audited`."""
@@ -114,19 +111,16 @@ def routes(
         _clusters(history, [cluster])
         wanted = span.of(history)
 
-        async def use(snapshot: Snapshot) -> Scan:
-            head, sealing = snapshot.clusters[cluster]
-            places = [(cluster, block) for block in sealing.blocks(wanted.start, wanted.stop)]
-            digests = {}
-            for at in range(0, len(places), _DIGESTS_AT_ONCE):
-                for row in await model.rows(history.name, places[at : at + _DIGESTS_AT_ONCE]):
-                    digests[row.seal.plan.block] = row.digest
-            late = {block: count for block, count in sealing.late.items() if block in digests}
+        async def scan() -> Scan:
+            seals = await reader.seals(history.name, [cluster])
+            head = seals.heads.get(cluster, Head())
+            digests = {line.seal.plan.block: line.digest async for line in seals.lines({cluster: wanted})}
+            late = {block: count for block, count in seals.late.get(cluster, {}).items() if block in digests}
             expiry = (await scans.retention.policy()).expiry
             lost = tuple(filter(None, (each.lost_span_us(cluster) for each in catalog.histories.values())))
             return Scan(kind, history_of(request), cluster, head, wanted.start, digests, late, expiry, lost)
 
-        return await _stream(request, scans, await patiently(model.read(history.name, [cluster], use)))
+        return await _stream(request, scans, await patiently(scan()))
 
     root = "/v1/experiments/{name}"
     return [
@@ -142,19 +136,19 @@ def routes(
 
 
 async def story_of(
-    catalog: Catalog, model: ReadModel, owners: Owners, history: History, cluster: str, block: int
+    catalog: Catalog, reader: Reader, owners: Owners, history: History, cluster: str, block: int
 ) -> Story:
     _clusters(history, [cluster])
     if block >= history.blocks or cluster not in history.clusters_at(block):
         raise NotFoundError(
             f"{cluster} has no block {block} in {history.name}. `switchback schedule` lists them."
         )
-    story = await patiently(sealed_story(model, history.name, cluster, block))
-    return story or await patiently(_unsealed_story(catalog, model, owners, history, cluster, block))
+    story = await patiently(sealed_story(reader, history.name, cluster, block))
+    return story or await patiently(_unsealed_story(catalog, reader, owners, history, cluster, block))
 
 
 async def _unsealed_story(
-    catalog: Catalog, model: ReadModel, owners: Owners, history: History, cluster: str, block: int
+    catalog: Catalog, reader: Reader, owners: Owners, history: History, cluster: str, block: int
 ) -> Story:
     start_us, end_us = history.experiment.start_of(block), history.experiment.start_of(block + 1)
     story = Story(
@@ -173,7 +167,7 @@ async def _unsealed_story(
     for waiting in view.waiting:
         if (waiting.experiment, waiting.block) == (history.name, block):
             return msgspec.structs.replace(story, waiting_for=awaited(view, waiting.streams))
-    return await sealed_story(model, history.name, cluster, block) or story
+    return await sealed_story(reader, history.name, cluster, block) or story
 
 
 async def patiently(work: Awaitable[T]) -> T:

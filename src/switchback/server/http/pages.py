@@ -1,7 +1,6 @@
 """The web page. Its shell and assets hold no data and need no token. All else is under `/v1/`."""
 
 import asyncio
-from typing import cast
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -18,11 +17,10 @@ from switchback.server.http.blocks import patiently, story_of
 from switchback.server.http.routes import get
 from switchback.server.http.status import problems_of
 from switchback.server.results.fleet import fleet_view, latest_seals
-from switchback.server.results.model import ReadModel, Snapshot
 from switchback.server.results.owners import Owners
-from switchback.server.results.panels import Panels
+from switchback.server.results.reader import Reader
 from switchback.web import render
-from switchback.web.overview import Findings, findings, overview
+from switchback.web.overview import findings, overview
 
 _HEADERS = {
     "Content-Security-Policy": render.POLICY,
@@ -32,22 +30,16 @@ _HEADERS = {
 }
 
 
-def routes(
-    catalog: Catalog, meta: MetaStore, model: ReadModel, panels: Panels, owners: Owners
-) -> list[web.RouteDef]:
+def routes(catalog: Catalog, meta: MetaStore, reader: Reader, owners: Owners) -> list[web.RouteDef]:
     def now_us() -> int:
         return catalog.known_now().middle_us
 
     async def overview_of(request: web.Request) -> Overview:
         """The results, past looks and the grid of blocks."""
         history = catalog.history(request.match_info["name"])
-
-        async def late(snapshot: Snapshot) -> dict[str, dict[int, int]]:
-            return {cluster: published.sealing.late for cluster, published in snapshot.clusters.items()}
-
-        found = cast(Findings, await patiently(panels.analyze(history, findings)))
-        late_blocks = await patiently(model.read(history.name, history.clusters(), late))
-        return await asyncio.to_thread(overview, found, history, now_us(), late_blocks)
+        found = await patiently(reader.analyze(history, findings))
+        seals = await patiently(reader.seals(history.name, history.clusters()))
+        return await asyncio.to_thread(overview, found, history, now_us(), seals.late)
 
     async def experiments(_: web.Request) -> web.Response:
         summaries = [Summary.of(history, now_us()) for history in catalog.histories.values()]
@@ -61,7 +53,7 @@ def routes(
     async def block(request: web.Request) -> web.Response:
         history = catalog.history(request.match_info["name"])
         cluster, number = request.match_info["cluster"], int(request.match_info["block"])
-        story = await story_of(catalog, model, owners, history, cluster, number)
+        story = await story_of(catalog, reader, owners, history, cluster, number)
         letter = schedule_view(history, now_us(), [cluster], number, 1).arms[cluster]
         return await _page(
             "block",
@@ -72,7 +64,7 @@ def routes(
         )
 
     async def fleet(_: web.Request) -> web.Response:
-        runs = await patiently(latest_seals(model, list(catalog.histories.values()), now_us()))
+        runs = await patiently(latest_seals(reader, list(catalog.histories.values()), now_us()))
         reports = await owners.reports()
         view = await asyncio.to_thread(fleet_view, now_us(), reports, problems_of(catalog, reports), runs)
         return await _page("fleet", fleet=view)

@@ -1,8 +1,7 @@
-"""Answers about sealed blocks, from the read model."""
+"""Answers about sealed blocks."""
 
-import math
-from collections.abc import Collection
-from itertools import islice
+import contextlib
+from collections.abc import Collection, Iterable
 
 import msgspec
 import numpy as np
@@ -22,79 +21,80 @@ from switchback.api.blocks import (
     Unconfirmed,
 )
 from switchback.ledger.histogram import bucket_bounds
-from switchback.ledger.seal import MetricSummary, Seal
-from switchback.server.results.model import ReadModel, Snapshot
+from switchback.ledger.seal import MetricSummary, Missing, Seal
+from switchback.server.results.reader import Reader, read_ahead
+from switchback.server.results.summaries import Line
 
 PAGE_BLOCKS = 1000
 
 
 async def block_page(
-    model: ReadModel, experiment: str, clusters: Collection[str], blocks: range, after: tuple[str, int] | None
+    reader: Reader, experiment: str, clusters: Collection[str], blocks: range, after: tuple[str, int] | None
 ) -> BlockPage:
     """Sealed blocks in order of cluster and number, from just past `after`."""
+    last_cluster, last_block = after or ("", 0)
+    wanted = {cluster: blocks for cluster in clusters if cluster >= last_cluster}
+    if last_cluster in wanted:
+        wanted[last_cluster] = range(max(blocks.start, last_block + 1), blocks.stop)
+    seals, lines = await reader.seals(experiment, wanted), []
+    async with contextlib.aclosing(seals.lines(wanted)) as found:
+        async for line in found:
+            lines.append(line)
+            if len(lines) > PAGE_BLOCKS:
+                break
 
-    async def use(snapshot: Snapshot) -> BlockPage:
-        wanted = (
-            (cluster, block)
-            for cluster, published in snapshot.clusters.items()
-            for block in published.sealing.blocks(blocks.start, blocks.stop)
-            if after is None or (cluster, block) > after
-        )
-        places = list(islice(wanted, PAGE_BLOCKS + 1))
-        rows = await model.rows(experiment, places[:PAGE_BLOCKS])
-        page = [
-            summarize(
-                row.seal, row.digest, row.roster_size, snapshot.clusters[cluster].sealing.late.get(block, 0)
-            )
-            for (cluster, block), row in zip(places, rows, strict=False)
-        ]
-        return BlockPage(page, f"{page[-1].cluster}/{page[-1].block}" if len(places) > len(page) else None)
+    async def missing_of(line: Line) -> tuple[Missing, ...]:
+        return (await seals.whole(line)).missing
 
-    return await model.read(experiment, [c for c in clusters if after is None or c >= after[0]], use)
+    gaps = read_ahead(missing_of, [line for line in lines[:PAGE_BLOCKS] if line.has_missing])
+    missing = iter([each async for each in gaps])
+    page = [
+        _shown(line, next(missing) if line.has_missing else (), seals.late_in(line.seal))
+        for line in lines[:PAGE_BLOCKS]
+    ]
+    return BlockPage(page, f"{page[-1].cluster}/{page[-1].block}" if len(lines) > len(page) else None)
 
 
-async def sealed_story(model: ReadModel, experiment: str, cluster: str, block: int) -> Story | None:
+async def sealed_story(reader: Reader, experiment: str, cluster: str, block: int) -> Story | None:
     """None if the block is not sealed."""
-
-    async def use(snapshot: Snapshot) -> Story | None:
-        if not snapshot.clusters[cluster].sealing.blocks(block, block + 1):
-            return None
-        (row,) = await model.rows(experiment, [(cluster, block)])
-        notes = await model.late(cluster, (experiment, block), snapshot.clusters[cluster])
-        return Story(
-            experiment=experiment,
-            cluster=cluster,
-            block=block,
-            state="sealed",
-            start_us=row.seal.plan.start_us,
-            end_us=row.seal.plan.end_us,
-            seal=summarize(row.seal, row.digest, row.roster_size, sum(note.count for note in notes)),
-            detail=detail(await model.whole_seal(row)),
-            late=[LateStream(note.stream, note.node, note.count) for note in notes],
-        )
-
-    return await model.read(experiment, [cluster], use)
+    seals = await reader.seals(experiment, [cluster])
+    lines = [line async for line in seals.lines({cluster: range(block, block + 1)})]
+    if not lines:
+        return None
+    seal, notes = await seals.whole(lines[0]), await seals.notes(cluster, block)
+    return Story(
+        experiment=experiment,
+        cluster=cluster,
+        block=block,
+        state="sealed",
+        start_us=seal.plan.start_us,
+        end_us=seal.plan.end_us,
+        seal=summarize(seal, seals.late_in(seal)),
+        detail=detail(seal),
+        late=[LateStream(note.stream, note.node, note.count) for note in notes],
+    )
 
 
-def summarize(seal: Seal, digest: str, roster_size: int, late: int) -> SealedBlock:
-    plan = seal.plan
+def summarize(seal: Seal, late: int) -> SealedBlock:
+    return _shown(Line.of(seal), seal.missing, late)
+
+
+def _shown(line: Line, missing: Iterable[Missing], late: int) -> SealedBlock:
+    seal, plan = line.seal, line.seal.plan
     return SealedBlock(
         cluster=seal.cluster,
         block=plan.block,
         arm=plan.arm.label,
-        digest=digest,
-        missing=[Gap(*msgspec.structs.astuple(gap)) for gap in seal.missing],
+        digest=line.digest,
+        missing=[Gap(*msgspec.structs.astuple(gap)) for gap in missing],
         counts=Counts(**seal.counts),
         version=plan.version,
         start_us=plan.start_us,
         end_us=plan.end_us,
         sealed_us=seal.sealed_us,
         excluded={reason: sum(counts) for reason, counts in seal.excluded.items()},
-        metrics={
-            name: Totals(m.count, m.sum, sum(m.slice_counts), math.fsum(m.slice_sums), sum(m.slice_invalid))
-            for name, m in seal.metrics.items()
-        },
-        roster_size=roster_size,
+        metrics={name: Totals(*totals) for name, totals in line.totals.items()},
+        roster_size=line.roster_size,
         late=late,
     )
 

@@ -17,8 +17,8 @@ from switchback.clock import SECOND_US
 from switchback.ledger.seal import CACHE_UNCONFIRMED, Seal
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import History
-from switchback.server.results.model import ReadModel, Snapshot
 from switchback.server.results.owners import RosterSummary, SelfReport
+from switchback.server.results.reader import Reader
 from switchback.wire.stamp import Status
 
 RECENT_US = 24 * 3600 * SECOND_US
@@ -60,21 +60,17 @@ class FleetView(msgspec.Struct, frozen=True, kw_only=True):
     unconfirmed: list[UnconfirmedBlock]
 
 
-async def latest_seals(model: ReadModel, histories: Iterable[History], now_us: int) -> list[list[Seal]]:
+async def latest_seals(reader: Reader, histories: Iterable[History], now_us: int) -> list[list[Seal]]:
     """The last few of each cluster in each recent experiment, in order."""
 
     async def of(history: History) -> list[list[Seal]]:
-        async def use(snapshot: Snapshot) -> list[list[Seal]]:
-            places = [
-                (cluster, block)
-                for cluster, published in snapshot.clusters.items()
-                for first, end in published.sealing.spans[-1:]
-                for block in range(max(first, end - _LATEST_BLOCKS), end)
-            ]
-            seals = (row.seal for row in await model.rows(history.name, places))
-            return [list(run) for _, run in groupby(seals, attrgetter("cluster"))]
-
-        return await model.read(history.name, history.clusters(), use)
+        seals = await reader.seals(history.name, history.clusters())
+        ends = seals.recent.sealed_until
+        lines = seals.lines(
+            {cluster: range(max(end - _LATEST_BLOCKS, 0), end) for cluster, end in ends.items()}
+        )
+        latest = [line.seal async for line in lines]
+        return [list(run) for _, run in groupby(latest, attrgetter("cluster"))]
 
     # Reads that wait together share one look at the heads.
     recent = await asyncio.gather(*(of(each) for each in histories if each.end_us > now_us - RECENT_US))

@@ -56,9 +56,7 @@ def sealed_schema() -> Any:
 def sealed_table(seals: Sequence[Seal], late: Mapping[int, int], first_whole_block: int) -> Any:
     rows = []
     for seal in seals:
-        brief = msgspec.to_builtins(
-            summarize(seal, seal.digest(), len(seal.roster), late.get(seal.plan.block, 0))
-        )
+        brief = msgspec.to_builtins(summarize(seal, late.get(seal.plan.block, 0)))
         rest = msgspec.to_builtins(detail(seal))
         rows.append(
             {

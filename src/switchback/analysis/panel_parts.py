@@ -1,0 +1,218 @@
+"""What the analysis takes from seals, in parts that are made once and can be merged into any panel.
+
+A part has a row of numbers for each seal. Histograms are most of a seal, so they are merged over clusters as
+soon as a cluster has both blocks of a pair. Merging is exact: a panel does not depend on how its seals were
+divided into parts, and so every server gives the same answer.
+"""
+
+from array import array
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from switchback.analysis.absences import Absences, absences_of
+from switchback.analysis.quantiles import pair_scales
+from switchback.analysis.table import Floats, Histograms, Integers, ran_its_arm
+from switchback.ledger.seal import CACHE_UNCONFIRMED, ExcludedSummary, MetricSummary, Seal
+from switchback.schedule.plan import KEPT
+from switchback.wire.stamp import Arm, Status
+
+FORMAT = 1
+"""Servers store parts, so a release that derives anything else from a seal must raise this."""
+
+SLICES_USED = KEPT.stop
+"""The guard window is of no use here."""
+METRIC_FIELDS = 2 * SLICES_USED + 5
+"""Each slice's count, each slice's sum, the kept invalid values, and `_left_out`."""
+_STUCK = (
+    Status.APPLYING.label,
+    Status.APPLY_FAILED.label,
+    Status.MIXED.label,
+    "wrong_stamp",
+    CACHE_UNCONFIRMED,
+)
+"""Reasons that may mean treatment in a control block. Every other unconfirmed node runs control."""
+_COUNT_UNITS = 1024
+"""Scaled counts are rounded to whole 1,024ths, so that their sums are exact in any order."""
+_NO_BUCKETS = np.zeros((2, 2, 0))
+
+_Buckets = tuple[Integers, Floats]
+
+
+class Tallies(NamedTuple):
+    """Measurements by cluster and block. The first three are as in `Table`."""
+
+    confirmed: Floats
+    excluded: Floats
+    off_arm: Floats
+    whole: Floats
+    """With the washout."""
+    cause: Floats
+    """Numbers the main cause of exclusion."""
+
+
+SEAL_FIELDS = len(Tallies._fields) + len(Absences._fields)
+
+
+class Rows(msgspec.Struct, frozen=True, array_like=True):
+    places: bytes
+    """Each row's cluster, as an index, and its block."""
+    values: bytes
+
+    def arrays(self, fields: int) -> tuple[Integers, Integers, Floats]:
+        """The clusters, the blocks, and the values by field and row."""
+        clusters, blocks = np.frombuffer(self.places, "<i8").reshape(-1, 2).T
+        return clusters, blocks, np.frombuffer(self.values, "<f8").reshape(fields, -1)
+
+
+class MetricPart(msgspec.Struct, frozen=True, array_like=True):
+    rows: Rows
+    buckets: list[int]
+    pairs: dict[int, bytes]
+    """Counts by short or held, arm, and the first so many of `buckets`."""
+
+
+class PanelPart(msgspec.Struct, frozen=True, array_like=True):
+    clusters: list[str] = []
+    causes: list[str] = []
+    rows: Rows = Rows(b"", b"")
+    """The fields of `Tallies`, and then of `Absences`."""
+    digests: bytes = b""
+    metrics: dict[str, MetricPart] = {}
+
+
+class PairHistograms:
+    """One metric's histograms by pair, short or held, and arm. A bucket gets a column when first seen."""
+
+    def __init__(self) -> None:
+        self._columns: dict[int, int] = {}
+        self._pairs: dict[int, Floats] = {}
+
+    def columns(self, buckets: Sequence[int]) -> Integers:
+        columns = self._columns
+        try:
+            return np.fromiter(map(columns.__getitem__, buckets), np.int64, len(buckets))
+        except KeyError:
+            return np.array([columns.setdefault(key, len(columns)) for key in buckets], np.int64)
+
+    def add(self, pair: int, blocks: list[tuple[Arm, _Buckets | None]]) -> None:
+        merged, held = self._of(pair), blocks[0][0] == blocks[1][0]
+        sizes = np.array([buckets[1].sum() if buckets else 0.0 for _, buckets in blocks])
+        for (arm, buckets), scale in zip(blocks, (1.0, 1.0) if held else pair_scales(sizes), strict=True):
+            if buckets:
+                merged[int(held), arm][buckets[0]] += (
+                    np.rint(scale * _COUNT_UNITS * buckets[1]) / _COUNT_UNITS
+                )
+
+    def merge(self, part: MetricPart, sign: int) -> None:
+        columns = self.columns(part.buckets)
+        for pair, data in part.pairs.items():
+            counts = np.frombuffer(data, "<f8").reshape(2, 2, -1)
+            self._of(pair)[:, :, columns[: counts.shape[2]]] += sign * counts
+
+    def as_part(self, rows: Rows) -> MetricPart:
+        pairs = {pair: counts.astype("<f8").tobytes() for pair, counts in self._pairs.items()}
+        return MetricPart(rows, list(self._columns), pairs)
+
+    def over(self, pairs: range) -> Histograms:
+        keys = np.array(list(self._columns), np.int64)
+        counts = np.zeros((len(pairs), 2, 2, len(keys)))
+        for row, pair in enumerate(pairs):
+            if (merged := self._pairs.get(pair)) is not None:
+                counts[row, :, :, : merged.shape[2]] = merged
+        used = np.flatnonzero(counts.any(axis=(0, 1, 2)))
+        order = used[np.argsort(keys[used])]
+        return Histograms(keys[order], counts[:, 0][:, :, order], counts[:, 1][:, :, order])
+
+    def _of(self, pair: int) -> Floats:
+        merged = self._pairs.setdefault(pair, _NO_BUCKETS)
+        if merged.shape[2] < len(self._columns):
+            self._pairs[pair] = np.zeros((2, 2, len(self._columns)))
+            self._pairs[pair][:, :, : merged.shape[2]] = merged
+        return self._pairs[pair]
+
+
+class _GrowingRows:
+    def __init__(self, fields: int) -> None:
+        self._fields, self._places, self._values = fields, array("q"), array("d")
+
+    def append(self, place: tuple[int, int], values: Sequence[float]) -> None:
+        self._places.extend(place)
+        self._values.extend(values)
+
+    def frozen(self) -> Rows:
+        values = np.array(self._values, "<f8").reshape(-1, self._fields)
+        return Rows(np.array(self._places, "<i8").tobytes(), values.T.tobytes())
+
+
+class PartBuilder:
+    """Takes each seal once, in any order."""
+
+    def __init__(self) -> None:
+        self._clusters: dict[str, int] = {}
+        self._causes: dict[str, int] = {}
+        self._rows = _GrowingRows(SEAL_FIELDS)
+        self._digests = bytearray()
+        self._metrics: dict[str, tuple[_GrowingRows, PairHistograms]] = {}
+        self._unpaired: dict[tuple[str, int], tuple[Arm, dict[str, _Buckets]]] = {}
+
+    def add(self, seal: Seal, digest: str) -> None:
+        place = self._clusters.setdefault(seal.cluster, len(self._clusters)), seal.plan.block
+        confirmed = sum(seal.confirmed[KEPT])
+        by_reason = {reason: sum(counts[KEPT]) for reason, counts in seal.excluded.items()}
+        excluded = sum(by_reason.values())
+        off_arm = excluded if seal.plan.arm == Arm.TREATMENT else sum(by_reason.get(why, 0) for why in _STUCK)
+        cause = self._causes.setdefault(_exclusion_cause(seal), len(self._causes))
+        tallies = confirmed, excluded, off_arm, sum(seal.counts.values()), cause
+        self._rows.append(place, (*tallies, *absences_of(seal, confirmed + excluded)))
+        self._digests += bytes.fromhex(digest)
+        for name, summary in seal.metrics.items():
+            by_slice = *summary.slice_counts[:SLICES_USED], *summary.slice_sums[:SLICES_USED]
+            left_out = _left_out(summary, seal.excluded_metrics.get(name))
+            self._metric(name)[0].append(place, (*by_slice, sum(summary.slice_invalid[KEPT]), *left_out))
+        self.add_histograms(seal)
+
+    def add_histograms(self, seal: Seal) -> None:
+        """By itself, this is for a seal whose row is in an earlier part, and whose pair is completed here."""
+        excluded = sum(sum(counts[KEPT]) for counts in seal.excluded.values())
+        pair, buckets = seal.plan.block // 2, dict[str, _Buckets]()
+        if ran_its_arm(sum(seal.confirmed[KEPT]), excluded):
+            for name, summary in seal.metrics.items():
+                counts = np.fromiter(summary.bucket_counts, np.float64, len(summary.bucket_counts))
+                buckets[name] = self._metric(name)[1].columns(summary.buckets), counts
+        if other := self._unpaired.pop((seal.cluster, pair), None):
+            for name in {*buckets, *other[1]}:
+                both = [(seal.plan.arm, buckets.get(name)), (other[0], other[1].get(name))]
+                self._metric(name)[1].add(pair, both)
+        else:
+            self._unpaired[seal.cluster, pair] = seal.plan.arm, buckets
+
+    def build(self) -> PanelPart:
+        metrics = {name: merged.as_part(rows.frozen()) for name, (rows, merged) in self._metrics.items()}
+        return PanelPart(
+            list(self._clusters), list(self._causes), self._rows.frozen(), bytes(self._digests), metrics
+        )
+
+    def _metric(self, name: str) -> tuple[_GrowingRows, PairHistograms]:
+        if name not in self._metrics:
+            self._metrics[name] = _GrowingRows(METRIC_FIELDS), PairHistograms()
+        return self._metrics[name]
+
+
+def _exclusion_cause(seal: Seal) -> str:
+    if seal.doubts and CACHE_UNCONFIRMED in seal.excluded:
+        return f"the cache {seal.doubts[0].cache} was down or unconfirmed"
+    reason = max(seal.excluded, key=lambda each: sum(seal.excluded[each]), default="")
+    return reason and f"requests were excluded as `{reason}`"
+
+
+def _left_out(summary: MetricSummary, excluded: ExcludedSummary | None) -> tuple[float, ...]:
+    """The excluded count and sum in the kept window, then all counts and sums outside it."""
+    counts, sums = (excluded.slice_counts, excluded.slice_sums) if excluded else ((), ())
+    outside = (
+        sum(own[: KEPT.start] + own[KEPT.stop :] + more[: KEPT.start] + more[KEPT.stop :])
+        for own, more in ((summary.slice_counts, counts), (summary.slice_sums, sums))
+    )
+    return sum(counts[KEPT]), sum(sums[KEPT]), *outside

@@ -1,0 +1,267 @@
+"""A read is current and right, or it fails, on any server and however much has been summarized."""
+
+import asyncio
+import random
+
+import msgspec
+import pytest
+
+from switchback.analysis.panel import Panel
+from switchback.analysis.results import results
+from switchback.errors import UnavailableError
+from switchback.ledger.seal import LateNote
+from switchback.log.chain import HEADS, Head, Reports
+from switchback.server.results import blocks as reports_blocks
+from switchback.server.results import follower
+from switchback.server.results import reader as reader_module
+from switchback.server.results.blocks import sealed_story
+from switchback.server.results.reader import Reader
+from tests.reports.logs import Owner, history, listed
+
+
+@pytest.fixture(autouse=True)
+def small_summaries(monkeypatch):
+    for name, value in {"PUBLISH_REPORTS": 1, "PUBLISH_REPORTS_PER_SHARD": 0, "INDEX_CHUNKS": 3}.items():
+        monkeypatch.setattr(follower, name, value)
+
+
+async def publish(meta, store):
+    await Reader(meta, store).follower.publish_if_due()
+
+
+async def check(reader, *owners, name="e"):
+    """The list and the results are those of the whole seals."""
+    experiment = owners[0].schedules[name].history
+    seals = [seal for owner in owners for seal in owner.seals if seal.plan.experiment == name]
+    lines = await listed(reader, name)
+    assert [(line.digest, len(line.missing)) for line in lines] == [
+        (s.digest(), len(s.missing)) for s in seals
+    ]
+    whole = Panel.of(seals)
+    whole.set_late({o.cluster: {x.block: x.late for x in lines if x.cluster == o.cluster} for o in owners})
+    served = await reader.analyze(experiment, results)
+    assert msgspec.json.encode(served) == msgspec.json.encode(results(whole, experiment))
+    return served
+
+
+def digests(*owners):
+    return [seal.digest() for owner in owners for seal in owner.seals]
+
+
+async def shown(reader, **query):
+    return [block.digest for block in await listed(reader, **query)]
+
+
+async def late(owner, stream, block, count):
+    group = [owner.stamp(block)], [block * 20 + 7] * count, {"x": [1] * count}
+    await owner.step(owner.second, owner.batch(stream, None, group))
+
+
+async def test_a_read_sees_every_seal_committed_before_it(reader, a, b):
+    assert await shown(reader) == []
+    for blocks in (1, 3, 1):
+        await a.run(blocks)
+        await b.run(1)
+        assert await shown(reader) == digests(a, b)
+    assert len(a.seals) == 5
+
+
+async def test_reads_that_overlap_commits_never_miss_an_earlier_seal(reader, a):
+    async def read():
+        known = digests(a)[:-1]  # The last may still be on its way to the head.
+        assert (await shown(reader))[: len(known)] == known
+
+    async with asyncio.TaskGroup() as tasks:
+        for _ in range(20):
+            tasks.create_task(read())
+            await a.run(1)
+            tasks.create_task(read())
+
+
+async def test_a_line_says_what_the_seal_says(reader, a):
+    await a.run(1)
+    (line,), (seal,) = await listed(reader), a.seals
+    assert msgspec.to_builtins(line.counts) == {"included": 4, "washout": 4, "excluded": 0}
+    assert (line.arm, line.roster_size, line.missing) == (seal.plan.arm.label, 2, [])
+    assert (line.metrics["x"].count, line.metrics["x"].confirmed_count) == (4, 8)
+    assert line.metrics["x"].sum == seal.metrics["x"].sum
+
+
+async def test_an_unsealed_block_is_not_shown(reader, a):
+    await a.run(1)
+    await a.step(30, a.batch("s0", 30, ([a.stamp(1)], [27], {"x": [5]})))
+    assert [block.block for block in await listed(reader)] == [0]
+    assert await sealed_story(reader, "e", "a", 1) is None
+
+
+async def test_pages_and_filters(reader, a, b, monkeypatch):
+    monkeypatch.setattr(reports_blocks, "PAGE_BLOCKS", 4)
+    await a.run(6)
+    await b.run(6)
+    assert await shown(reader) == digests(a, b)
+    assert await shown(reader, clusters=["b"], blocks=range(4, 99)) == digests(b)[4:]
+
+
+async def test_experiments_on_one_cluster_stay_apart(reader, meta, store):
+    owner = Owner(meta, store, "a", history(), history("f"))
+    await owner.run(2)
+    for name in "ef":
+        assert await shown(reader, name=name) == [
+            s.digest() for s in owner.seals if s.plan.experiment == name
+        ]
+
+
+async def test_late_notes_add_up_beside_a_seal_that_does_not_change(reader, a):
+    await a.run(2)
+    await late(a, "s0", 0, 2)
+    assert [block.late for block in await listed(reader)] == [2, 0]
+    await late(a, "s0", 0, 3)
+    await late(a, "s1", 0, 1)
+    story = await sealed_story(reader, "e", "a", 0)
+    assert [(note.node, note.count) for note in story.late] == [("node-s0", 5), ("node-s1", 1)]
+    assert (story.seal.late, story.seal.digest) == (6, a.seals[0].digest())
+    assert [member.node for member in story.detail.roster] == ["node-s0", "node-s1"]
+
+
+async def test_an_unreachable_chain_fails_only_the_reads_that_need_it(reader, store, a, b):
+    await a.run(1)
+    await b.run(1)
+    await listed(reader)
+    await a.run(1)
+    store.hidden.add(a.log.head.reports)
+    await a.run(1)
+    with pytest.raises(UnavailableError, match="seals of a cannot be read"):
+        await listed(reader)
+    assert await shown(reader, clusters=["b"]) == digests(b)
+    store.hidden.clear()
+    assert await shown(reader) == digests(a, b)
+
+
+async def test_without_the_metadata_store_a_read_fails_rather_than_go_stale(reader, meta, a, monkeypatch):
+    await a.run(1)
+    await listed(reader)
+
+    async def down(**_):
+        raise UnavailableError("no quorum")
+
+    monkeypatch.setattr(meta, "transact", down)
+    with pytest.raises(UnavailableError, match="no quorum"):
+        await listed(reader)
+
+
+@pytest.mark.parametrize("seed", range(6))
+async def test_warm_and_new_servers_agree_wherever_the_summaries_end(meta, store, monkeypatch, seed):
+    rng = random.Random(seed)
+    monkeypatch.setattr(follower, "_HELD_BYTES", rng.choice([0, 1 << 20]))
+    monkeypatch.setattr(reader_module, "MAX_PANELS_BYTES", rng.choice([0, 1 << 20]))
+    monkeypatch.setattr(reader_module, "MAX_LINES_BYTES", rng.choice([0, 3000, 1 << 20]))
+    owners = [Owner(meta, store, cluster, history(), history("f", seed=2)) for cluster in "ab"]
+    warm, lates = [Reader(meta, store) for _ in range(2)], 0
+    while going := [owner for owner in owners if len(owner.seals) < 72]:
+        await (owner := rng.choice(going)).run(rng.randint(1, 3), rng.choice([["s0", "s1"]] * 5 + [["s0"]]))
+        if rng.random() < 0.3 and owner.cluster == "a":
+            await late(owner, "s0", 0, 2)
+            lates += 2
+        if rng.random() < 0.6:
+            await asyncio.gather(
+                *(each.follower.publish_if_due() for each in rng.sample(warm, rng.randint(1, 2)))
+            )
+        await check(rng.choice([*warm, Reader(meta, store)]), *owners, name=rng.choice("ef"))
+    for each in (*warm, Reader(meta, store)):
+        assert (await check(each, *owners)).pairs >= 18
+        story = await sealed_story(each, "e", "a", 0)
+        assert story.seal.late == sum(note.count for note in story.late) == lates
+
+
+async def test_a_new_server_reads_no_seal_that_is_summarized(meta, store, a, b):
+    for _ in range(5):
+        await a.run(4)
+        await b.run(4)
+        await publish(meta, store)
+    await late(a, "s0", 3, 2)
+    for ref in store.segments:
+        if ref.pack == "kept" and store.segments[ref][0] == 0x93 and ref != a.log.head.reports:
+            store.hidden.add(ref)
+    assert len(store.hidden) >= 40
+    found = await check(Reader(meta, store), a, b)
+    assert found.late.control + found.late.treatment == 2
+
+
+async def test_a_summary_that_cannot_be_reached_fails_the_read_and_is_never_skipped(meta, store, a, b):
+    await a.run(13)
+    await b.run(13)
+    before = set(store.segments)
+    await publish(meta, store)
+    summaries = set(store.segments) - before
+    await a.run(1)
+    await b.run(1)
+    for ref in summaries:
+        store.hidden, reader = {ref}, Reader(meta, store)
+        with pytest.raises(UnavailableError):
+            await check(reader, a, b)
+        store.hidden = set()
+        await check(reader, a, b)
+
+
+async def test_reads_go_on_while_nothing_can_be_published(meta, store, reader, a, b, monkeypatch):
+    async def full(*_):
+        raise UnavailableError("the disks are full")
+
+    await a.run(3)
+    with monkeypatch.context() as patch:
+        patch.setattr(store, "put", full)
+        with pytest.raises(UnavailableError):
+            await reader.follower.publish_if_due()
+        await check(reader, a, b)
+    await reader.follower.publish_if_due()
+    await check(Reader(meta, store), a, b)
+
+
+async def test_logs_without_summaries_are_taken_in_a_bounded_piece_at_a_time(meta, store, a, b, monkeypatch):
+    monkeypatch.setattr(follower, "MAX_REPORTS", 7)
+    await a.run(20)
+    await b.run(20, ["s0"])
+    readers = [Reader(meta, store) for _ in range(2)]
+    await asyncio.gather(*(check(each, a, b) for each in readers))
+    seals = await readers[0].seals("e", "ab")
+    assert len(seals.chunks) >= 4
+    assert sum(map(len, seals.recent.lines.values())) < 7
+
+
+@pytest.mark.parametrize("summarized", [False, True])
+async def test_what_was_followed_in_another_history_is_thrown_away(meta, store, reader, a, b, summarized):
+    await a.run(14)
+    await b.run(14)
+    if summarized:
+        await publish(meta, store)
+    await check(reader, a, b)
+    await meta.transact(delete=[a.log.key, b.log.key])
+    other = Owner(meta, store, "a", history(seed=2))
+    await other.run(2, streams=["s0"])
+    await check(reader, other)
+    await reader.follower.publish_if_due()
+    await check(Reader(meta, store), other)
+
+
+async def test_late_notes_count_from_any_shard_of_the_cluster_even_before_the_seal(meta, store, reader, a):
+    link = Reports(2, None, [LateNote("a", "e", 0, "s9", "node-s9", 4)])
+    (ref,) = await store.put("kept", [msgspec.msgpack.encode(link)])
+    await meta.transact(put={HEADS + "a/80": msgspec.msgpack.encode(Head(reports=ref))})
+    await publish(meta, store)
+    assert await listed(reader) == []
+    await a.run(1)
+    await late(a, "s0", 0, 1)
+    assert [block.late for block in await listed(reader)] == [5]
+
+
+async def test_an_answer_is_worked_out_once_until_a_seal_or_a_late_note_comes(reader, a):
+    calls = []
+
+    def analysis(panel, _):
+        calls.append(panel.sealed_until("a", range(99)))
+        return calls[-1]
+
+    for change in (a.run(2), a.run(1), late(a, "s0", 0, 1)):
+        await change
+        await asyncio.gather(*(reader.analyze(history(), analysis) for _ in range(3)))
+    assert calls == [2, 3, 3]
