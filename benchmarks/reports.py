@@ -1,29 +1,32 @@
-"""The read model at scale: python benchmarks/reports.py [--clusters 400] [--blocks 1008] [--experiments 1]
+"""The read side at scale: python benchmarks/reports.py [--clusters 400] [--blocks 1008] [--experiments 1]
 
-Reports are made up as they are fetched, since the real chains would take 7 kB a seal. The time spent making
-them is left out. Meanwhile 1,500 sockets each bring the same event loop one message a second, as nodes
-would, and "delay" is how long those wait.
+One server follows every block as it is sealed, and publishes summaries. Then a new process, with an empty
+disk, reads them from that server over TLS. It meets the longest stretch of seals that no summary has yet.
+With --rebuild the first server starts from whole logs and no summaries, as after an upgrade or a restore.
+
+Only the last few blocks' reports are really stored, since all of them would take 7 kB a seal. The rest are
+made up as they are fetched, and the time spent making them is left out. "Delay" is the longest that the
+event loop kept a timer waiting.
 """
 
 import argparse
 import asyncio
 import contextlib
-import itertools
 import multiprocessing
 import resource
 import socket
-import struct
 import tempfile
 import time
+import unittest.mock
 from pathlib import Path
-from typing import ClassVar
 
 import msgspec
 import numpy as np
-import psutil
 import uvloop
+from aiohttp import web
 
 from switchback.analysis.results import results
+from switchback.deploy.certificates import issue, new_authority
 from switchback.ledger.columns import Run
 from switchback.ledger.fold import Fold
 from switchback.ledger.seal import Member, Seal
@@ -32,18 +35,25 @@ from switchback.log.chain import HEADS, Head, Reports
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.grants import Schedule
-from switchback.schedule.plan import SLICES
+from switchback.schedule.plan import KEPT, SLICES
 from switchback.schedule.versions import History
-from switchback.segments.store import Ref
+from switchback.segments.replicated.disks import DiskSegments
+from switchback.segments.replicated.folder import FolderDisk
+from switchback.segments.replicated.https import HttpsTransport
+from switchback.segments.store import Peer, Ref
+from switchback.server.catalog.catalog import Catalog
+from switchback.server.http import base, peer
+from switchback.server.results import follower as follower_module
 from switchback.server.results.blocks import block_page, sealed_story
-from switchback.server.results.model import ReadModel
-from switchback.server.results.panels import Panels
+from switchback.server.results.fleet import latest_seals
+from switchback.server.results.follower import PUBLISH_REPORTS, PUBLISH_REPORTS_PER_SHARD
+from switchback.server.results.reader import Reader
+from switchback.server.settings import ServerSettings
 from switchback.wire.batch import TIME_BYTES, Group
 
 MINUTE_US = 60_000_000
 STREAMS = 75
 VARIANTS = 61
-SOCKETS = 1500
 
 
 def summaries(rng):
@@ -65,68 +75,12 @@ def summaries(rng):
     return {name: tally.finish() for name, tally in tallies.items()}
 
 
-class MadeUpReports:
-    """One link for each cluster and block, with a seal for each experiment."""
-
-    def __init__(self, histories):
-        rng = np.random.default_rng(1)
-        self.schedules = [Schedule(history) for history in histories]
-        self.metrics = [summaries(rng) for _ in range(VARIANTS)]
-        self.roster = tuple(Member(rng.bytes(16).hex(), f"app-{i:05}", "app") for i in range(STREAMS))
-        self.spent_s = 0.0
-
-    def ref(self, cluster, block):
-        return Ref(cluster.ljust(37), block, 0, bytes(32)) if block >= 0 else None
-
-    async def get(self, ref):
-        began = time.thread_time()
-        cluster, block, seals = ref.pack.strip(), ref.offset, []
-        for schedule in self.schedules:
-            (plan,) = schedule.plans(cluster, block, block * 20 * MINUTE_US)
-            metrics = self.metrics[hash((cluster, block)) % VARIANTS]
-            seals.append(
-                Seal(cluster, plan, plan.end_us, (1,), self.roster, (), (50_000,) * SLICES, {}, metrics)
-            )
-        data = msgspec.msgpack.encode(Reports(1, self.ref(cluster, block - 1), seals))
-        self.spent_s += time.thread_time() - began
-        return data
-
-
-def send_for_ever(sockets):
-    for sender in itertools.cycle(sockets):
-        sender.send(struct.pack("d", time.monotonic()))
-        time.sleep(1 / len(sockets))
-
-
-class Ingest(asyncio.Protocol):
-    delays_s: ClassVar[list[float]] = []
-
-    def data_received(self, data):
-        self.delays_s.extend(time.monotonic() - sent for (sent,) in struct.iter_unpack("d", data))
-
-
-@contextlib.asynccontextmanager
-async def timed(what, store):
-    Ingest.delays_s.clear()
-    wall, cpu, spent = time.perf_counter(), time.process_time(), store.spent_s
-    yield
-    spent = store.spent_s - spent
-    wall, cpu = time.perf_counter() - wall - spent, time.process_time() - cpu - spent
-    await asyncio.sleep(0.05)
-    memory_mb = psutil.Process().memory_info().rss / 1e6
-    p99, worst = np.quantile(Ingest.delays_s, [0.99, 1]) * 1000
-    print(
-        f"{what:24}{wall:9.3f} s{cpu:9.2f} CPU-s{memory_mb:6.0f} MB   delay p99{p99:6.0f}, max{worst:6.0f} ms"
-    )
-
-
-async def main(options, folder, sockets):
-    clusters = [f"cache-{i:03}" for i in range(options.clusters)]
+def histories_of(options):
     metrics = {"latency_ms": Metric("lower", (0.5, 0.99)), "hit": Metric("higher"), "error": Metric("lower")}
     experiments = [
         Experiment(
             name=f"e{number}",
-            weights=dict.fromkeys(clusters, 1.0),
+            weights={f"cache-{i:03}": 1.0 for i in range(options.clusters)},
             start_us=0,
             block_us=20 * MINUTE_US,
             washout_us=5 * MINUTE_US,
@@ -137,51 +91,156 @@ async def main(options, folder, sockets):
         )
         for number in range(options.experiments)
     ]
-    histories = [msgspec.structs.replace(History.begin(e), horizon=options.blocks) for e in experiments]
-    store, meta = MadeUpReports(histories), SqliteMeta(folder / "meta")
+    return [msgspec.structs.replace(History.begin(e), horizon=options.blocks) for e in experiments]
 
-    async def seal_up_to(block):
-        for cluster in clusters:
-            head = Head(reports=store.ref(cluster, block))
-            await meta.transact(put={HEADS + cluster: msgspec.msgpack.encode(head)})
 
-    async def page(first_block):
-        return await block_page(model, "e0", clusters, range(first_block, options.blocks), None)
+class Logs:
+    """A store with one link for each cluster and block, which has a seal for each experiment."""
 
-    await seal_up_to(options.blocks - 2)
-    for receiver in sockets:
-        await asyncio.get_running_loop().create_connection(Ingest, sock=receiver)
-    await asyncio.sleep(0.5)
-    print(f"{len(clusters) * options.blocks * len(histories):,} seals")
-    for start in ("rebuild the index", "restart"):
-        model = ReadModel(meta, store, folder / "index")
-        async with timed(start, store):
-            following = asyncio.create_task(model.run())
-            await page(options.blocks)
-        if start != "restart":
-            following.cancel()
-            await asyncio.wait([following])
-    print(f"index: {(folder / 'index').stat().st_size / 1e6:,.0f} MB")
-    for what in ("results on an empty disk", "results after a restart"):
-        panels = Panels(model, folder / "panels")
-        for history in histories:
-            async with timed(what, store):
-                await panels.analyze(history, results)
-    print(f"panels: {sum(file.stat().st_size for file in folder.glob('panels/*')) / 1e6:,.0f} MB")
-    await seal_up_to(options.blocks - 1)
-    for what, work in [
-        ("follow one more block", lambda: page(options.blocks)),
-        ("a poll with nothing new", lambda: page(options.blocks)),
-        ("a page of 1,000 blocks", lambda: page(0)),
-        ("one block's story", lambda: sealed_story(model, "e0", clusters[0], 1)),
-        ("results with new seals", lambda: panels.analyze(histories[0], results)),
-        ("results with none", lambda: panels.analyze(histories[0], results)),
-    ]:
-        async with timed(what, store):
-            await work()
-    following.cancel()
-    await asyncio.wait([following])
+    def __init__(self, histories, disks, meta):
+        rng = np.random.default_rng(1)
+        self.schedules = [Schedule(history) for history in histories]
+        self.metrics = [summaries(rng) for _ in range(VARIANTS)]
+        self.roster = tuple(Member(rng.bytes(16).hex(), f"app-{i:05}", "app") for i in range(STREAMS))
+        self.disks, self.meta, self.put = disks, meta, disks.put
+        self.heads = dict.fromkeys(sorted(histories[0].clusters()))
+        self.spent_s = 0.0
+
+    def link(self, cluster, block, previous):
+        """No two seals have the same numbers by slice, so that nothing compresses better than it would."""
+        seals, rng = [], np.random.default_rng([int(cluster[6:]), block])
+        for schedule in self.schedules:
+            (plan,) = schedule.plans(cluster, block, block * 20 * MINUTE_US)
+            counts = rng.integers(2_000_000, 6_000_000, SLICES)
+            confirmed, metrics = tuple(counts.tolist()), {}
+            for name, like in self.metrics[rng.integers(VARIANTS)].items():
+                sums = counts * rng.normal(1, 0.01, SLICES) * like.sum / like.count
+                sums = tuple((sums if name == "latency_ms" else sums.round()).tolist())
+                metrics[name] = msgspec.structs.replace(
+                    like,
+                    count=sum(confirmed[KEPT]),
+                    sum=sum(sums[KEPT]),
+                    slice_counts=confirmed,
+                    slice_sums=sums,
+                )
+            seals.append(Seal(cluster, plan, plan.end_us, (1,), self.roster, (), confirmed, {}, metrics))
+        return msgspec.msgpack.encode(Reports(1, previous, seals))
+
+    async def get(self, ref):
+        if ref.size:
+            return await self.disks.get(ref)
+        began, cluster, block = time.thread_time(), ref.pack.strip(), ref.offset
+        data = self.link(cluster, block, made_up(cluster, block - 1))
+        self.spent_s += time.thread_time() - began
+        return data
+
+    async def seal(self, block, stored):
+        wall = time.perf_counter()
+        for cluster, previous in self.heads.items():
+            self.heads[cluster] = made_up(cluster, block)
+            if stored:
+                (self.heads[cluster],) = await self.put("kept", [self.link(cluster, block, previous)])
+        heads = [
+            (HEADS + name, msgspec.msgpack.encode(Head(reports=ref))) for name, ref in self.heads.items()
+        ]
+        for at in range(0, len(heads), 100):
+            await self.meta.transact(put=dict(heads[at : at + 100]))
+        self.spent_s += 0 if stored else time.perf_counter() - wall
+
+
+def made_up(cluster, block):
+    return Ref(cluster.ljust(37), block, 0, bytes(32)) if block >= 0 else None
+
+
+@contextlib.asynccontextmanager
+async def timed(what, logs):
+    delays_s = [0.0]
+
+    async def tick():
+        while True:
+            began = time.perf_counter()
+            await asyncio.sleep(0.01)
+            delays_s[0] = max(delays_s[0], time.perf_counter() - began - 0.01)
+
+    ticking = asyncio.create_task(tick())
+    wall, cpu, spent = time.perf_counter(), time.process_time(), logs.spent_s
+    yield
+    ticking.cancel()
+    spent = logs.spent_s - spent
+    wall, cpu = time.perf_counter() - wall - spent, time.process_time() - cpu - spent
+    peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e3
+    print(
+        f"{what:34}{wall:9.3f} s{cpu:9.2f} CPU-s, peak{peak_mb:6.0f} MB, delay{delays_s[0] * 1000:5.0f} ms",
+        flush=True,
+    )
+
+
+@contextlib.asynccontextmanager
+async def server(options, folder, name, peers):
+    files = {f"{it}_file": str(folder / it) for it in ("authority", "certificate", "key")}
+    settings = ServerSettings(name=name, data_dir="", ingest_port=0, api_port=0, server_token="t", **files)
+    transport, meta = HttpsTransport(settings.calling_tls(), "t"), SqliteMeta(folder / "meta")
+    disks = DiskSegments(name, FolderDisk(folder / name), lambda: peers, 1, transport)
+    yield settings, Logs(histories_of(options), disks, meta)
+    await transport.close()
     await meta.close()
+
+
+async def publish(options, folder, listener):
+    async with server(options, folder, "full", []) as (settings, logs):
+        routes = peer.routes(logs.disks.local)
+        runner = web.AppRunner(base.application(Catalog(None, lambda: None), "t", routes), access_log=None)
+        await runner.setup()
+        await web.SockSite(runner, listener, ssl_context=settings.serving_tls()).start()
+
+        each_block = options.clusters * options.experiments
+        due = max(PUBLISH_REPORTS, PUBLISH_REPORTS_PER_SHARD * options.clusters)
+        summarized = max(options.blocks - -(-due // each_block), 1)
+        follower = Reader(logs.meta, logs).follower
+        print(f"{each_block * options.blocks:,} seals")
+        async with timed("rebuild" if options.rebuild else "follow and publish every block", logs):
+            for block in range(max(summarized - 2, 0) if options.rebuild else 0, summarized - 1):
+                await logs.seal(block, stored=False)
+                await follower.publish_if_due()
+        print(f"summaries: {logs.disks.health().stored_bytes / 1e6:,.0f} MB")
+        await logs.seal(summarized - 1, stored=True)
+        with unittest.mock.patch.multiple(follower_module, PUBLISH_REPORTS=1, PUBLISH_REPORTS_PER_SHARD=0):
+            await follower.publish_if_due()
+        for block in range(summarized, options.blocks):
+            await logs.seal(block, stored=True)
+
+        peers = [Peer("full", f"https://127.0.0.1:{listener.getsockname()[1]}", True)]
+        for everything in (False, False, True):
+            arguments = options, folder, peers, everything
+            empty = multiprocessing.get_context("spawn").Process(target=run_reader, args=arguments)
+            empty.start()
+            await asyncio.to_thread(empty.join)
+            assert empty.exitcode == 0
+        await runner.cleanup()
+
+
+async def read(options, folder, peers, everything):
+    async with server(options, folder, "empty", peers) as (_, logs):
+        reader, histories = Reader(logs.meta, logs), histories_of(options)
+        clusters, blocks = sorted(histories[0].clusters()), range(options.blocks)
+        async with timed("results on an empty disk", logs):
+            found = await reader.analyze(histories[0], results)
+        assert found.seals.count == options.clusters * options.blocks
+        for what, work in [
+            ("results again", lambda: reader.analyze(histories[0], results)),
+            ("a poll with nothing new", reader.follower.snapshot),
+            ("one block's story", lambda: sealed_story(reader, "e0", clusters[0], 1)),
+            ("the fleet page's seals", lambda: latest_seals(reader, histories, 0)),
+            ("a first page of 1,000 blocks", lambda: block_page(reader, "e0", clusters, blocks, None)),
+            ("a later page", lambda: block_page(reader, "e0", clusters, blocks, (clusters[-2], 0))),
+            *((f"results of {h.name}", lambda h=h: reader.analyze(h, results)) for h in histories[1:]),
+        ] * everything:
+            async with timed(what, logs):
+                await work()
+
+
+def run_reader(*arguments):
+    uvloop.run(read(*arguments))
 
 
 if __name__ == "__main__":
@@ -189,8 +248,11 @@ if __name__ == "__main__":
     parser.add_argument("--clusters", type=int, default=400)
     parser.add_argument("--blocks", type=int, default=1008)
     parser.add_argument("--experiments", type=int, default=1)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (3 * SOCKETS, 3 * SOCKETS))
-    senders, receivers = zip(*(socket.socketpair() for _ in range(SOCKETS)), strict=True)
-    multiprocessing.Process(target=send_for_ever, args=[senders], daemon=True).start()
+    parser.add_argument("--rebuild", action="store_true")
     with tempfile.TemporaryDirectory() as scratch:
-        uvloop.run(main(parser.parse_args(), Path(scratch), receivers))
+        authority = new_authority()
+        identity = issue(authority, "127.0.0.1")
+        pems = {"authority": authority.certificate, "certificate": identity.certificate, "key": identity.key}
+        for name, pem in pems.items():
+            Path(scratch, name).write_text(pem)
+        uvloop.run(publish(parser.parse_args(), Path(scratch), socket.create_server(("127.0.0.1", 0))))
