@@ -38,14 +38,14 @@ async def test_an_honest_log_passes(meta, store):
     assert await audited(store, owner.scan("audit", "f")) == Audited("a", 7, 44, [])
 
 
-async def test_a_cluster_that_an_edit_left_out_for_a_time(meta, store, model):
+async def test_a_cluster_that_an_edit_left_out_for_a_time(meta, store, reader):
     edited = history()
     for first_block, clusters in ((2, ["b"]), (6, ["a", "b"])):
         edited = replace(edited, horizon=first_block).extended(history(clusters=clusters).experiment, 0)
     owner = Owner(meta, store, "a", replace(edited, horizon=40))
     for second in range(0, 170, 5):
         await owner.step(second)
-        blocks = await listed(model)
+        blocks = await listed(reader)
     assert [(block.block, block.version) for block in blocks] == [(0, 1), (1, 1), (6, 3), (7, 3)]
     assert await audited(store, owner.scan("audit")) == Audited("a", 4, 0, [])
 
