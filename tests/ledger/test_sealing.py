@@ -125,16 +125,20 @@ def test_ended_streams_leave_the_roster_but_keep_their_dedupe_mark(driver):
     assert driver.ledger.state.progress["b"].next_seq == 1
 
 
-@pytest.mark.parametrize(("silent", "sealed_at"), [((), 61.4), ((58.5,), 62), ((60,), 63)])
-def test_only_a_cluster_that_was_heard_throughout_seals_early(silent, sealed_at):
+@pytest.mark.parametrize(("reported_at", "closes"), [(60, False), (60.5, False), (68, False), (68, True)])
+def test_it_seals_three_seconds_after_the_last_report(driver, reported_at, closes):
+    driver.at(reported_at)
+    driver.apply(Leave("b", None)) if closes else driver.send("b", reported_at)
+    driver.at(reported_at + 2).send("a", reported_at + 2)
+    assert sealing.next_step_us(driver.ledger.state, 0) == T0 + (reported_at + 3) * S
+    assert driver.at(reported_at + 2.999).seal() == []
+    assert len(driver.at(reported_at + 3).seal()) == 1
+
+
+def test_silence_is_normal_until_a_report_is_overdue():
     driver = Driver()
-    driver.open(0)
+    driver.open(0, block_us=1200 * S, missing_after_us=4 * S)
     driver.join("a")
-    for tenth in range(1, 700):
-        second = tenth / 10
-        driver.at(second)
-        if tenth % 5 == 0 and second not in silent:
-            driver.send("a", second)
-        if driver.seal():
-            break
-    assert second == sealed_at
+    driver.at(1198).send("a", 1198)
+    assert driver.at(1210).seal() == []
+    assert spans(driver.at(1211).seal()[0]) == [("a", 1198, 1200, "silent")]

@@ -10,10 +10,10 @@ from switchback.clock import SECOND_US
 from switchback.log.chain import LogWriter
 from switchback.server.catalog.credentials import Credential, token_hash
 from switchback.server.ingest import admission, step
-from switchback.server.ingest.flow_control import Credit
 from switchback.server.ingest.senders import Senders
 from switchback.server.ingest.shard import Shard
 from switchback.server.placement import placement
+from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire import limits
 from switchback.wire.batch import Batch, Group
 from switchback.wire.messages import (
@@ -49,7 +49,11 @@ async def test_a_whole_conversation():
     client.say(Ping(7))
     pong, welcome, ack, grant = [await client.next() for _ in range(4)]
     assert isinstance(pong, Pong) and pong.sent_us == 7 and abs(pong.low_us - true_us()) < SECOND_US
-    assert (welcome, ack.next_seq, grant.stream) == (Welcome(("s1:7400",)), 0, client.stream)
+    assert (welcome, ack.next_seq, grant.stream) == (
+        Welcome(("s1:7400",), BATCH_INTERVAL_US),
+        0,
+        client.stream,
+    )
     client.say(client.batch(0), client.batch(1), Renew(), Close())
     assert [type(await client.next()) for _ in range(4)] == [Grant, Ack, Closed, type(None)]
     assert (
@@ -297,7 +301,7 @@ async def test_a_new_owner_counts_no_silence_from_before_it_held_the_shard():
     server = world.install.machines["s1"].server
     writer = await LogWriter.claim(server.meta, CLUSTER, "s1")
     ledger = await writer.load(server.store)
-    shard = Shard(writer, ledger, Senders(), server.core.catalog, server.meta, server.store)
+    shard = Shard(writer, ledger, Senders(), server.core.catalog, server.meta, server.store, lambda: None)
     for worked_us in (0, SECOND_US):
-        shard.step(true_us(), SECOND_US, 1, (), Credit())
+        shard.step(true_us(), 5 * SECOND_US + worked_us, 1, ())
         assert ledger.state.worked_us == worked_us

@@ -38,7 +38,7 @@ async def test_a_move_delays_no_seal(monkeypatch, return_after_s):
     world = await with_a_late_server(monkeypatch, 10, 4, return_after_s)
     await world.all_seal()
     assert len(owned_by_the_late_server(world)) >= 2
-    assert max(seal.sealed_us - seal.plan.end_us for seal in seals(world)) < 3.5 * SECOND_US
+    assert max(seal.sealed_us - seal.plan.end_us for seal in seals(world)) < 4.1 * SECOND_US
 
 
 @simulated

@@ -10,8 +10,8 @@ import pytest
 import zstandard
 
 from switchback.clock import SECOND_US
-from switchback.server.ingest import limits, pace
-from switchback.server.ingest.flow_control import BASE_BYTES, MOST_BYTES, POOL_BYTES, Credit
+from switchback.server.ingest import limits
+from switchback.server.ingest.flow_control import BASE_BYTES, MOST_BYTES, window_bytes
 from switchback.wire.batch import Batch, Dropped, Group
 from switchback.wire.frames import encode_frame
 from switchback.wire.messages import Ack, Close, Ping, Send
@@ -21,19 +21,13 @@ from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
 
 
-def test_credit_doubles_up_to_an_equal_share_of_the_pool():
-    credit = Credit()
-    assert [credit.grant("a", size) for size in (0, BASE_BYTES, 1 << 30)] == [
+def test_a_window_doubles_up_to_its_share_of_two_steps():
+    assert [window_bytes(size, 1 << 30) for size in (0, BASE_BYTES, 1 << 30)] == [
         BASE_BYTES,
         2 * BASE_BYTES,
         MOST_BYTES,
     ]
-    for _ in range(2):
-        shares = [credit.grant(sender, MOST_BYTES) for sender in range(99)]
-    assert set(shares) == {POOL_BYTES // 100}
-    for sender in range(99):
-        credit.release(sender) if sender % 2 else credit.grant(sender, 0)
-    assert credit.grant("a", MOST_BYTES) == MOST_BYTES
+    assert [window_bytes(MOST_BYTES, share) for share in (0, 100_000)] == [BASE_BYTES, 200_000]
 
 
 @simulated
@@ -54,7 +48,7 @@ async def test_a_sender_past_its_credit_is_not_read_and_loses_nothing():
     client = await RawClient.join(world)
     world.install.machines["s1"].disk.sync_s = 1
     client.say(client.batch(0))
-    await asyncio.sleep(pace.CYCLE_US / SECOND_US + 0.05)  # until a commit is stuck in its sync
+    await asyncio.sleep(0.3)  # until a commit is stuck in its sync
     for seq in range(1, 60):
         client.say(client.batch(seq, rows=2000))
     await asyncio.sleep(0.1)

@@ -4,7 +4,7 @@ import pytest
 
 from switchback.clock import SECOND_US
 from switchback.ledger import sealing
-from switchback.wire.limits import RECONNECT_GRACE_US
+from switchback.timing import BATCH_INTERVAL_US, NEWBORN_WAIT_US
 from verification.simulation.loop import simulate
 from verification.simulation.outage import CUT_OFF, KINDS, SPARED, outage
 
@@ -14,7 +14,7 @@ SHORT = [(159, 0.7, 5), (125, 1.2, 3), (62, 1.7, 1), (128, 1.7, 3), (113, 2.3, 3
 
 def check(run):
     assert (run.failures, run.left_out, run.late) == ({}, 0, 0)
-    assert run.slowest_return_us < RECONNECT_GRACE_US
+    assert run.slowest_return_us < NEWBORN_WAIT_US
     assert run.seals[CUT_OFF].sealed_us > run.healed_us and not run.seals[CUT_OFF].missing
 
 
@@ -37,12 +37,17 @@ def test_a_short_outage(seed, lasts_s, servers):
     check(simulate(outage(seed, "partition", lasts_s, servers)))
 
 
+@pytest.mark.parametrize("lasts_s", [0.5, 1.5, 3, 5, 8])
+def test_a_cut_shorter_than_the_interval_makes_nothing_late(lasts_s):
+    assert lasts_s * SECOND_US < BATCH_INTERVAL_US
+    for seed in range(12):
+        check(simulate(outage(seed, "partition", lasts_s, servers=(1, 3)[seed % 2], newborns=1)))
+
+
 @pytest.mark.parametrize(
-    ("lasts_s", "timings_us"),
-    [(12, {"RECONNECT_GRACE_US": 0}), (1.7, {"SETTLE_US": SECOND_US, "LAPSE_US": 3 * SECOND_US})],
+    ("lasts_s", "name", "bug"), [(12, "NEWBORN_WAIT_US", 0), (5, "note_report", lambda *_: None)]
 )
-def test_with_less_grace_nodes_are_left_out(lasts_s, timings_us, monkeypatch):
-    for name, value_us in timings_us.items():
-        monkeypatch.setattr(sealing, name, value_us)
+def test_with_less_grace_nodes_are_left_out(lasts_s, name, bug, monkeypatch):
+    monkeypatch.setattr(sealing, name, bug)
     runs = (simulate(outage(seed, "partition", lasts_s, servers=1, newborns=1)) for seed in range(200))
     assert any(run.left_out and run.late for run in runs)

@@ -52,6 +52,7 @@ from switchback.ledger.seal import LateNote, Missing, Report, Seal
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
+from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.batch import Batch, decode_batch, unpack_payload
 from switchback.wire.frames import decode
 from switchback.wire.messages import LateAnswer
@@ -104,7 +105,7 @@ class Ledger:
             case Open():
                 self._open(record.plan)
             case Resume():
-                sealing.hold(self.state, blocks_ending_after_us=0)
+                sealing.note_resumed(self.state)
             case Join():
                 self._join(record)
             case Leave():
@@ -149,6 +150,7 @@ class Ledger:
             if watermark_us > state.at_us:
                 watermark_us = state.at_us
             if watermark_us > stream.watermark_us:
+                sealing.note_report(state, stream, watermark_us)
                 stream.watermark_us = watermark_us
         if (cache := batch.cache) is not None:
             if record.clock_in_doubt:
@@ -246,7 +248,6 @@ class Ledger:
 
     def _hear(self, stream: RosterEntry) -> None:
         state = self.state
-        sealing.note_heard(state, stream)
         state.heard_us = state.at_us
         stream.heard_us, stream.heard_worked_us, stream.marked = state.at_us, state.worked_us, False
 
@@ -270,6 +271,7 @@ class Ledger:
     def _leave(self, leave: Leave) -> None:
         state = self.state
         stream = state.roster.streams[leave.stream]
+        sealing.note_report(state, stream, inf)
         lost_until_us = min(leave.lost_until_us or 0, state.at_us)
         state.roster.add_gap(leave.stream, stream.watermark_us, lost_until_us, "lost")
         stream.ended_us = max(stream.watermark_us, stream.latest_us, lost_until_us)
@@ -298,7 +300,7 @@ class Ledger:
 
     def _rewind(self) -> None:
         state = self.state
-        _clamp(state, state.at_us, "latest_us", "heard_us", "lull_ended_us")
+        _clamp(state, state.at_us, "latest_us", "heard_us")
         for stream in state.roster.streams.values():
             _clamp(stream, state.at_us, "born_us", "watermark_us", "heard_us", "latest_us", "ended_us")
             stream.gaps = tuple(gap for gap in stream.gaps if gap.from_us < state.at_us)
@@ -325,7 +327,7 @@ class Ledger:
         state = self.state
         if state.restored_us is None:
             return []
-        settled = run.first_us < max(state.restored_us, state.at_us - sealing.SETTLE_US)
+        settled = run.first_us < max(state.restored_us, state.at_us - NEWBORN_WAIT_US)
 
         def lost(stamp: Stamp) -> bool:
             unknown = settled and stamp.block > state.opened.get(stamp.experiment, -1)

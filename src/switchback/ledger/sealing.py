@@ -3,9 +3,13 @@
 A block may seal when:
 
 1. each stream on the roster has a watermark past its end, has ended, or is missing;
-2. nodes that the ledger has not heard of have had time to register;
+2. `NEWBORN_WAIT_US` has passed since its end, since the last of those reports, and since its owner's start;
 3. no Hello that is still queued comes from a stream born before its end; and
 4. the block before it has sealed.
+
+Rule 2 is for nodes born during a cut of the network, which need not be long enough for anyone to notice.
+A cut that hides such a node also holds up its neighbours' reports, so the last report comes after the cut
+has healed, and the newborn node registers within the wait.
 
 Silence and waits are measured in worked time, which stands still while the shard has no working owner.
 """
@@ -14,21 +18,15 @@ from collections.abc import Container, Iterable, Iterator
 from math import inf
 from typing import NamedTuple
 
+from switchback.clock import SECOND_US
 from switchback.ledger.roster import RosterEntry
 from switchback.ledger.state import State
 from switchback.schedule.experiment import DEFAULT_MISSING_AFTER_US, Experiment
 from switchback.schedule.plan import BlockPlan
-from switchback.wire.limits import BATCH_INTERVAL_US, RECONNECT_GRACE_US
+from switchback.timing import NEWBORN_WAIT_US, report_window_us
 
-SETTLE_US = RECONNECT_GRACE_US
-"""A node born just before a block's end has this long to register."""
-AWAY_US = 3 * BATCH_INTERVAL_US
-"""A stream that is heard more often than this is reporting, or catching up."""
-LAPSE_US = BATCH_INTERVAL_US * 3 // 2
-"""A stream's silence of this length may have been an outage. A shorter one leaves half of `SETTLE_US`."""
-LULL_US = 750_000
-HEAD_START_US = 1_600_000
-"""A cluster that was never wholly silent for `LULL_US` had no outage, and is spared this much of the wait."""
+AWAY_US = 3 * SECOND_US
+"""A stream that owes a report and is heard more often than this is catching up."""
 
 
 class Waiting(NamedTuple):
@@ -47,7 +45,7 @@ def due(state: State, queued: Container[str] = (), unregistered_born_us: float =
         plan = tally.plan
         if (
             plan.experiment in stuck
-            or state.at_us < _settled_us(state, plan)
+            or state.at_us < plan.end_us + NEWBORN_WAIT_US
             or state.worked_us < tally.held_until_worked_us
             or unregistered_born_us < plan.end_us
             or any(awaited(state, plan, queued))
@@ -58,11 +56,12 @@ def due(state: State, queued: Container[str] = (), unregistered_born_us: float =
 
 
 def awaited(state: State, plan: BlockPlan, queued: Container[str] = ()) -> Iterator[str]:
-    """The streams that the block must still wait for."""
+    """The streams that the block must still wait for. Silence is normal until a report is overdue."""
+    early = state.at_us < _reported_us(plan) + AWAY_US
     for stream_id, stream in state.roster.streams.items():
         if stream.owes(plan):
             patience_us = AWAY_US if stream.marked else max(AWAY_US, plan.missing_after_us)
-            if state.worked_us - stream.heard_worked_us < patience_us or stream_id in queued:
+            if early or state.worked_us - stream.heard_worked_us < patience_us or stream_id in queued:
                 yield stream_id
 
 
@@ -89,40 +88,36 @@ def gone(state: State, experiments: Iterable[Experiment], left_worked_us: dict[s
 
 
 def open_until_us(state: State, summaries: int) -> int | None:
-    """The end of the block at which the open blocks come to that many metrics. None if they do not.
-
-    None also while the oldest waits for nodes to register. A stream that was held back for that long
-    would seem to return from an outage, and so renew the wait.
-    """
-    tallies = sorted(state.tallies, key=lambda tally: tally.plan.end_us)
-    if tallies and tallies[0].held_until_worked_us <= state.worked_us:
-        for tally in tallies:
-            if (summaries := summaries - len(tally.plan.metrics)) < 0:
-                return tally.plan.end_us
+    """The end of the block at which the open blocks come to that many metrics. None if they do not."""
+    for tally in sorted(state.tallies, key=lambda tally: tally.plan.end_us):
+        if (summaries := summaries - len(tally.plan.metrics)) < 0:
+            return tally.plan.end_us
     return None
 
 
-def next_settled_us(state: State) -> int | None:
-    """The next time at which a block will have waited long enough for nodes to register."""
-    times_us = [_settled_us(state, tally.plan) for tally in state.tallies]
+def next_step_us(state: State, transit_us: int) -> int | None:
+    """The next time at which a step may start a block's wait for newborn nodes, or end it."""
+    times_us: list[int] = []
+    for tally in state.tallies:
+        held_us = state.at_us + tally.held_until_worked_us - state.worked_us
+        times_us += _reported_us(tally.plan) + transit_us, max(held_us, tally.plan.end_us + NEWBORN_WAIT_US)
     return min((time_us for time_us in times_us if time_us > state.at_us), default=None)
 
 
-def hold(state: State, blocks_ending_after_us: int) -> None:
-    """Nodes may be about to register."""
-    state.held_until_worked_us = state.worked_us + RECONNECT_GRACE_US
+def note_resumed(state: State) -> None:
+    """The shard has a working owner again, so nodes may be about to register."""
+    state.held_until_worked_us = state.worked_us + NEWBORN_WAIT_US
     for tally in state.tallies:
-        if tally.plan.end_us > blocks_ending_after_us:
-            tally.held_until_worked_us = state.held_until_worked_us
+        tally.held_until_worked_us = state.held_until_worked_us
 
 
-def note_heard(state: State, stream: RosterEntry) -> None:
-    if state.at_us - stream.heard_us > LAPSE_US:
-        hold(state, blocks_ending_after_us=stream.watermark_us)
-    if state.at_us - state.heard_us > LULL_US:
-        state.lull_ended_us = state.at_us
+def note_report(state: State, stream: RosterEntry, until_us: float) -> None:
+    """Call before a stream's watermark moves to `until_us`. One that closes reports for ever."""
+    for tally in state.tallies:
+        if tally.plan.end_us <= until_us and stream.owes(tally.plan):
+            tally.held_until_worked_us = state.worked_us + NEWBORN_WAIT_US
 
 
-def _settled_us(state: State, plan: BlockPlan) -> int:
-    lull_us = state.at_us if state.at_us - state.heard_us > LULL_US else state.lull_ended_us
-    return min(plan.end_us, max(lull_us, plan.end_us - HEAD_START_US)) + SETTLE_US
+def _reported_us(plan: BlockPlan) -> int:
+    """Every connected node has cut its report by then."""
+    return plan.end_us + report_window_us(plan.end_us - plan.start_us)

@@ -37,7 +37,8 @@ class State(msgspec.Struct, array_like=True):
     caches: Caches = msgspec.field(default_factory=Caches)
     heard_us: int = 0
     """When any stream was last heard."""
-    lull_ended_us: int = 0
+    unused: int = 0
+    """Checkpoints of format 1 have a time here."""
     archived_marks: bytes | None = None
     archived_answers: bytes | None = None
     restored_us: int | None = None

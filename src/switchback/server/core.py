@@ -13,7 +13,7 @@ from switchback.server.halting.halts import Halts
 from switchback.server.ingest.admission import Admission
 from switchback.server.ingest.commit_loop import CommitLoop
 from switchback.server.ingest.connection import Connection
-from switchback.server.ingest.flow_control import Credit
+from switchback.server.ingest.pace import Pace
 from switchback.server.ingest.store_health import StoreHealth
 from switchback.server.metrics import Meters
 from switchback.server.placement.membership import Membership
@@ -38,7 +38,7 @@ class Core:
         first_tokens: dict[str, str],
         open_relay: Opener | None = None,
     ) -> None:
-        credit = Credit()
+        pace = Pace(clock)
         self.meters = Meters()
         self.membership = membership
         self.catalog = Catalog(meta, self._now, first_tokens)
@@ -46,7 +46,7 @@ class Core:
         self.halts = Halts(self.catalog, self._send_grants)
         health = StoreHealth(self.time, clock)
         self.placement = Placement(
-            membership, self.time, self.catalog, meta, segments, clock, health.can_store
+            membership, self.time, self.catalog, meta, segments, clock, health.can_store, pace.wake
         )
         self.commits = CommitLoop(
             self.placement,
@@ -55,13 +55,13 @@ class Core:
             self.catalog,
             meta,
             segments,
-            credit,
+            pace,
             health,
             self.meters,
             clock,
         )
         self._admission = Admission(
-            clock, self.time, self.catalog, self.halts, self.placement, credit, self.meters, open_relay
+            clock, self.time, self.catalog, self.halts, self.placement, self.meters, open_relay
         )
 
     @property

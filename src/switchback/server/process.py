@@ -93,7 +93,6 @@ class Process:
         tls = self._settings.serving_tls()
         tls.num_tickets = 0  # nodes do not resume TLS sessions, and tickets would slow a stampede
         ingest = Switchboard(self._settings.bind, self._settings.ingest_port, tls, core.connection)
-        core.commits.collect = ingest.collect
         self._cleanup.callback(ingest.close)
         self._cleanup.push_async_callback(_leave, core)
 

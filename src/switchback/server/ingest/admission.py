@@ -7,7 +7,6 @@ from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import FleetTime
 from switchback.server.halting.halts import Halts
 from switchback.server.ingest.connection import Connection
-from switchback.server.ingest.flow_control import Credit
 from switchback.server.metrics import Meters
 from switchback.server.placement.placement import Placement
 from switchback.server.placement.relay import Opener, Relay
@@ -29,7 +28,6 @@ class Admission:
         catalog: Catalog,
         halts: Halts,
         placement: Placement,
-        credit: Credit,
         meters: Meters,
         open_relay: Opener | None,
     ) -> None:
@@ -38,7 +36,6 @@ class Admission:
         self._catalog = catalog
         self._halts = halts
         self._placement = placement
-        self._credit = credit
         self._meters = meters
         self._open_relay = open_relay
         self._relays: dict[Connection, Relay] = {}
@@ -66,7 +63,6 @@ class Admission:
             del self._admitted[key][connection]
             if not self._admitted[key]:
                 del self._admitted[key]
-            self._credit.release(connection.sender)
         if connection.refusal:
             self._meters.refusals.labels(connection.refusal.code).inc()
         if relay := self._relays.pop(connection, None):

@@ -50,7 +50,8 @@ class _Search(NamedTuple):
 
 
 class Archiver:
-    def __init__(self, cluster: str, segments: SegmentStore) -> None:
+    def __init__(self, cluster: str, segments: SegmentStore, wake: Callable[[], None]) -> None:
+        self._wake = wake
         self._cluster = cluster
         self._segments = segments
         self._storing: asyncio.Task[Callable[[], MarksArchived | AnswersArchived]] | None = None
@@ -179,8 +180,11 @@ class Archiver:
     async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         while True:
             try:
-                return await attempt()
+                result = await attempt()
             except UnavailableError as error:
                 about = {"cluster": self._cluster}
                 log.warning("the shard of %s waits for its archive: %s", self._cluster, error, extra=about)
                 await asyncio.sleep(_RETRY_S)
+            else:
+                self._wake()
+                return result

@@ -17,6 +17,7 @@ from itertools import islice
 from typing import NamedTuple, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Clock
 from switchback.errors import DiskFullError, UnavailableError
@@ -31,18 +32,18 @@ from switchback.segments.store import Ref, SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest import limits
-from switchback.server.ingest.flow_control import Credit
 from switchback.server.ingest.owned_shard import OwnedShard
-from switchback.server.ingest.pace import cycle_us
+from switchback.server.ingest.pace import EARLY_GAP_US, Pace
 from switchback.server.ingest.shard import Ready, Shard
 from switchback.server.ingest.store_health import OUTAGE_US, StoreHealth
 from switchback.server.metrics import Meters
 from switchback.server.placement.membership import Membership
 from switchback.server.placement.placement import Placement
+from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US
 
-STEPS_US = 150_000
-"""The budget shrinks to what this machine gets through in this time. Pings and heartbeats wait meanwhile."""
-_LEAST_BUDGET_BYTES = 2 << 20
+_TRANSIT_US = 200_000
+"""For a report to get here once it is cut. One that takes longer waits for the tick."""
+_TIMER_ERROR_US = 2_000
 _RETRY_US = 100_000
 
 T = TypeVar("T")
@@ -77,66 +78,71 @@ class CommitLoop:
         catalog: Catalog,
         meta: MetaStore,
         segments: SegmentStore,
-        credit: Credit,
+        pace: Pace,
         health: StoreHealth,
         meters: Meters,
         clock: Clock,
     ) -> None:
         self._meters = meters
-        self.collect: Callable[[], None] = lambda: None
-        """Reads what nodes have sent."""
         self._placement = placement
         self._membership = membership
         self._time = time
         self._catalog = catalog
         self._meta = meta
         self._segments = segments
-        self._credit = credit
+        self._pace = pace
         self._clock = clock
         self._health = health
-        self._fitting_bytes = limits.BUDGET_BYTES
         self._period = _Period(0, 0)
         self._full = False
         self._may_seal = False
         """While they are full, the disks still have room on the kept packs."""
-        self._senders = 0
-        """In the last cycle."""
 
     async def run(self) -> None:
-        last_us = self._clock.monotonic_us()
+        last_us = tick_us = self._clock.monotonic_us()
+        worked_us = 0
         while True:
             if self._full:
                 self._full = not await self._has_room("raw")
                 self._may_seal = await self._has_room("kept")
             began_us = self._clock.monotonic_us()
-            backlog, began = False, self._time.now()
-            if self._membership.fresh and self._placement.serving:
-                worked_us, last_us = began_us - last_us, began_us
-                if worked_us > OUTAGE_US:
-                    worked_us = 0
-                    for shard in self._placement.shards.values():
-                        if shard.held:
-                            shard.held.resume()
-                self.collect()
-                backlog = await self._cycle(worked_us)
-            length_us = cycle_us(self._senders, self._seal_due_in_us(began.high_us) if began else None)
-            spent_us = self._clock.monotonic_us() - began_us
-            await asyncio.sleep(0 if backlog else max(0, length_us - spent_us) / SECOND_US)
+            if not (self._membership.fresh and self._placement.serving):
+                await self._pace.wait(began_us, began_us + EARLY_GAP_US)
+                continue
+            shards, asking = list(self._placement.shards.values()), self._pace.take_asking()
+            if began_us - last_us <= OUTAGE_US:
+                worked_us += began_us - last_us
+            else:
+                for owned in shards:
+                    if owned.held:
+                        owned.held.resume()
+            last_us = began_us
+            if began_us >= tick_us - _TIMER_ERROR_US:
+                tick_us = began_us + COMMIT_TICK_US
+            else:
+                shards = [owned for owned in shards if owned in asking]
+            left_over = await self._cycle(shards, worked_us)
+            tick_us = min(tick_us, self._next_seal_us(shards))
+            for owned in left_over:
+                self._pace.wake(owned)
+            if left_over:
+                await asyncio.sleep(0)
+            else:
+                await self._pace.wait(began_us, tick_us if self._placement.shards else None)
 
-    def _seal_due_in_us(self, from_us: int) -> int | None:
-        times_us = [
-            sealing.next_settled_us(shard.held.ledger.state)
-            for shard in self._placement.shards.values()
-            if shard.held
-        ]
-        return min((time_us - from_us for time_us in times_us if time_us), default=None)
+    def _next_seal_us(self, shards: list[OwnedShard]) -> int:
+        """When one of them next needs a step for a seal's sake, on the monotonic clock."""
+        now_us, now = self._clock.monotonic_us(), self._time.now()
+        states = (owned.held.ledger.state for owned in shards if owned.held and not self._full)
+        times_us = [time_us for state in states if (time_us := sealing.next_step_us(state, _TRANSIT_US))]
+        if not (now and times_us):
+            return now_us + COMMIT_TICK_US
+        return max(now_us + min(times_us) - now.high_us + 2 * _TIMER_ERROR_US, now_us + _TIMER_ERROR_US)
 
-    async def _cycle(self, worked_us: int) -> bool:
-        """Return whether work was left over."""
+    async def _cycle(self, shards: list[OwnedShard], worked_us: int) -> list[OwnedShard]:
+        """Return those that had more to do than their steps had room for."""
         guard = self._catalog.guard
-        steps = await self._step(worked_us)
-        backlog = any(step.owned.senders.pending or step.ready.unfinished for step in steps)
-        self._senders = sum(len(step.ready.answers) for step in steps)
+        steps = await self._step(shards, worked_us)
         if writes := [step for step in steps if step.ready.draft]:
             period, began_us = self._period, self._clock.monotonic_us()
             heads = iter(await self._store(writes, period))
@@ -146,41 +152,36 @@ class CommitLoop:
             await asyncio.gather(*moves)
             self._meters.committed([s.ready for s in writes if s.held], self._clock.monotonic_us() - began_us)
         self._answer(steps)
-        return backlog
+        return [step.owned for step in steps if step.ready.unfinished]
 
-    async def _step(self, worked_us: int) -> list[_Taken]:
-        shards = sorted(self._placement.shards.values(), key=lambda shard: shard.load_bytes_per_s)
-        steps = []
-        budget_bytes = whole_bytes = min(limits.BUDGET_BYTES, max(_LEAST_BUDGET_BYTES, self._fitting_bytes))
-        backlog, spent_us = False, 0
+    async def _step(self, shards: list[OwnedShard], worked_us: int) -> list[_Taken]:
+        """The shards share the budget equally. The least busy go first, and leave the rest to the others."""
+        shards = sorted(shards, key=lambda owned: owned.senders.pending_bytes)
+        steps, budget_bytes = [], limits.BUDGET_BYTES
         for done, owned in enumerate(shards):
             now = self._time.now()
             assert now is not None
             if (shard := owned.held) is None:
                 continue
             share_bytes = max(1, budget_bytes // (len(shards) - done))
-            began_us = self._clock.monotonic_us()
             ready = None
             with self._placement.containing_faults(owned):
                 if self._full:
-                    ready = shard.frozen_step(self._may_seal, owned.marks, self._credit)
-                elif ready := shard.step(now.high_us, worked_us, share_bytes, owned.marks, self._credit):
+                    ready = shard.frozen_step(self._may_seal, owned.marks)
+                elif ready := shard.step(now.high_us, worked_us, share_bytes, owned.marks):
                     owned.note_load(ready.cost_bytes, worked_us)
             if ready and (ready.draft or ready.answers or ready.marks):
-                spent_us += self._clock.monotonic_us() - began_us
                 steps.append(_Taken(owned, shard, ready))
                 budget_bytes -= ready.cost_bytes
-                backlog |= owned.senders.pending > 0
                 await asyncio.sleep(0)
-        if backlog:
-            self._fitting_bytes = (whole_bytes - budget_bytes) * STEPS_US // max(1, spent_us)
         return steps
 
     def _answer(self, steps: list[_Taken]) -> None:
         for step in steps:
             if step.held:
                 with self._placement.containing_faults(step.owned):
-                    step.owned.answer(step.ready, self._placement.welcome(step.owned.cluster))
+                    welcome = self._placement.welcome(step.owned.cluster)
+                    step.owned.answer(step.ready, replace(welcome, interval_us=BATCH_INTERVAL_US))
 
     async def _has_room(self, kind: SegmentKind) -> bool:
         with suppress(UnavailableError):

@@ -1,25 +1,14 @@
-"""How much each sender may have in flight.
+"""How much each sender may have in flight: one window, which every Ack states anew.
 
-Every connection has a small allowance. One that uses it gets twice what it last sent, up to an equal share
-of a fixed pool. So a node with a backlog speeds up within a few commits, and a server's memory is bounded
-however many nodes have one.
+A sender that uses its window gets twice what it last sent, so a node with a backlog speeds up within a few
+commits. But the windows of a shard's busy senders add up to no more than two of its steps can take, so a
+server's memory is bounded however many nodes have a backlog. The rest waits in their spools.
 """
 
 BASE_BYTES = 32 << 10
 MOST_BYTES = 4 << 20
-POOL_BYTES = 64 << 20
 
 
-class Credit:
-    def __init__(self) -> None:
-        self._hungry: set[object] = set()
-
-    def grant(self, sender: object, answered_bytes: int) -> int:
-        if 2 * answered_bytes <= BASE_BYTES:
-            self.release(sender)
-            return BASE_BYTES
-        self._hungry.add(sender)
-        return max(BASE_BYTES, min(2 * answered_bytes, MOST_BYTES, POOL_BYTES // len(self._hungry)))
-
-    def release(self, sender: object) -> None:
-        self._hungry.discard(sender)
+def window_bytes(answered_bytes: int, share_bytes: int) -> int:
+    """`share_bytes` is the step's budget over the number of senders that had something for it."""
+    return max(BASE_BYTES, min(2 * answered_bytes, 2 * share_bytes, MOST_BYTES))

@@ -1,6 +1,8 @@
 """A shard that this process owns: its connections, and its state machine once the log is replayed."""
 
 import asyncio
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
@@ -29,7 +31,14 @@ class Fault(NamedTuple):
 
 
 class OwnedShard:
-    def __init__(self, cluster: str, catalog: Catalog, meta: MetaStore, segments: SegmentStore) -> None:
+    def __init__(
+        self,
+        cluster: str,
+        catalog: Catalog,
+        meta: MetaStore,
+        segments: SegmentStore,
+        wake: Callable[[object], None],
+    ) -> None:
         self.cluster = cluster
         self.held: Shard | None = None
         """None while the shard is being claimed and replayed, and once it is given up."""
@@ -41,9 +50,11 @@ class OwnedShard:
         self.load_bytes_per_s = 0.0
         self.demand = Demand()
         self.senders = Senders()
+        self._noted_us = 0
         self._catalog = catalog
         self._meta = meta
         self._segments = segments
+        self._wake = partial(wake, self)
         self._connections: dict[Sender, Connection] = {}
         self._marks: list[tuple[Mark, asyncio.Future[None]]] = []
 
@@ -56,8 +67,9 @@ class OwnedShard:
         self.epoch = epoch
 
     def hold(self, log: LogWriter, ledger: Ledger) -> None:
-        self.held = Shard(log, ledger, self.senders, self._catalog, self._meta, self._segments)
+        self.held = Shard(log, ledger, self.senders, self._catalog, self._meta, self._segments, self._wake)
         self.stopped = False
+        self._wake()
 
     def fail(self, error: str, now_us: int) -> None:
         """The ledger may be half changed, so it is thrown away. The log has all that was answered."""
@@ -91,6 +103,7 @@ class OwnedShard:
         connection.taken_by(self)
         if self.held:
             self.held.arrived(sender)
+            self._wake()
 
     def detach(self, sender: Sender) -> None:
         del self._connections[sender]
@@ -100,6 +113,8 @@ class OwnedShard:
 
     def receive(self, sender: Sender, message: Send | Close) -> None:
         self.senders.put(sender, message)
+        if not (isinstance(message, Send) and message.can_wait):
+            self._wake()
 
     def send_grant(self, sender: Sender) -> None:
         if self.held and (grant := self.held.grant(sender)) and (connection := self._connections.get(sender)):
@@ -123,7 +138,8 @@ class OwnedShard:
                 self.send_grant(sender)
             if answer.last:
                 connection.finish(answer.last)
-            connection.read_on(True)
+            if sender.queued_bytes < sender.credit_bytes:
+                connection.read_on(True)
         for _, done in self._marks[: len(ready.marks)]:
             if not done.done():
                 done.set_result(None)
@@ -135,6 +151,7 @@ class OwnedShard:
             raise NotFoundError(f"Stream {stream} is not on the roster of {self.cluster}.")
         done = asyncio.get_running_loop().create_future()
         self._marks.append((Mark(stream, gone, by), done))
+        self._wake()
         await done
 
     def view(self) -> ShardView:
@@ -143,7 +160,8 @@ class OwnedShard:
     def cache_troubles(self) -> list[CacheTrouble]:
         return self._shard().cache_troubles()
 
-    def note_load(self, cost_bytes: int, worked_us: int) -> None:
+    def note_load(self, cost_bytes: int, process_worked_us: int) -> None:
+        worked_us, self._noted_us = process_worked_us - self._noted_us, process_worked_us
         weight = min(1.0, worked_us / _LOAD_MEMORY_US)
         self.load_bytes_per_s += cost_bytes * SECOND_US / _LOAD_MEMORY_US - weight * self.load_bytes_per_s
         if self.demand.add(cost_bytes, worked_us):

@@ -1,25 +1,40 @@
-"""When the next commit cycle begins.
+"""When the next commit begins.
 
-A cycle costs two calls to peers, three syncs and a transaction, however little it carries. A server with many
-senders therefore takes longer ones. Cycles also shrink a little, ahead of time, so that one begins just as a
-seal falls due. The ledger sees silence only in whole cycles, so their lengths keep within bounds at which
-it still notices every lull of a second, and every lapse of 1.67 s.
+A commit costs two calls to peers, three syncs and a transaction, however little it carries. So all shards
+step together on a fixed tick, and when a seal needs it. Between ticks a shard steps only if it asks to,
+because somebody is waiting: a node that registers, flushes, closes or has a backlog, or an operator.
 """
 
-CYCLE_US = 333_000
-CROWDED_CYCLE_US = 416_000
-CROWD = 100
-"""Senders in one cycle."""
-_LEAST_SHARE = 0.91
-_LATE_US = 3_000
-"""Timers may be a little early."""
+import asyncio
+from contextlib import suppress
+
+from switchback.clock import SECOND_US, Clock
+
+EARLY_GAP_US = 200_000
+"""The least between the beginnings of two commits, unless the first had to leave work undone."""
 
 
-def cycle_us(senders: int, seal_due_in_us: int | None) -> int:
-    """The length of the cycle that has just run. The seal's time is counted from its beginning."""
-    longest_us = CROWDED_CYCLE_US if senders >= CROWD else CYCLE_US
-    if seal_due_in_us is None or seal_due_in_us <= 0:
-        return longest_us
-    cycles = -(-seal_due_in_us // longest_us)
-    even_us = (seal_due_in_us + _LATE_US) // cycles
-    return even_us if even_us >= _LEAST_SHARE * longest_us else longest_us
+class Pace:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._asking: set[object] = set()
+        self._asked = asyncio.Event()
+
+    def wake(self, shard: object) -> None:
+        self._asking.add(shard)
+        self._asked.set()
+
+    def take_asking(self) -> set[object]:
+        asking, self._asking = self._asking, set()
+        self._asked.clear()
+        return asking
+
+    async def wait(self, began_us: int, until_us: int | None) -> None:
+        """After a commit that began at `began_us`. Both are on the monotonic clock."""
+        await asyncio.sleep(self._seconds_to(min(began_us + EARLY_GAP_US, until_us or 1 << 62)))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None if until_us is None else self._seconds_to(until_us)):
+                await self._asked.wait()
+
+    def _seconds_to(self, time_us: int) -> float:
+        return max(0, time_us - self._clock.monotonic_us()) / SECOND_US

@@ -9,7 +9,7 @@ If a block's raw data has expired, what was in doubt cannot be told from the res
 
 import asyncio
 import logging
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -38,7 +38,10 @@ class _Question(NamedTuple):
 
 
 class Refolder:
-    def __init__(self, cluster: str, meta: MetaStore, segments: SegmentStore) -> None:
+    def __init__(
+        self, cluster: str, meta: MetaStore, segments: SegmentStore, wake: Callable[[], None] = lambda: None
+    ) -> None:
+        self._wake = wake
         self._cluster = cluster
         self._meta = meta
         self._whole_since_us = 0
@@ -87,6 +90,7 @@ class Refolder:
     async def _answer(self, head: Head, questions: list[_Question]) -> None:
         try:
             await self._read(head, questions)
+            self._wake()
         except (UnavailableError, FormatError) as error:
             log.warning(
                 "a block of %s waits for its raw measurements: %s",

@@ -55,6 +55,10 @@ class Senders:
     def pending(self) -> int:
         return len(self._pending)
 
+    @property
+    def pending_bytes(self) -> int:
+        return sum(sender.queued_bytes for sender in self._pending)
+
     def waiting(self) -> list[Sender]:
         return [*self._pending, *self._parked]
 

@@ -4,7 +4,7 @@ A step changes the ledger at once. Its caller must store the draft, move the hea
 answers. If any of that fails, the shard is thrown away and replayed from its log.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from math import inf
 
@@ -24,17 +24,15 @@ from switchback.segments.store import SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.ingest import limits
 from switchback.server.ingest.archiver import Archiver
-from switchback.server.ingest.flow_control import Credit
 from switchback.server.ingest.refolder import Refolder
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.step import Answer, StepBuilder
+from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Grant, Send
 
-TURN_BYTES = 96 << 10
-"""Of work. Batches taken together share one answer, so an owner that falls behind gets cheaper to run."""
 ROUND_STEPS = 10
-"""Turns shrink so that every sender has one within this many steps. Left longer, it would call again."""
+"""However far behind a shard is, every sender is answered within this many steps."""
 _UPKEEP_EVERY_US = 10 * SECOND_US
 
 
@@ -87,7 +85,7 @@ class Ready:
     """Measurements in new batches, and how many of those were late."""
     cost_bytes: int
     unfinished: bool
-    """More blocks wait to be opened or sealed."""
+    """More messages wait to be taken, or more blocks to be opened or sealed."""
 
 
 class Shard:
@@ -99,17 +97,21 @@ class Shard:
         catalog: Catalog,
         meta: MetaStore,
         segments: SegmentStore,
+        wake: Callable[[], None],
     ) -> None:
         self.cluster = ledger.state.cluster
         self.log = log
         self.ledger = ledger
         self._senders = senders
         self._catalog = catalog
-        self._refolder = Refolder(self.cluster, meta, segments)
-        self._archiver = Archiver(self.cluster, segments)
+        self._wake = wake
+        """Asks for a step before the tick."""
+        self._refolder = Refolder(self.cluster, meta, segments, wake)
+        self._archiver = Archiver(self.cluster, segments, wake)
         self._left_us: dict[str, int] = {}
         """When each stream's last connection ended, in worked time."""
         self._resumed = True
+        self._owner_worked_us = 0
         self._upkeep_worked_us = 0
 
     def stop(self) -> None:
@@ -163,40 +165,40 @@ class Shard:
     def plans_due(self, at_us: int) -> list[BlockPlan] | None:
         return self._catalog.plans(self.cluster, self.ledger.state.opened, at_us, limits.STEP_OPENS)
 
-    def step(
-        self, at_us: int, worked_us: int, budget_bytes: int, marks: Sequence[Mark], credit: Credit
-    ) -> Ready | None:
-        """Do about `budget_bytes` of work. `worked_us` is the time since the last call."""
+    def step(self, at_us: int, worked_us: int, budget_bytes: int, marks: Sequence[Mark]) -> Ready | None:
+        """Do about `budget_bytes` of work. `worked_us` is how long this process has worked, in all."""
         if (plans := self.plans_due(at_us)) is None:
             return None
         ledger, state = self.ledger, self.ledger.state
         state_before = ledger.checkpoint() if self.log.wants_checkpoint else None
         # The time before a new owner's first step was not its own, and the old owner may have counted it.
-        ledger.advance(at_us, state.worked_us + (0 if self._resumed else worked_us))
+        ledger.advance(at_us, state.worked_us + (0 if self._resumed else worked_us - self._owner_worked_us))
+        self._owner_worked_us = worked_us
         step = StepBuilder(ledger, self._archiver)
         if state.format == 1:
             step.apply(Upgrade())
-        if state.heard_us > at_us + sealing.SETTLE_US:
+        if state.heard_us > at_us + NEWBORN_WAIT_US:
             step.apply(Rewind())
         for plan in plans:
             step.apply(Open(plan))
         if len(plans) == limits.STEP_OPENS:  # Nothing else may happen while a block that has begun is shut.
-            return self._ready(step, credit, state_before, unfinished=True)
+            return self._ready(step, state_before, unfinished=True)
         if self._resumed:
             self._resumed = False
             step.apply(Resume())
         if archived := self._archiver.stored(ledger):
             step.apply(archived)
+        share_bytes = budget_bytes // max(1, self._senders.pending)
         cost_bytes = self._take_messages(step, budget_bytes)
         acts, must_log = self._take_marks(step, marks), False
         if state.worked_us - self._upkeep_worked_us >= _UPKEEP_EVERY_US:
             self._upkeep_worked_us = state.worked_us
             self._mark_gone(step)
             must_log = len(state.roster.silent_since(state.worked_us - _UPKEEP_EVERY_US)) > 0
-        unfinished = self._seal(step)
-        return self._ready(step, credit, state_before, unfinished, marks, acts, cost_bytes, must_log)
+        unfinished = self._seal(step) or self._senders.pending > 0
+        return self._ready(step, state_before, unfinished, marks, acts, cost_bytes, share_bytes, must_log)
 
-    def frozen_step(self, may_log: bool, marks: Sequence[Mark], credit: Credit) -> Ready:
+    def frozen_step(self, may_log: bool, marks: Sequence[Mark]) -> Ready:
         """A step for full disks, in which the ledger's time stands still and no batch is taken.
 
         So nobody falls silent, and a block seals only if it was due already, or is marked. The first such
@@ -212,21 +214,21 @@ class Shard:
             if sender.inbox:
                 self._senders.requeue(sender, parked=True)
         if not (may_log and log.head.tail and self.plans_due(ledger.state.at_us) == []):
-            return self._ready(step, credit, state_before, kind="kept")
+            return self._ready(step, state_before, kind="kept")
         if ledger.state.format == 1:
             step.apply(Upgrade())
         acts = self._take_marks(step, marks)
-        return self._ready(step, credit, state_before, self._seal(step), marks, acts, kind="kept")
+        return self._ready(step, state_before, self._seal(step), marks, acts, kind="kept")
 
     def _ready(
         self,
         step: StepBuilder,
-        credit: Credit,
         state_before: bytes | None,
         unfinished: bool = False,
         marks: Sequence[Mark] = (),
         acts: Sequence[Act] = (),
         cost_bytes: int = 0,
+        share_bytes: int = 0,
         must_log: bool = False,
         kind: SegmentKind = "raw",
     ) -> Ready:
@@ -238,7 +240,7 @@ class Shard:
             draft=draft,
             kind=kind,
             has_records=bool(step.records),
-            answers=step.answers(credit),
+            answers=step.answers(share_bytes),
             marks=marks,
             acts=list(acts),
             reports=reports,
@@ -249,7 +251,7 @@ class Shard:
         )
 
     def _take_messages(self, step: StepBuilder, budget_bytes: int) -> int:
-        """A little from each sender in turn, so that one node's backlog cannot hold up its neighbours."""
+        """From each sender in the order of their coming. Batches taken together share one answer."""
         ledger, senders = self.ledger, self._senders
         senders.unpark()
         streams = ledger.state.roster.streams
@@ -265,17 +267,15 @@ class Shard:
                     return None
             return step.take(sender)
 
-        cost_bytes = 0
-        turn_bytes = min(TURN_BYTES, 1 + ROUND_STEPS * budget_bytes // max(1, senders.pending))
-        while senders.pending and cost_bytes < budget_bytes:
-            for sender in senders.turns():
-                until_bytes = min(cost_bytes + turn_bytes, budget_bytes)
-                while sender.inbox and cost_bytes < until_bytes and (work_bytes := take(sender)):
-                    cost_bytes += work_bytes
-                if sender.inbox:
-                    senders.requeue(sender, parked=cost_bytes < until_bytes)
-                if cost_bytes >= budget_bytes:
-                    break
+        cost_bytes, turn_bytes = 0, 1 + ROUND_STEPS * budget_bytes // max(1, senders.pending)
+        for sender in senders.turns():
+            until_bytes = min(cost_bytes + turn_bytes, budget_bytes)
+            while sender.inbox and cost_bytes < until_bytes and (work_bytes := take(sender)):
+                cost_bytes += work_bytes
+            if sender.inbox:
+                senders.requeue(sender, parked=cost_bytes < until_bytes)
+            if cost_bytes >= budget_bytes:
+                break
         return cost_bytes
 
     def _take_marks(self, step: StepBuilder, marks: Sequence[Mark]) -> list[Act]:

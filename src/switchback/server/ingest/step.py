@@ -16,7 +16,7 @@ from switchback.ledger.seal import LateNote, Report, Seal
 from switchback.schedule.plan import BlockPlan
 from switchback.server.ingest import limits
 from switchback.server.ingest.archiver import NO_ANSWERS, Archiver, OldAnswers
-from switchback.server.ingest.flow_control import Credit
+from switchback.server.ingest.flow_control import window_bytes
 from switchback.server.ingest.senders import Sender
 from switchback.wire.batch import decode_batch, unpack_payload
 from switchback.wire.limits import MAX_STREAMS
@@ -118,12 +118,12 @@ class StepBuilder:
                 reports.append(report)
         return [*reports, *notes.values()]
 
-    def answers(self, credit: Credit) -> list[tuple[Sender, Answer]]:
+    def answers(self, share_bytes: int) -> list[tuple[Sender, Answer]]:
         answers = []
         for sender, owed in self._owed.items():
             ack = None
             if owed.from_seq is not None:
-                credit_bytes = credit.grant(sender, owed.answered_bytes)
+                credit_bytes = window_bytes(owed.answered_bytes, share_bytes)
                 ack = self._ack(sender.hello.stream, owed, owed.from_seq, credit_bytes)
             answers.append((sender, Answer(owed.welcome, ack, owed.last)))
         return answers

@@ -57,9 +57,11 @@ class Placement:
         segments: SegmentStore,
         clock: Clock,
         can_store: Callable[[], bool],
+        wake: Callable[[object], None],
     ) -> None:
         self.shards: dict[str, OwnedShard] = {}
         self._can_store = can_store
+        self._wake = wake
         self.retiring = False
         """Set it, and every shard is offered to another member."""
         self._membership = membership
@@ -213,7 +215,9 @@ class Placement:
         return Redirect(self._membership.members[name].beat.ingest_address)
 
     def _want(self, cluster: str) -> None:
-        shard = self.shards[cluster] = OwnedShard(cluster, self._catalog, self._meta, self._segments)
+        shard = self.shards[cluster] = OwnedShard(
+            cluster, self._catalog, self._meta, self._segments, self._wake
+        )
         self._wanted_us[cluster] = self._clock.monotonic_us()
         for member in self._membership.members.values():
             if holding := member.beat.shards.get(cluster):
