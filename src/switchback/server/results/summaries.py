@@ -57,7 +57,15 @@ class Line(msgspec.Struct, frozen=True, array_like=True):
             name: (sum(m.slice_counts[KEPT]), sum(m.slice_sums[KEPT]))
             for name, m in seal.excluded_metrics.items()
         }
-        return cls(brief, seal.digest(), totals, excluded, len(seal.roster), bool(seal.missing), source)
+        return cls(
+            brief,
+            seal.digest(),
+            totals,
+            excluded,
+            len(seal.roster) + seal.unlisted,
+            bool(seal.missing),
+            source,
+        )
 
 
 Lines = dict[str, bytes]
