@@ -87,6 +87,7 @@ class Entry(NamedTuple):
     count: int
     data: bytes
     cut_us: int
+    floor_us: int = 0
     own_time: bool = False
     follows: None = None
     dating: None = None

@@ -29,8 +29,8 @@ def drawn(draw, requests=None, **fields):
     return answer(sealed, History.begin(plan))
 
 
-def quantile_of(q, values):
-    metrics = {"latency_ms": Metric("lower", (q,), margin=1)}
+def quantile_of(q, values, **fields):
+    metrics = {"latency_ms": Metric("lower", (q,), margin=1, **fields)}
     return drawn(lambda random, arm: {"latency_ms": values(random, arm)}, metrics=metrics).metrics[1]
 
 
@@ -53,6 +53,22 @@ def quantile_of(q, values):
 def test_a_quantiles_interval_holds_the_truth_whatever_the_buckets(q, values, truth):
     row = quantile_of(q, lambda random, arm: values(random, arm) * 1.0)
     assert row.low <= truth <= row.high
+
+
+@pytest.mark.parametrize("percent", [0.1, 1, 10])
+@pytest.mark.parametrize(
+    ("control", "treatment", "sd"),
+    [(1023.9, 1000, 0.01), (1000, 1023.9, 0.01), (-1023.9, -1000, 0.01), (60, 70, 5)],
+)
+def test_a_quantiles_interval_holds_the_truth_of_values_that_nodes_rounded(percent, control, treatment, sd):
+    bits = Metric("lower", precision_percent=percent).kept_bits
+
+    def values(random, arm):
+        fractions, exponents = np.frexp(random.normal((control, treatment)[arm], sd, SHAPE))
+        return np.ldexp(np.floor(np.ldexp(fractions, bits + 1) + random.random(SHAPE)), exponents - bits - 1)
+
+    row = quantile_of(0.5, values, precision_percent=percent)
+    assert row.low <= treatment - control <= row.high
 
 
 def test_a_smooth_quantile_is_resolved_far_inside_one_bucket():

@@ -111,11 +111,12 @@ def test_a_fold_asks_to_be_drained_before_it_is_large():
     st.lists(st.sampled_from([1, 4, 8, -1, -4, -8]) | st.integers(-128, 127), max_size=3),
     st.binary(max_size=30),
     st.tuples(*[NUMBERS] * 6),
+    st.lists(st.tuples(st.sampled_from([0, 1, 8, 24, 64]) | NUMBERS, NUMBERS, NUMBERS), max_size=4),
 )
-def test_any_arguments_are_answered_or_refused(data, widths, cuts, numbers):
+def test_any_arguments_are_answered_or_refused(data, widths, cuts, numbers, packing):
     with suppress(ValueError):
         sums = Sums(array("b", widths).tobytes(), cuts, MAX_MAGNITUDE)
-        sums.add(data, *numbers[:4])
+        sums.add(data, *numbers[:4], tuple(packing), 1000)
         assert sum(rows for _, rows in sums.pieces()) == numbers[1]
         valid, invalid, _, _ = sums.summary(*numbers[4:])
         assert valid + invalid == dict(sums.pieces())[numbers[4]]
@@ -126,7 +127,7 @@ def test_nothing_leaks():
         for _ in range(2000):
             summary_of("d", [0.1, -3e50, *EDGES], repeats=3)
             with suppress(ValueError):
-                Sums(b"\4", bytes(8), MAX_MAGNITUDE).add(bytes(8), 0, 2, 0, 2)
+                Sums(b"\4", bytes(8), MAX_MAGNITUDE).add(bytes(8), 0, 2, 0, 2, ((32, 0, 0), (32, 0, 0)), 1)
         return sys.getallocatedblocks()
 
     before = work()

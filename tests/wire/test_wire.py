@@ -14,6 +14,8 @@ from switchback.wire.batch import Batch, Group, Rows, decode_batch, encode_batch
 from switchback.wire.frames import FROM_NODE, FrameReader, encode_frame
 from switchback.wire.limits import MAX_PAYLOAD_BYTES
 from switchback.wire.messages import Close, Hello, Ping, Renew, Send
+from switchback.wire.packing import smaller_copy
+from switchback.wire.rounding import Rounding
 from tests.ledger.driver import T0, Driver, S, rows, stamp
 
 MESSAGES = [
@@ -80,8 +82,8 @@ def test_the_batch_format_is_pinned():
     assert msgspec.msgpack.decode(BATCH)[:6] == [
         *(1, "a", 0, T0 + 40 * S, []),
         [
-            [[["e", 1, 0, 0, 0]], ["x"], ["d"], 2, T0 + 20 * S, T0 + 30 * S],
-            [[], ["x"], ["B"], 1, T0 + 31 * S, T0 + 31 * S],
+            [[["e", 1, 0, 0, 0]], ["x"], ["d"], 2, T0 + 20 * S, T0 + 30 * S, [], 1],
+            [[], ["x"], ["B"], 1, T0 + 31 * S, T0 + 31 * S, [], 1],
         ],
     ]
     assert unpack_payload(batch).hex() == "0080009600980000" + "0000" * 6 + "f8043f40" + "0000000001"
@@ -98,7 +100,7 @@ def test_a_payload_that_would_swell_is_refused_unread(count, payload_bytes, caus
 
 
 @settings(max_examples=3000)
-@given(mutations(BATCH), st.integers(-(2**53) + 1, 2**53 - 1))
+@given(mutations(BATCH) | mutations(smaller_copy(BATCH, Rounding(), 0)), st.integers(-(2**53) + 1, 2**53 - 1))
 def test_whatever_passes_the_checks_can_be_tallied_sealed_and_checkpointed(data, shift_us):
     try:
         batch = decode_batch(data)

@@ -1,6 +1,7 @@
 """The committed logs, read straight from the disks, with a batch decoder written from docs/wire-format.md."""
 
 import struct
+import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate
@@ -164,18 +165,33 @@ class Stored:
         return commits[::-1]
 
 
+def identity(data: bytes) -> int:
+    """The same for a batch and for every smaller copy of it."""
+    copy_of = msgspec.msgpack.decode(data, type=Batch).copy_of
+    return zlib.crc32(data) if copy_of is None else copy_of
+
+
 def rows_of(batch: Batch, position: int, shift_us: int, arrived_us: int) -> Iterator[Row]:
-    planes = zstandard.decompress(batch.payload) if batch.groups else b""
+    planes = zstandard.decompress(batch.payload) if batch.payload else b""
     shift_us = shift_us if batch.watermark_us is None else 0
     at = 0
     for group in batch.groups:
-        columns = {}
-        for name, letter in zip(("", *group.metrics), ("I", *group.types), strict=True):
-            size = group.count * struct.calcsize(letter)
+        columns, count = {}, group.count
+        for number, (name, letter) in enumerate(zip(("", *group.metrics), ("I", *group.types), strict=True)):
+            width = struct.calcsize(letter)
+            code_bits, shift, base, _ = group.packing[number] if group.packing else (8 * width, 0, 0, 0)
+            codes = planes[at : (at := at + (count * code_bits + 7) // 8)]
             if name in ("", "n", "value"):
-                raw = b"".join(planes[at + row : at + size : group.count] for row in range(group.count))
-                columns[name] = struct.unpack(f"<{group.count}{letter}", raw)
-            at += size
-        for step_us, n, value in zip(accumulate(columns[""]), columns["n"], columns["value"], strict=True):
-            time_us = min(min(group.first_us + step_us, group.last_us) + shift_us, arrived_us)
+                raw = b"".join(
+                    ((base + _code(codes, row, count, code_bits)) << shift).to_bytes(width, "little")
+                    for row in range(count)
+                )
+                columns[name] = struct.unpack(f"<{count}{letter}", raw)
+        for ticks, n, value in zip(accumulate(columns[""]), columns["n"], columns["value"], strict=True):
+            time_us = max(group.first_us, (group.first_us // group.tick_us + ticks) * group.tick_us)
+            time_us = min(min(time_us, group.last_us) + shift_us, arrived_us)
             yield Row(position, batch.stream, batch.seq, time_us, group.stamps, int(n), value)
+
+
+def _code(codes: bytes, row: int, count: int, code_bits: int) -> int:
+    return codes[row // 8] >> row % 8 & 1 if code_bits == 1 else int.from_bytes(codes[row::count], "little")

@@ -15,7 +15,7 @@ from blake3 import blake3
 
 from switchback.clock import SECOND_US
 from switchback.log import archive, chain
-from switchback.schedule.experiment import DEFAULT_LEASE_US, DEFAULT_MISSING_AFTER_US, Experiment
+from switchback.schedule.experiment import DEFAULT_LEASE_US, DEFAULT_MISSING_AFTER_US, Experiment, Metric
 from switchback.segments.replicated import repair, writer
 from switchback.server.ingest import limits
 from verification.simulation import checkers
@@ -31,6 +31,9 @@ from verification.simulation.story import story
 from verification.simulation.world import StuckError, World
 
 FAULTS_LAST_S = 22
+
+PRECISIONS_PERCENT = {"alpha": 1.0, "gamma": 0.1}
+"""The other experiment keeps exact values."""
 
 
 class Result(NamedTuple):
@@ -174,6 +177,7 @@ async def _operate(
             block_us=block_us,
             washout_us=random.choice([0, block_us // 4]),
             blocks=2 * pairs,
+            metrics={"value": Metric("lower", precision_percent=PRECISIONS_PERCENT.get(name))},
             treatment={name: f"new-{random.randrange(3)}"},
             lease_us=random.choice(
                 [SECOND_US, 3 * SECOND_US, 3 * SECOND_US, 6 * SECOND_US, DEFAULT_LEASE_US]

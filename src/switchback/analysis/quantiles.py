@@ -14,6 +14,7 @@ from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look, from_totals
 from switchback.analysis.report import Interval
 from switchback.analysis.table import Floats, Histograms, Integers, Schedule, ratio
 from switchback.ledger.histogram import bucket_bounds
+from switchback.wire.rounding import EXACT_BITS
 
 _STEPS = (1.0, 0.1, 0.01, 0.001)
 _COUNTING_NOISE = 2.5
@@ -47,9 +48,13 @@ class QuantileEffect(NamedTuple):
 
 
 def quantile_effect(
-    keys: Integers, units: Floats, q: float, look: Look, step: float
+    keys: Integers, units: Floats, q: float, look: Look, step: float, kept_bits: int = EXACT_BITS
 ) -> QuantileEffect | None:
-    """None with too few units. Every value is a multiple of `step`, unless that is 0."""
+    """None with too few units. Every value is a multiple of `step`, unless that is 0.
+
+    Nodes may have rounded values to `kept_bits`. A bucket's edges are among the rounded values, so that can
+    carry a value over the edge away from zero, and never the other way.
+    """
     units = units[units.sum(axis=2).all(axis=1)]
     size = len(units)
     if size < MIN_PAIRS:
@@ -75,6 +80,8 @@ def quantile_effect(
         down = whole - _quantiles(keys, total, max(q - reach, 1e-12))
         up = _quantiles(keys, total, min(q + reach, 1.0)) - whole
         under, over = np.transpose([_hidden(keys, total[arm], whole[arm], step) for arm in (0, 1)])
+        if kept_bits < EXACT_BITS:
+            under, over = under + whole.clip(min=0) / 2**kept_bits, over - whole.clip(max=0) / 2**kept_bits
         interval = Interval(
             effect.value,
             float(min(interval.low, effect.value - max(down[1], up[0])) - under[1] - over[0]),

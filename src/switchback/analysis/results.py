@@ -139,7 +139,10 @@ def _series(panel: Panel, history: History, experiment: Experiment, table: Table
     series = {}
     for name, metric in experiment.metrics.items():
         if metric.ratio is None:
-            series[name] = panel.series(name, metric, table.clusters, blocks)
+            earlier = (version.experiment.metrics.get(name, metric) for version, _ in history.spans())
+            coarsest = min([metric, *earlier], key=lambda each: each.kept_bits).precision_percent
+            rounded = msgspec.structs.replace(metric, precision_percent=coarsest)
+            series[name] = panel.series(name, rounded, table.clusters, blocks)
             continue
         top, bottom = (panel.series(part, metric, table.clusters, blocks) for part in metric.ratio)
         recorded = np.zeros(len(blocks))

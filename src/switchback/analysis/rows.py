@@ -65,7 +65,8 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     histograms, biases, found = measure.series.histograms, trust.biases, None
     if histograms and biases:
         units = histograms.short[measure.table.schedule.compared.any(axis=0)]
-        found = quantile_effect(histograms.keys, units, q, look, value_step(measure.series.sums[:, :100]))
+        step, kept_bits = value_step(measure.series.sums[:, :100]), measure.series.metric.kept_bits
+        found = quantile_effect(histograms.keys, units, q, look, step, kept_bits)
     if not (found and biases):
         reason = f"A quantile needs histograms from {MIN_PAIRS} pairs of blocks."
         return concluded(replace(row, reasons=(reason,)), trust)

@@ -10,7 +10,6 @@
 #include <stdbool.h>
 #include <stdint.h>
 
-#define TIME_BYTES 4
 #define LOW_BITS 26
 #define MOST_ROWS (1 << LOW_BITS)
 #define MANTISSA_BITS 52
@@ -18,6 +17,7 @@
 #define BUCKETS (1 << BUCKET_BITS)
 #define NEGATIVE (1L << (63 - MANTISSA_BITS + BUCKET_BITS))
 #define CHAINS 16
+#define MOST_COLUMNS 256
 #define EACH_BYTE UINT64_C(0x0101010101010101)
 
 /* The values of one sign and exponent. */
@@ -37,11 +37,19 @@ typedef struct {
     Column columns[];
 } Piece;
 
+/* Where a group has one of its columns, and how that is packed: see `Packing` in wire/batch.py. */
+typedef struct {
+    const uint8_t *planes;
+    Py_ssize_t count;
+    int code_bits, shift;
+    uint64_t base;
+} Codes;
+
 typedef struct {
     PyObject_HEAD
     PyObject *widths, *cuts;
     double limit;
-    Py_ssize_t row_bytes, rows, size_bytes;
+    Py_ssize_t rows, size_bytes;
     Piece **pieces;
 } Sums;
 
@@ -98,10 +106,26 @@ static inline bool add_value(Sums *self, Column *column, double value, uint32_t 
     return true;
 }
 
-/* Four planes of `stride` bytes each, read across. */
-static inline uint32_t word_at(const uint8_t *at, Py_ssize_t stride) {
-    return at[0] | (uint32_t)at[stride] << 8 | (uint32_t)at[2 * stride] << 16 |
-           (uint32_t)at[3 * stride] << 24;
+/* `code_bits` is the column's own. Where it is a constant, the compiler unrolls the loop. */
+static inline uint64_t bits_at(const Codes *codes, Py_ssize_t row, int code_bits) {
+    uint64_t code = code_bits == 1 ? codes->planes[row / 8] >> row % 8 & 1 : 0;
+    for (int plane = 0; plane < code_bits / 8; plane++) {
+        code |= (uint64_t)codes->planes[plane * codes->count + row] << 8 * plane;
+    }
+    return (codes->base + code) << codes->shift;
+}
+
+/* A column's type takes the low `width` bytes. */
+static inline bool add_bits(Sums *self, Column *column, uint64_t bits, int width, uint32_t times) {
+    double value = (uint8_t)bits;
+    if (width == 8) {
+        memcpy(&value, &bits, sizeof value);
+    } else if (width == 4) {
+        float single;
+        memcpy(&single, &bits, sizeof single);
+        value = single;
+    }
+    return !(fabs(value) <= self->limit) || add_value(self, column, value, times);
 }
 
 /* Most byte columns are flags, which are counted eight at a time. */
@@ -121,29 +145,55 @@ static bool add_bytes(Sums *self, Column *column, const uint8_t *at, const uint8
     return sound;
 }
 
-static bool add_reals(Sums *self, Column *column, const uint8_t *at, const uint8_t *end, Py_ssize_t stride,
-                      bool wide) {
-    for (double limit = self->limit; at < end; at++) {
-        uint32_t word = word_at(at, stride);
-        double value;
-        if (wide) {
-            uint64_t bits = word | (uint64_t)word_at(at + 4 * stride, stride) << 32;
-            memcpy(&value, &bits, sizeof value);
-        } else {
-            float single;
-            memcpy(&single, &word, sizeof single);
-            value = single;
+static uint32_t count_ones(const uint8_t *bits, Py_ssize_t from, Py_ssize_t to) {
+    uint32_t ones = 0;
+    while (from < to) {
+        uint64_t word = bits[from / 8] >> from % 8 & 1;
+        if (from % 8 == 0 && to - from >= 64) {
+            memcpy(&word, bits + from / 8, sizeof word);
+            from += 63;
         }
-        if (fabs(value) <= limit && !add_value(self, column, value, 1)) {
+        ones += (uint32_t)__builtin_popcountll(word);
+        from++;
+    }
+    return ones;
+}
+
+static inline bool add_each(Sums *self, Column *column, Codes codes, Py_ssize_t from, Py_ssize_t to, int width,
+                            int code_bits) {
+    for (Py_ssize_t row = from; row < to; row++) {
+        if (!add_bits(self, column, bits_at(&codes, row, code_bits), width, 1)) {
             return false;
         }
     }
     return true;
 }
 
-/* Rows [from, to) of a group of `count`. */
-static bool add_rows(Sums *self, Py_ssize_t index, const uint8_t *planes, Py_ssize_t count, Py_ssize_t from,
-                     Py_ssize_t to) {
+static bool add_column(Sums *self, Column *column, Codes codes, Py_ssize_t from, Py_ssize_t to, int width) {
+    if (codes.code_bits < 8) {
+        uint32_t ones = codes.code_bits ? count_ones(codes.planes, from, to) : 0;
+        return add_bits(self, column, codes.base << codes.shift, width, (uint32_t)(to - from) - ones) &&
+               add_bits(self, column, (codes.base + 1) << codes.shift, width, ones);
+    }
+    if (width == 1 && codes.code_bits == 8 && !codes.base && !codes.shift) {
+        return add_bytes(self, column, codes.planes + from, codes.planes + to);
+    }
+    switch (codes.code_bits) {
+    case 16:
+        return add_each(self, column, codes, from, to, width, 16);
+    case 32:
+        return add_each(self, column, codes, from, to, width, 32);
+    case 56:
+        return add_each(self, column, codes, from, to, width, 56);
+    case 64:
+        return add_each(self, column, codes, from, to, width, 64);
+    default:
+        return add_each(self, column, codes, from, to, width, codes.code_bits);
+    }
+}
+
+/* Rows [from, to) of a group. */
+static bool add_rows(Sums *self, Py_ssize_t index, const Codes *metrics, Py_ssize_t from, Py_ssize_t to) {
     if (from == to) {
         return true;
     }
@@ -153,49 +203,69 @@ static bool add_rows(Sums *self, Py_ssize_t index, const uint8_t *planes, Py_ssi
         return false;
     }
     (*piece)->rows += to - from;
-    const uint8_t *plane = planes + TIME_BYTES * count;
     for (Py_ssize_t number = 0; number < columns; number++) {
         int width = (int8_t)PyBytes_AS_STRING(self->widths)[number];
-        Column *column = &(*piece)->columns[number];
-        if (width == 1 ? !add_bytes(self, column, plane + from, plane + to)
-                       : width > 1 && !add_reals(self, column, plane + from, plane + to, count, width == 8)) {
+        if (width > 0 && !add_column(self, &(*piece)->columns[number], metrics[number], from, to, width)) {
             return false;
         }
-        plane += abs(width) * count;
+    }
+    return true;
+}
+
+static bool find_columns(PyObject *data, Py_ssize_t offset, Py_ssize_t count, PyObject *packing, Codes *found) {
+    for (Py_ssize_t number = 0; number < PyTuple_GET_SIZE(packing); number++, found++) {
+        PyObject *fields = PyTuple_GET_ITEM(packing, number);
+        if (!PyTuple_Check(fields) || PyTuple_GET_SIZE(fields) < 3) {
+            return !!PyErr_Format(PyExc_ValueError, "not a packing");
+        }
+        uint64_t code_bits = PyLong_AsUnsignedLongLongMask(PyTuple_GET_ITEM(fields, 0));
+        uint64_t shift = PyLong_AsUnsignedLongLongMask(PyTuple_GET_ITEM(fields, 1));
+        uint64_t base = PyLong_AsUnsignedLongLongMask(PyTuple_GET_ITEM(fields, 2));
+        Py_ssize_t size_bytes = (count * (Py_ssize_t)(code_bits % 128) + 7) / 8;
+        if (PyErr_Occurred() || code_bits > 64 || (code_bits > 1 && code_bits % 8) || shift > 63 || offset < 0 ||
+            size_bytes > PyBytes_GET_SIZE(data) - offset) {
+            return !!PyErr_Format(PyExc_ValueError, "the group is not inside its planes");
+        }
+        *found = (Codes){(const uint8_t *)PyBytes_AS_STRING(data) + offset, count, (int)code_bits, (int)shift, base};
+        offset += size_bytes;
     }
     return true;
 }
 
 /* A group's times never decrease, so its rows in a piece are adjacent. They are read only if it is cut. */
 static PyObject *Sums_add(Sums *self, PyObject *args) {
-    PyObject *data;
+    PyObject *data, *packing;
     Py_ssize_t offset, count;
     long long origin_us, last_us;
-    if (!PyArg_ParseTuple(args, "SnnLL", &data, &offset, &count, &origin_us, &last_us)) {
+    unsigned short tick_us;
+    if (!PyArg_ParseTuple(args, "SnnLLO!H", &data, &offset, &count, &origin_us, &last_us, &PyTuple_Type, &packing,
+                          &tick_us)) {
         return NULL;
-    }
-    Py_ssize_t size_bytes = PyBytes_GET_SIZE(data), size_before_bytes = self->size_bytes;
-    if (offset < 0 || offset > size_bytes || count < 1 || (size_bytes - offset) / count < self->row_bytes) {
-        return PyErr_Format(PyExc_ValueError, "the group is not inside its planes");
     }
     if (count > MOST_ROWS - self->rows) {
         return PyErr_Format(PyExc_ValueError, "too many rows to sum exactly");
     }
+    if (count < 1 || !tick_us || PyTuple_GET_SIZE(packing) != 1 + PyBytes_GET_SIZE(self->widths)) {
+        return PyErr_Format(PyExc_ValueError, "not a group with these columns");
+    }
+    Codes columns[1 + MOST_COLUMNS];
+    if (!find_columns(data, offset, count, packing, columns)) {
+        return NULL;
+    }
     self->rows += count;
-    const uint8_t *planes = (const uint8_t *)PyBytes_AS_STRING(data) + offset;
-    Py_ssize_t row = 0, last = piece_at(self, last_us);
-    uint64_t since_origin_us = 0;
+    Py_ssize_t row = 0, last = piece_at(self, last_us), size_before_bytes = self->size_bytes;
+    uint64_t since_tick_us = 0, tick_at_us = (uint64_t)origin_us - (uint64_t)origin_us % tick_us;
     for (Py_ssize_t piece = piece_at(self, origin_us); piece < last; piece++) {
-        uint64_t cut_us = (uint64_t)cut_at(self, piece) - (uint64_t)origin_us;
+        uint64_t cut_us = (uint64_t)cut_at(self, piece) - tick_at_us;
         Py_ssize_t from = row;
-        while (since_origin_us < cut_us && row < count && ++row < count) {
-            since_origin_us += word_at(planes + row, count);
+        while (since_tick_us < cut_us && row < count && ++row < count) {
+            since_tick_us += (uint64_t)tick_us * (uint32_t)bits_at(columns, row, columns->code_bits);
         }
-        if (!add_rows(self, piece, planes, count, from, row)) {
+        if (!add_rows(self, piece, columns + 1, from, row)) {
             return NULL;
         }
     }
-    if (!add_rows(self, last, planes, count, row, count)) {
+    if (!add_rows(self, last, columns + 1, row, count)) {
         return NULL;
     }
     return PyLong_FromSsize_t(self->size_bytes - size_before_bytes);
@@ -268,20 +338,20 @@ static PyObject *Sums_new(PyTypeObject *type, PyObject *args, PyObject *Py_UNUSE
     if (!PyArg_ParseTuple(args, "SSd", &widths, &cuts, &limit)) {
         return NULL;
     }
-    Py_ssize_t row_bytes = TIME_BYTES;
+    if (PyBytes_GET_SIZE(widths) > MOST_COLUMNS) {
+        return PyErr_Format(PyExc_ValueError, "too many columns");
+    }
     for (Py_ssize_t number = 0; number < PyBytes_GET_SIZE(widths); number++) {
         int width = abs((int8_t)PyBytes_AS_STRING(widths)[number]);
         if (width != 1 && width != 4 && width != 8) {
             return PyErr_Format(PyExc_ValueError, "no column is %d bytes wide", width);
         }
-        row_bytes += width;
     }
     Sums *self = (Sums *)type->tp_alloc(type, 0);
     if (self) {
         self->widths = Py_NewRef(widths);
         self->cuts = Py_NewRef(cuts);
         self->limit = limit;
-        self->row_bytes = row_bytes;
         if (!(self->pieces = allocate(self, (size_t)(cut_count(self) + 1) * sizeof(Piece *)))) {
             Py_CLEAR(self);
         }

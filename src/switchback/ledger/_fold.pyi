@@ -1,3 +1,5 @@
+from switchback.wire.batch import Packing
+
 class Sums:
     """Exact sums and histograms of groups with the same columns, for each piece of time between two cuts."""
 
@@ -7,7 +9,17 @@ class Sums:
         `cuts_us` are ascending int64. Floats past `limit` in size are invalid.
         """
 
-    def add(self, planes: bytes, offset: int, count: int, origin_us: int, last_us: int, /) -> int:
+    def add(
+        self,
+        planes: bytes,
+        offset: int,
+        count: int,
+        origin_us: int,
+        last_us: int,
+        columns: tuple[Packing, ...],
+        tick_us: int,
+        /,
+    ) -> int:
         """Take a `columns.Run`, up to 2**26 rows in all. Return the bytes of memory that it added."""
 
     def pieces(self) -> list[tuple[int, int]]:

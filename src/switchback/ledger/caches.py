@@ -53,6 +53,8 @@ class Caches(msgspec.Struct, array_like=True):
     known: dict[str, _Cache] = {}
     vouched: dict[str, dict[str, list[Span]]] = {}
     """By open block, then by cache. Ascending and disjoint."""
+    tick_us: int = 1
+    """Times may have been floored to this. So is the start of a doubt, or a measurement could slip out."""
 
     def enrol(self, name: str, born_us: int) -> None:
         while name not in self.known and len(self.known) >= MAX_CACHES:
@@ -154,7 +156,7 @@ class Caches(msgspec.Struct, array_like=True):
             end_us = plan.end_us if cache.retired_us is None else min(plan.end_us, cache.retired_us)
             for sure_from_us, sure_to_us in [*vouched.get(name, ()), (end_us, end_us)]:
                 if from_us < (to_us := min(sure_from_us, end_us)):
-                    yield Doubt(name, from_us, to_us)
+                    yield Doubt(name, max(plan.start_us, from_us - from_us % self.tick_us), to_us)
                 from_us = max(from_us, sure_to_us)
 
 

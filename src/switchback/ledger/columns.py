@@ -1,6 +1,7 @@
 """Reading a batch's byte planes: each group in its place in time, and copied out as arrays."""
 
 from collections.abc import Sequence
+from itertools import repeat
 from typing import Any
 
 import msgspec
@@ -54,31 +55,51 @@ def _doubted(stamp: Stamp) -> Stamp:
     return msgspec.structs.replace(stamp, status=Status.CLOCK) if stamp.status is Status.CONFIRMED else stamp
 
 
-def place_of(group: Group, metric: str) -> tuple[int, str]:
-    """The column's first plane, and its type."""
-    column = group.metrics.index(metric)
-    return TIME_BYTES + sum(map(WIDTH_BYTES.__getitem__, group.types[:column])), group.types[column]
-
-
 def times_of(runs: Sequence[Run]) -> NDArray[np.int64]:
     counts = [run.group.count for run in runs]
-    times = _join_planes(runs, 0, TIME_BYTES).view("<u4").cumsum(dtype=np.int64)
+    steps = _column(runs, 0, TIME_BYTES).view("<u4").astype(np.int64)
     starts = np.cumsum([0, *counts[:-1]])
-    times += np.repeat([run.origin_us for run in runs] - times[starts], counts)
+    steps[starts] = 0
+    steps *= np.repeat([run.group.tick_us for run in runs], counts)
+    times = steps.cumsum()
+    times += np.repeat(
+        [run.origin_us - run.origin_us % run.group.tick_us for run in runs] - times[starts], counts
+    )
+    np.maximum(times, np.repeat([run.origin_us for run in runs], counts), out=times)
     np.minimum(times, np.repeat([run.last_us for run in runs], counts), out=times)
     return times
 
 
 def values_of(runs: Sequence[Run], metric: str) -> NDArray[Any]:
     """The runs must have the same metrics and types."""
-    first_plane, letter = place_of(runs[0].group, metric)
-    return _join_planes(runs, first_plane, WIDTH_BYTES[letter]).view("<" + letter)
+    column = runs[0].group.metrics.index(metric)
+    letter = runs[0].group.types[column]
+    return _column(runs, 1 + column, WIDTH_BYTES[letter]).view("<" + letter)
 
 
-def _join_planes(runs: Sequence[Run], first_plane: int, width: int) -> NDArray[np.uint8]:
-    stretches = [(run.planes, run.offset, run.group.count) for run in runs]
-    rows = np.empty((sum(count for _, _, count in stretches), width), np.uint8)
-    for byte, plane in enumerate(range(first_plane, first_plane + width)):
-        joined = b"".join([data[at + plane * n : at + (plane + 1) * n] for data, at, n in stretches])
-        rows[:, byte] = np.frombuffer(joined, np.uint8)
-    return rows.reshape(-1)
+def _column(runs: Sequence[Run], number: int, width: int) -> NDArray[Any]:
+    """As unsigned integers of `width` bytes. Column 0 has the steps between times."""
+    counts = [run.group.count for run in runs]
+    packings = [run.group.columns[number] for run in runs]
+    codes = list(map(_planes, runs, repeat(number)))
+    rows = np.zeros((sum(counts), width), np.uint8)
+    for byte in range(min(width, max(len(data) // n for data, n in zip(codes, counts, strict=True)))):
+        planes = [data[byte * n : (byte + 1) * n] or bytes(n) for data, n in zip(codes, counts, strict=True)]
+        rows[:, byte] = np.frombuffer(b"".join(planes), np.uint8)
+    bits = rows.reshape(-1).view(f"<u{width}")
+    if any(packing.base or packing.shift for packing in packings):
+        bits += np.repeat(
+            np.array([packing.base for packing in packings], np.uint64).astype(bits.dtype), counts
+        )
+        bits <<= np.repeat(np.array([packing.shift for packing in packings], np.uint8), counts)
+    return bits
+
+
+def _planes(run: Run, number: int) -> memoryview:
+    """Of one column's codes. Single bits are spread over a plane."""
+    count, columns = run.group.count, run.group.columns
+    at = run.offset + sum([packing.size_bytes(count) for packing in columns[:number]])
+    data = memoryview(run.planes)[at : at + columns[number].size_bytes(count)]
+    if columns[number].code_bits == 1:
+        return np.unpackbits(np.frombuffer(data, np.uint8), count=count, bitorder="little").data
+    return data

@@ -64,7 +64,9 @@ class Fold:
             sums = self._sums[shape] = Sums(array("b", widths).tobytes(), self._packed_cuts, MAX_MAGNITUDE)
             names = len(group.stamps) + len(group.metrics)
             self._size_bytes += _SHAPE_BYTES + names * _NAME_BYTES + len(self._packed_cuts)
-        self._size_bytes += sums.add(run.planes, run.offset, group.count, run.origin_us, run.last_us)
+        self._size_bytes += sums.add(
+            run.planes, run.offset, group.count, run.origin_us, run.last_us, group.columns, group.tick_us
+        )
         self._rows += group.count
         return self._size_bytes > _MOST_BYTES or self._rows > _MOST_ROWS
 

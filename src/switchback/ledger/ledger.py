@@ -17,7 +17,6 @@ from collections.abc import Container, Iterator
 from copy import copy
 from math import inf
 from typing import Literal
-from zlib import crc32
 
 import msgspec
 
@@ -53,9 +52,10 @@ from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
 from switchback.timing import NEWBORN_WAIT_US
-from switchback.wire.batch import Batch, decode_batch, unpack_payload
+from switchback.wire.batch import Batch, checksum_of, decode_batch, unpack_payload
 from switchback.wire.frames import decode
 from switchback.wire.messages import LateAnswer
+from switchback.wire.rounding import TICK_US
 from switchback.wire.stamp import Stamp, Status
 
 _state_decoder = msgspec.msgpack.Decoder(State)
@@ -115,7 +115,7 @@ class Ledger:
             case Withdraw():
                 withdraw(self.tally(record.experiment, record.block), record)
             case Upgrade():
-                self.state.format = 2
+                self.state.format, self.state.caches.tick_us = 2, TICK_US
             case Unlist():
                 self._unlist()
             case Rewind():
@@ -145,7 +145,7 @@ class Ledger:
                 min(span.to_us + shift_us, state.at_us),
             )
             state.roster.add_gap(batch.stream, from_us, max(to_us, from_us + 1), "dropped", span.count)
-        progress.next_seq, progress.checksum = batch.seq + 1, crc32(record.batch)
+        progress.next_seq, progress.checksum = batch.seq + 1, checksum_of(batch, record.batch)
         if (watermark_us := batch.watermark_us) is not None:
             if watermark_us > state.at_us:
                 watermark_us = state.at_us

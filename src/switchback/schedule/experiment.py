@@ -5,6 +5,7 @@ the JSON while it has its default, except for those of the first release, which 
 """
 
 import copy
+import math
 import re
 from decimal import Decimal
 from typing import Any, Literal, TypeVar
@@ -15,12 +16,14 @@ from switchback.clock import SECOND_US
 from switchback.schedule.assignment import Coin, Design
 from switchback.schedule.plan import slice_edges_us
 from switchback.wire.limits import guard_us_of
+from switchback.wire.rounding import EXACT_BITS
 
 MINUTE_US = 60 * SECOND_US
 DEFAULT_LEASE_US = 15 * MINUTE_US
 DEFAULT_MISSING_AFTER_US = 30 * MINUTE_US
 DEFAULT_COIN: Coin = "mixed"
 """Of a new experiment. One that exists keeps its own, unless an edit names another."""
+_BUCKET_BITS = 5
 
 T = TypeVar("T")
 
@@ -42,6 +45,15 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     """If set, nodes do not record this metric. It is the sum of the first name over the sum of the second."""
     halt_above: float | None = None
     halt_below: float | None = None
+    precision_percent: float | None = None
+    """Nodes may round each value by up to this much of itself."""
+
+    @property
+    def kept_bits(self) -> int:
+        """After the binary point. Never fewer than a histogram's buckets tell apart."""
+        if self.precision_percent is None:
+            return EXACT_BITS
+        return min(max(math.ceil(-math.log2(self.precision_percent / 100)), _BUCKET_BITS), EXACT_BITS)
 
     def margin_at(self, control: float) -> float | None:
         """The margin in the metric's units, however it was given, where control has this value."""
@@ -96,6 +108,15 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         """What nodes record and seals hold, sorted. A ratio's two parts stand in its place."""
         parts = (metric.ratio or (name,) for name, metric in self.metrics.items())
         return tuple(sorted({name for names in parts for name in names}))
+
+    @property
+    def kept_bits(self) -> dict[str, int]:
+        """For each recorded metric."""
+        declared = self.metrics
+        return {
+            name: declared[name].kept_bits if name in declared else EXACT_BITS
+            for name in self.recorded_metrics
+        }
 
     @property
     def design(self) -> Design:

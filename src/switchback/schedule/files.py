@@ -57,6 +57,7 @@ METRIC_EXAMPLES = {
     "denominator": 'denominator = "bookings"',
     "halt_above": "halt_above = 0.05",
     "halt_below": "halt_below = 0.8",
+    "precision": 'precision = "0.1%"',
 }
 _KINDS = {
     str: "text",
@@ -293,7 +294,13 @@ def _metric(field: str, value: Any) -> Metric:
         raise refuse(f"{field}.better", 'it is missing. Add better = "lower" or better = "higher".')
     example = METRIC_EXAMPLES["quantiles"]
     quantiles = _typed(f"{field}.quantiles", table.get("quantiles", []), list, example)
-    percent = re.fullmatch(r"\s*(-?[0-9]*\.?[0-9]+)\s*%\s*", str(table.get("margin")))
+    percent, precision = _percent(table.get("margin")), _percent(table.get("precision"))
+    if precision is None and "precision" in table:
+        raise refuse(
+            f"{field}.precision",
+            f"{str(table['precision'])[:40]!r} is not a percentage. Write {METRIC_EXAMPLES['precision']}, "
+            "or leave it out to keep exact values.",
+        )
 
     def number(key: str) -> float | None:
         return _number(f"{field}.{key}", table[key], METRIC_EXAMPLES[key]) if key in table else None
@@ -307,10 +314,16 @@ def _metric(field: str, value: Any) -> Metric:
     return Metric(
         better=_choice(f"{field}.better", table["better"], ("lower", "higher")),
         quantiles=tuple(sorted({_number(f"{field}.quantiles", q, example) for q in quantiles})),
-        margin=None if percent else number("margin"),
-        margin_percent=float(percent[1]) if percent else None,
+        margin=number("margin") if percent is None else None,
+        margin_percent=percent,
         unit=text("unit"),
         ratio=None if absent else (text("numerator"), text("denominator")),
         halt_above=number("halt_above"),
         halt_below=number("halt_below"),
+        precision_percent=precision,
     )
+
+
+def _percent(value: Any) -> float | None:
+    match = re.fullmatch(r"\s*(-?[0-9]*\.?[0-9]+)\s*%\s*", str(value))
+    return float(match[1]) if match else None

@@ -9,6 +9,8 @@ halt cannot extend anyone's lease past it. It expires sooner if the frozen block
 takes any time that its grant does not cover to be outside the experiment.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 
 from switchback.clock import SECOND_US
@@ -16,6 +18,7 @@ from switchback.schedule.assignment import arms
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
 from switchback.wire.messages import ExperimentGrant, GrantedRun
+from switchback.wire.rounding import EXACT_BITS, Rounding, Use
 from switchback.wire.stamp import Arm
 
 MAX_AHEAD_BLOCKS = 2048
@@ -24,6 +27,8 @@ MAX_GRANT_BLOCKS = 4096
 STRIDES_PER_LEASE = 8
 LOOK_BACK_US = 10 * SECOND_US
 """Grants keep blocks this long after they end, for nodes whose clock error reaches back into them."""
+ROUNDS_BACK_US = 3600 * SECOND_US
+"""Grants tell of an experiment for this long after its end, so that a backlog can still be rounded."""
 
 
 def lease_us(history: History, now_us: int) -> int:
@@ -40,6 +45,32 @@ def frozen(history: History, now_us: int) -> History:
         return history
     blocks = experiment.blocks_before(now_us + ahead_us + ahead_us // STRIDES_PER_LEASE)
     return msgspec.structs.replace(history, horizon=blocks + blocks % 2)
+
+
+def rounding(histories: Iterable[History], cluster: str, now_us: int) -> Rounding:
+    """What the cluster's experiments let its nodes round."""
+    since_us, spans = 0, []
+    for history in histories:
+        start_of = history.experiment.start_of
+        for version, blocks in history.spans():
+            if cluster not in version.experiment.weights:
+                continue
+            if start_of(blocks.stop) < now_us - ROUNDS_BACK_US:
+                since_us = max(since_us, start_of(blocks.stop))
+            else:
+                spans.append((start_of(blocks.start), start_of(blocks.stop), version.experiment))
+    rounded = {name for *_, held in spans for name, bits in held.kept_bits.items() if bits < EXACT_BITS}
+    uses = (
+        Use(
+            from_us,
+            to_us,
+            held.block_us,
+            held.washout_us,
+            {name: bits for name, bits in held.kept_bits.items() if name in rounded},
+        )
+        for from_us, to_us, held in spans
+    )
+    return Rounding(since_us, tuple(uses))
 
 
 class Schedule:

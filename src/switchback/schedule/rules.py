@@ -30,6 +30,7 @@ BLOCK_RANGE_US = (500 * UNITS_US["ms"], 30 * UNITS_US["d"])
 LEASE_RANGE_US = (UNITS_US["s"], UNITS_US["d"])
 MISSING_AFTER_RANGE_US = (UNITS_US["s"], 30 * UNITS_US["d"])
 SETTLES_WITHIN_RANGE_US = (0, 30 * UNITS_US["d"])
+PRECISION_RANGE_PERCENT = (1e-9, 10.0)
 MAX_UNIT_CHARACTERS = 32
 MAX_WEBHOOK_CHARACTERS = 2000
 MAX_DURATION_US = 730 * UNITS_US["d"]
@@ -223,6 +224,15 @@ def _check_metric(name: str, metric: Metric) -> None:
         )
     if len(metric.unit) > MAX_UNIT_CHARACTERS or not metric.unit.isprintable():
         raise refuse(f"metrics.{name}.unit", f"use up to {MAX_UNIT_CHARACTERS} characters, on one line.")
+    if (precision := metric.precision_percent) is not None:
+        if metric.ratio:
+            raise refuse(f"metrics.{name}.precision", "nodes do not record a ratio. Give its two parts one.")
+        if not PRECISION_RANGE_PERCENT[0] <= precision <= PRECISION_RANGE_PERCENT[1]:
+            raise refuse(
+                f"metrics.{name}.precision",
+                f"{precision:g}% is out of range. Use from {PRECISION_RANGE_PERCENT[0]:.9f}% to "
+                f"{PRECISION_RANGE_PERCENT[1]:g}%, or leave it out to keep exact values.",
+            )
     for field, limit in (("halt_above", metric.halt_above), ("halt_below", metric.halt_below)):
         if limit is not None and not math.isfinite(limit):
             raise refuse(f"metrics.{name}.{field}", "use a finite number, in the metric's units.")

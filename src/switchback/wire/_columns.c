@@ -15,6 +15,7 @@
 
 #define WORD_BYTES 8
 #define STEP_BYTES 4
+#define TICK_US 1000
 
 static int64_t integer_at(const char *words, Py_ssize_t index) {
     int64_t integer;
@@ -195,6 +196,101 @@ static PyObject *planes(PyObject *Py_UNUSED(module), PyObject *args) {
     return result;
 }
 
+/* A column of `count` values in `width` planes, as integers that the caller frees. NULL on an error. */
+static uint64_t *read_planes(PyObject *data, Py_ssize_t offset, Py_ssize_t count, Py_ssize_t width) {
+    Py_ssize_t size_bytes = PyBytes_GET_SIZE(data);
+    if (offset < 0 || offset > size_bytes || count < 1 || width < 1 || width > WORD_BYTES ||
+        (size_bytes - offset) / count < width) {
+        PyErr_SetString(PyExc_ValueError, "the column is not inside its planes");
+        return NULL;
+    }
+    uint64_t *words = PyMem_Calloc((size_t)count, sizeof *words);
+    const uint8_t *from = (const uint8_t *)PyBytes_AS_STRING(data) + offset;
+    for (Py_ssize_t plane = 0; words && plane < width; plane++, from += count) {
+        for (Py_ssize_t row = 0; row < count; row++) {
+            words[row] |= (uint64_t)from[row] << 8 * plane;
+        }
+    }
+    return words ? words : (uint64_t *)PyErr_NoMemory();
+}
+
+/* Keeps only the bits in which the words differ, and frees them. */
+static PyObject *packed(uint64_t *words, Py_ssize_t count) {
+    uint64_t any = 0, least = UINT64_MAX, most = 0;
+    for (Py_ssize_t row = 0; row < count; row++) {
+        any |= words[row];
+        least = Py_MIN(least, words[row]);
+        most = Py_MAX(most, words[row]);
+    }
+    int shift = any ? __builtin_ctzll(any) : 0;
+    uint64_t range = (most - least) >> shift;
+    int code_bits = range < 2 ? (int)range : (71 - __builtin_clzll(range)) / 8 * 8;
+    char *to;
+    PyObject *codes = blank((count * code_bits + 7) / 8, &to);
+    for (Py_ssize_t row = 0; codes && code_bits == 1 && row < count; row += 8) {
+        unsigned eight = 0;
+        for (Py_ssize_t bit = Py_MIN(8, count - row); bit--;) {
+            eight = eight << 1 | (words[row + bit] != least);
+        }
+        to[row / 8] = (char)eight;
+    }
+    for (int plane = 0; codes && plane < code_bits / 8; plane++, to += count) {
+        for (Py_ssize_t row = 0; row < count; row++) {
+            to[row] = (char)((words[row] - least) >> (shift + 8 * plane));
+        }
+    }
+    PyMem_Free(words);
+    return codes ? Py_BuildValue("iiKN", code_bits, shift, least >> shift, codes) : NULL;
+}
+
+static PyObject *pack_times(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *data;
+    Py_ssize_t offset, count;
+    unsigned past_tick_us, tick_us;
+    if (!PyArg_ParseTuple(args, "SnnII", &data, &offset, &count, &past_tick_us, &tick_us)) {
+        return NULL;
+    }
+    uint64_t *words = read_planes(data, offset, count, STEP_BYTES);
+    uint64_t time_us = past_tick_us, ticks = 0;
+    for (Py_ssize_t row = 1; words && tick_us == TICK_US && row < count; row++) {
+        time_us += words[row];
+        words[row] = time_us / TICK_US - ticks;
+        ticks += words[row];
+    }
+    return words ? packed(words, count) : NULL;
+}
+
+/* Adding a random fraction of the last kept bit, and then cutting, rounds up with just the right chance. */
+static void round_at_random(uint64_t *words, Py_ssize_t count, bool wide, int kept_bits, uint64_t state) {
+    int mantissa_bits = wide ? 52 : 23, cut_bits = mantissa_bits - kept_bits;
+    /* Subnormal values have too few bits already, and the largest must not become invalid. */
+    uint64_t exponents = wide ? 0x7ff : 0xff, too_large = wide ? 1023 + 332 : 254;
+    for (Py_ssize_t row = 0; cut_bits > 0 && row < count; row++) {
+        uint64_t random = state += UINT64_C(0x9e3779b97f4a7c15); /* SplitMix64 */
+        random = (random ^ random >> 30) * UINT64_C(0xbf58476d1ce4e5b9);
+        random = (random ^ random >> 27) * UINT64_C(0x94d049bb133111eb);
+        uint64_t exponent = words[row] >> mantissa_bits & exponents;
+        if (exponent && exponent < too_large) {
+            words[row] = (words[row] + (random >> (64 - cut_bits))) >> cut_bits << cut_bits;
+        }
+    }
+}
+
+static PyObject *pack_values(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *data;
+    Py_ssize_t offset, count, width;
+    int kept_bits;
+    unsigned long long seed;
+    if (!PyArg_ParseTuple(args, "SnnniK", &data, &offset, &count, &width, &kept_bits, &seed)) {
+        return NULL;
+    }
+    uint64_t *words = read_planes(data, offset, count, width);
+    if (words && width > 1) {
+        round_at_random(words, count, width == WORD_BYTES, Py_MAX(kept_bits, 0), seed);
+    }
+    return words ? packed(words, count) : NULL;
+}
+
 PyMODINIT_FUNC PyInit__columns(void) {
     static PyMethodDef functions[] = {
         {"gather", gather, METH_VARARGS, NULL},
@@ -202,6 +298,8 @@ PyMODINIT_FUNC PyInit__columns(void) {
         {"values", values, METH_VARARGS, NULL},
         {"steps", steps, METH_VARARGS, NULL},
         {"planes", planes, METH_VARARGS, NULL},
+        {"pack_times", pack_times, METH_VARARGS, NULL},
+        {"pack_values", pack_values, METH_VARARGS, NULL},
         {0},
     };
     static PyModuleDef definition = {

@@ -20,3 +20,16 @@ def steps(times_us: ReadableBuffer, /) -> bytes:
 
 def planes(column: ReadableBuffer, width_bytes: int, /) -> bytes:
     """Every value's first byte, then every value's second byte, and so on."""
+
+_Packed = tuple[Literal[0, 1, 8, 16, 24, 32, 40, 48, 56, 64], int, int, bytes]
+
+def pack_times(planes: bytes, offset: int, count: int, past_tick_us: int, tick_us: int, /) -> _Packed:
+    """From a column of format 1 to the first three fields of a `Packing`, and the planes of the codes.
+
+    The tick is 1 or 1000, and the first row is `past_tick_us` after a multiple of it.
+    """
+
+def pack_values(
+    planes: bytes, offset: int, count: int, width_bytes: int, kept_bits: int, seed: int, /
+) -> _Packed:
+    """The same for a metric. Floats are first rounded at random, to `kept_bits` after the binary point."""

@@ -1,10 +1,13 @@
-"""A batch: about a second of one stream's measurements, in columns under the stamps that they share.
+"""A batch: some seconds of one stream's measurements, in columns under the stamps that they share.
 
 The payload is one zstd frame. For each group in turn it holds the time column, then the metric columns.
 A time is stored as the microseconds since the row before (0 for the first), in 32 bits. Every column is
 little-endian and split into byte planes: all the first bytes, then all the second bytes, and so on.
 That puts the predictable bytes together, where the compressor can remove them. The low planes of times and
 floats are noise, and get zstd blocks of their own, so that they do not spoil the statistics of the rest.
+
+That is format 1, in which a node spools a batch. `wire.packing` makes a smaller copy in format 2, where each
+column has only the bits in which its values differ.
 """
 
 import threading
@@ -14,6 +17,7 @@ from functools import lru_cache
 from itertools import groupby
 from operator import itemgetter
 from typing import Annotated, Literal, NamedTuple
+from zlib import crc32
 
 import msgspec
 import zstandard
@@ -32,6 +36,7 @@ from switchback.wire.limits import (
     Instant,
     Label,
 )
+from switchback.wire.rounding import EXACT_BITS
 from switchback.wire.stamp import Stamp
 from switchback.wire.vouch import CacheReport
 
@@ -40,12 +45,26 @@ ColumnType = Literal["B", "f", "d"]
 """Unsigned byte, float32 or float64. `array`, `struct` and numpy all read these letters alike."""
 WIDTH_BYTES: dict[str, int] = {"B": 1, "f": 4, "d": 8}
 _NOISY_PLANES = {"I": 1, "B": 0, "f": 3, "d": 6}
-_FEWEST_ROWS_FOR_BLOCKS = 100
+FEWEST_ROWS_FOR_BLOCKS = 100
 _MAX_BLOCKS = 12
 """Each gives up the GIL, and a busy thread may keep it for 5 ms."""
 
 
-class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Packing(NamedTuple):
+    """A value's bits, as an unsigned integer, are `(base + code) << shift`. The planes hold the codes."""
+
+    code_bits: Literal[0, 1, 8, 16, 24, 32, 40, 48, 56, 64]
+    """With 1, there is one plane of eight codes to a byte, the first in the lowest bit."""
+    shift: Annotated[int, Meta(ge=0, lt=64)] = 0
+    base: Annotated[int, Meta(ge=0)] = 0
+    kept_bits: int = EXACT_BITS
+    """The bits after the binary point to which the values were rounded."""
+
+    def size_bytes(self, count: int) -> int:
+        return (count * self.code_bits + 7) // 8
+
+
+class Group(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """Measurements with the same stamps and the same metrics, in order of time."""
 
     stamps: Annotated[tuple[Stamp, ...], Meta(max_length=MAX_EXPERIMENTS)]
@@ -54,10 +73,27 @@ class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
     count: Annotated[int, Meta(ge=1, le=MAX_PAYLOAD_BYTES)]
     first_us: Instant
     last_us: Instant
+    packing: tuple[Packing, ...] = ()
+    """In format 2: of the times, and then of each metric."""
+    tick_us: Literal[1, 1000] = 1
+    """The unit of the steps between times. They begin at the last multiple of it, up to `first_us`."""
+
+    @property
+    def columns(self) -> tuple[Packing, ...]:
+        """The times, and then each metric, in either format."""
+        return self.packing or _whole_columns(self.types)
 
     @property
     def size_bytes(self) -> int:
-        return self.count * _row_bytes(self.types)
+        count = self.count
+        if self.packing:
+            return sum([(count * column[0] + 7) // 8 for column in self.packing])
+        return count * _row_bytes(self.types)
+
+
+@lru_cache(256)
+def _whole_columns(types: tuple[ColumnType, ...]) -> tuple[Packing, ...]:
+    return tuple(Packing(8 * width) for width in (TIME_BYTES, *map(WIDTH_BYTES.get, types)))  # type: ignore[arg-type,operator]
 
 
 @lru_cache(256)
@@ -74,7 +110,7 @@ class Dropped(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
-    format: Literal[1]
+    format: Literal[1, 2]
     stream: str
     seq: Count
     watermark_us: Instant | None
@@ -85,6 +121,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_default
     cache: CacheReport | None = None
     follows: int | None = None
     """The CRC-32 of the batch before. Two senders whose batches once differ never cut the same again."""
+    copy_of: int | None = None
+    """In format 2, the CRC-32 of the batch that was cut. That stands as this one's checksum."""
 
     @property
     def count(self) -> int:
@@ -134,11 +172,17 @@ def pack_payload(columns: Iterable[tuple[str, int, bytes]]) -> bytes:
     """Each column is its type (`I` for times), its number of rows, and its planes."""
     pieces: list[tuple[bool, bytes]] = []  # Each comes after whether it is noise.
     for letter, count, planes in columns:
-        if count >= _FEWEST_ROWS_FOR_BLOCKS and (noisy_bytes := count * _NOISY_PLANES[letter]):
+        if count >= FEWEST_ROWS_FOR_BLOCKS and (noisy_bytes := count * _NOISY_PLANES[letter]):
             pieces += (True, planes[:noisy_bytes]), (False, planes[noisy_bytes:])
         else:
             pieces.append((False, planes))
-    blocks = [b"".join([data for _, data in alike]) for _, alike in groupby(pieces, itemgetter(0))]
+    return compress_blocks(
+        [b"".join([data for _, data in alike]) for _, alike in groupby(pieces, itemgetter(0))]
+    )
+
+
+def compress_blocks(blocks: Sequence[bytes]) -> bytes:
+    """One zstd frame, in which each block has its own statistics."""
     if not 1 < len(blocks) <= _MAX_BLOCKS:
         return _codecs.compressor.compress(b"".join(blocks))
     frame = _codecs.compressor.compressobj(sum(map(len, blocks)))
@@ -152,9 +196,14 @@ def decode_batch(data: bytes) -> Batch:
     return decode(_decoder, data, "batch")
 
 
+def checksum_of(batch: Batch, data: bytes) -> int:
+    """What the next batch follows. `data` is the batch, encoded."""
+    return crc32(data) if batch.copy_of is None else batch.copy_of
+
+
 def unpack_payload(batch: Batch) -> bytes:
     """Check the batch against its payload, and return the planes. What passes can always be tallied."""
-    size_bytes = columns = 0
+    size_bytes = packed_bytes = columns = 0
     for group in batch.groups:
         if not len(set(group.metrics)) == len(group.metrics) == len(group.types):
             raise FormatError("a group must name each metric once, with its type")
@@ -162,17 +211,22 @@ def unpack_payload(batch: Batch) -> bytes:
             raise FormatError("a group has two stamps for one experiment")
         if group.first_us > group.last_us:
             raise FormatError("a group ends before it begins")
+        if len(group.packing) != (len(group.metrics) + 1 if batch.format > 1 else 0):
+            raise FormatError("a group must have a packing for each column in format 2, and none before")
+        if group.tick_us > 1 and (batch.format == 1 or batch.watermark_us is None):
+            raise FormatError("only format 2, in fleet time, can have times in milliseconds")
         size_bytes += group.count * _row_bytes(group.types)
+        packed_bytes += group.size_bytes
         columns += len(group.metrics)
     if columns > MAX_COLUMNS:
         raise FormatError(f"a batch of {columns} columns is over the limit of {MAX_COLUMNS}")
     if size_bytes > MAX_PAYLOAD_BYTES:
         raise FormatError(f"a payload of {size_bytes} bytes is over the limit of {MAX_PAYLOAD_BYTES}")
-    if not size_bytes:
+    if not packed_bytes:
         return b""
     try:
-        if zstandard.frame_content_size(batch.payload) != size_bytes:
-            raise FormatError(f"the payload is not the {size_bytes} bytes that its groups describe")
+        if zstandard.frame_content_size(batch.payload) != packed_bytes:
+            raise FormatError(f"the payload is not the {packed_bytes} bytes that its groups describe")
         return _codecs.decompressor.decompress(batch.payload, allow_extra_data=False)
     except zstandard.ZstdError as error:
         raise FormatError(f"the payload does not decompress: {error}") from error

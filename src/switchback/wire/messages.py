@@ -19,6 +19,7 @@ import msgspec
 
 from switchback.timing import FIRST_INTERVAL_US
 from switchback.wire.limits import Count, Instant, Label, Name, StreamId
+from switchback.wire.rounding import Rounding
 from switchback.wire.vouch import CacheState
 
 PROTOCOL = 1
@@ -150,6 +151,8 @@ class Grant(Message, frozen=True, tag=19):
     experiments: tuple[ExperimentGrant, ...]
     cache: CacheState | None = None
     """What the ledger holds on the cache that has this stream's node name, if there is one."""
+    rounding: Rounding | None = None
+    """With this, batches on this connection may be sent in format 2."""
 
 
 class Closed(Message, frozen=True, tag=20):

@@ -9,7 +9,7 @@ from switchback.ledger.seal import Seal
 from switchback.schedule.plan import KEPT, SLICES
 from switchback.wire.stamp import Status
 from verification.simulation.evidence import Client, Evidence
-from verification.simulation.rawlog import Log, Row, Stored
+from verification.simulation.rawlog import Log, Row, Stored, identity
 from verification.simulation.story import seconds
 
 
@@ -34,9 +34,9 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
             noted[note.stream, note.experiment, note.block] += note.count
         if noted != Counter((row.stream, seal.plan.experiment, seal.plan.block) for row, seal in late):
             yield f"the late notes of {cluster} are not the measurements that came after their seals"
-        batches = {data for _, _, data in log.batches}
+        batches = {identity(data) for _, _, data in log.batches}
         for client in evidence.clients.values():
-            if client.cluster == cluster and not batches.issuperset(client.acknowledged):
+            if client.cluster == cluster and not batches.issuperset(map(identity, client.acknowledged)):
                 yield f"{client.name} counts a batch as acknowledged that is not logged"
             if client.cluster == cluster and not client.lineage:
                 yield from _answers(client, log, [pair for pair in late if pair[0].stream == client.stream])
@@ -87,7 +87,7 @@ def _answers(client: Client, log: Log, late: list[tuple[Row, Seal]]) -> Iterator
     }
     for seq, (answered_us, data) in client.answered.items():
         position, stored = logged.get(seq, (0, b""))
-        if stored != data:
+        if not stored or identity(stored) != identity(data):
             yield f"batch {seq} of {client.name} was answered at {seconds(answered_us)}, but is not logged"
         elif log.records[position].committed_us > answered_us:
             yield f"batch {seq} of {client.name} was answered at {seconds(answered_us)}, before its commit"

@@ -1,21 +1,27 @@
 """Promise 1: a stored measurement has the arm and version that its node applied, and is never relabeled."""
 
+from bisect import bisect_right
 from collections.abc import Iterator
 
+import msgspec
+
+from switchback.ledger.records import Open
+from switchback.schedule.versions import Version
+from switchback.wire.batch import Batch
 from switchback.wire.stamp import Status
 from verification.simulation.evidence import Evidence
-from verification.simulation.rawlog import Stored
+from verification.simulation.rawlog import Log, Stored, identity, rows_of
 
 
 def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
     for cluster, log in stored.logs.items():
+        yield from _values(evidence, stored, log)
+        yield from _floored_times(evidence, log)
         for row in log.rows:
             served = evidence.requests[row.n]
             who = f"measurement {row.n} of {served.client.name}"
-            if (cluster, row.value) != (served.client.cluster, served.value) or not served.client.owns(
-                row.stream
-            ):
-                yield f"{who} is stored with another cluster, stream or value"
+            if cluster != served.client.cluster or not served.client.owns(row.stream):
+                yield f"{who} is stored with another cluster or stream"
             if row.stamps != served.stamps:
                 yield f"{who} was recorded as {served.stamps}, and is stored as {row.stamps}"
             labels = [(stamp.experiment, stamp.version, stamp.block, stamp.arm) for stamp in row.stamps]
@@ -34,3 +40,50 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
                     and not settings.items() <= had.items()
                 ):
                     yield f"{who} says {stamp}, but its cache had {had}"
+
+
+def _values(evidence: Evidence, stored: Stored, log: Log) -> Iterator[str]:
+    """Within the precision of every experiment that has the measurement, even one unknown to its node."""
+
+    def precision(version: Version) -> float:
+        return (version.experiment.metrics["value"].precision_percent or 0) / 100
+
+    coarsest = max(
+        (precision(each) for history in stored.final.values() for each in history.versions), default=0
+    )
+    plans = [record.plan for record, _, _ in log.records if isinstance(record, Open)]
+    for row in log.rows:
+        if row.value != (value := evidence.requests[row.n].value):
+            holding = (plan for plan in plans if plan.start_us <= row.time_us < plan.end_us)
+            versions = (stored.final[plan.experiment].versions[plan.version - 1] for plan in holding)
+            if abs(row.value - value) > value * min(map(precision, versions), default=coarsest):
+                yield f"measurement {row.n} was recorded as {value}, and is stored as {row.value}"
+
+
+def _floored_times(evidence: Evidence, log: Log) -> Iterator[str]:
+    """A stored time is at most a millisecond before the one that was cut, with no edge between them."""
+    edges_us = sorted(
+        edge_us
+        for record, _, _ in log.records
+        if isinstance(record, Open) and (plan := record.plan)
+        for edge_us in (
+            plan.start_us,
+            plan.start_us + plan.washout_us,
+            plan.end_us - plan.guard_us,
+            plan.end_us,
+        )
+    )
+    cut = {identity(data): data for client in evidence.clients.values() for data in client.acknowledged}
+    watermarks_us: dict[tuple[str, int], int] = {}
+    for _, copy, _ in log.batches:
+        watermarks_us[copy.stream, copy.seq] = copy.watermark_us or 0
+        if copy.copy_of in cut:
+            exact = msgspec.msgpack.decode(cut[copy.copy_of], type=Batch)
+            watermark_us = watermarks_us.get((copy.stream, copy.seq - 1), 0)
+            for row, was in zip(*(rows_of(batch, 0, 0, 1 << 62) for batch in (copy, exact)), strict=True):
+                if (
+                    not 0 <= was.time_us - row.time_us < 1000
+                    or bisect_right(edges_us, row.time_us) != bisect_right(edges_us, was.time_us)
+                    or row.time_us < watermark_us <= was.time_us
+                ):
+                    yield f"measurement {row.n} was cut at {was.time_us}, and is stored at {row.time_us}"

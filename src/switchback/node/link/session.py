@@ -30,6 +30,8 @@ from switchback.node.stamper import FOREVER_US, to_next_edge_us
 from switchback.wire import messages as wire
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 from switchback.wire.limits import MAX_EXPERIMENTS
+from switchback.wire.packing import smaller_copy
+from switchback.wire.rounding import Rounding
 
 QUICK_PINGS = 4
 PING_INTERVAL_US = 6 * SECOND_US
@@ -230,6 +232,8 @@ class _Session:
         self._connection = connection
         self._outgoing: list[wire.Message] = []
         self._timer: asyncio.TimerHandle | None = None
+        self._rounding: Rounding | None = None
+        """From this connection's own grants, since another server may not read format 2."""
         self._gap = self._closing = self._last_look = self._spoken = False
         self._credit_bytes = FIRST_CREDIT_BYTES
         self._flying_bytes = self._slack_us = 0
@@ -356,6 +360,7 @@ class _Session:
             link.take_halts({experiment.name for experiment in grant.experiments if experiment.halted})
             return
         link.take_grant(grant)
+        self._rounding = grant.rounding
         wait_us = MAX_RENEW_INTERVAL_US
         for experiment in grant.experiments:
             left_us = experiment.expires_us - link.fix.at(now_us).high_us if link.fix else 0
@@ -440,6 +445,7 @@ class _Session:
                 return
             data = spool.backlog.read(entry) if entry else None
             if entry and data:
+                data = smaller_copy(data, self._rounding, entry.floor_us)
                 shift_us = spool.shift_us if entry.own_time else 0
                 self._ask(wire.Send(data, shift_us, self._gap, entry.follows, *terms), now_us)
                 self._flying.append((entry.seq, len(data)))

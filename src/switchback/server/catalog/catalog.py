@@ -21,7 +21,7 @@ from switchback.metadata.store import MAX_OPERATIONS, MetaStore, Outcome
 from switchback.schedule import changes, rules
 from switchback.schedule.changes import MAX_HISTORY_BYTES, Change
 from switchback.schedule.experiment import Experiment
-from switchback.schedule.grants import Schedule, frozen
+from switchback.schedule.grants import Schedule, frozen, rounding
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History, Trip, decode_history
 from switchback.server.catalog.change_list import RecentWrites
@@ -34,6 +34,7 @@ from switchback.server.catalog.credentials import (
 )
 from switchback.server.catalog.restore_state import RESTORE, UNFINISHED, Restoration, restoration_in
 from switchback.wire.messages import ExperimentGrant
+from switchback.wire.rounding import Rounding
 
 CATALOG = "catalog"
 EXPERIMENTS = "experiments/"
@@ -73,6 +74,7 @@ class Catalog:
         self._items: dict[str, Schedule | Credential | str] = {}
         self._by_cluster: dict[str, dict[str, Schedule]] = {}
         self._grants: dict[str, tuple[ExperimentGrant, ...]] = {}
+        self._roundings: dict[str, Rounding] = {}
         self._halting: frozenset[str] = frozenset()
         self._tickets = itertools.count(1)
         self._written_us: int | None = None
@@ -129,6 +131,13 @@ class Catalog:
                 for grant in sorted(grants, key=lambda grant: grant.name)
             )
         return self._grants[cluster]
+
+    def rounding(self, cluster: str) -> Rounding:
+        """What nodes may round. It changes only with the copy, so a grant and the check of a batch agree."""
+        if (known := self._roundings.get(cluster)) is None:
+            histories = (schedule.history for schedule in self._by_cluster.get(cluster, {}).values())
+            known = self._roundings[cluster] = rounding(histories, cluster, self._read_us or 0)
+        return known
 
     def treat_as_halted(self, names: Collection[str]) -> None:
         """In grants, whatever is stored. This replaces the last call's names."""
@@ -329,7 +338,7 @@ class Catalog:
         self._by_cluster = {cluster: held for cluster, held in self._by_cluster.items() if held}
         self._catalog_revision = outcome.revision_of(CATALOG)
         self._recent = RecentWrites.of(outcome.entries.get(CATALOG))
-        self._grants, self._written_us = {}, None
+        self._grants, self._roundings, self._written_us = {}, {}, None
 
         items = dict(sorted(self._items.items()))
         self.broken = {key: item for key, item in items.items() if isinstance(item, str)}

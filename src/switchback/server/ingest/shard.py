@@ -134,7 +134,8 @@ class Shard:
     def grant(self, sender: Sender) -> Grant | None:
         hello, grants, state = sender.hello, self._catalog.grants(self.cluster), self.ledger.state
         if sender.welcomed and not hello.courier and grants is not None and state.roster.active(hello.stream):
-            return Grant(hello.stream, self._catalog.revision, grants, state.caches.state_of(hello.node))
+            cache, rounding = state.caches.state_of(hello.node), self._catalog.rounding(self.cluster)
+            return Grant(hello.stream, self._catalog.revision, grants, cache, rounding)
         return None
 
     def view(self) -> ShardView:
@@ -174,7 +175,7 @@ class Shard:
         # The time before a new owner's first step was not its own, and the old owner may have counted it.
         ledger.advance(at_us, state.worked_us + (0 if self._resumed else worked_us - self._owner_worked_us))
         self._owner_worked_us = worked_us
-        step = StepBuilder(ledger, self._archiver)
+        step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
         if state.format == 1:
             step.apply(Upgrade())
         if state.heard_us > at_us + NEWBORN_WAIT_US:
@@ -207,7 +208,7 @@ class Shard:
         log, ledger, self._resumed = self.log, self.ledger, True
         needs_raw = log.head.tail is not None and not log.head.frozen
         state_before = ledger.checkpoint() if may_log and (needs_raw or log.wants_checkpoint) else None
-        step = StepBuilder(ledger, self._archiver)
+        step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
         self._senders.unpark()
         for sender in self._senders.turns():
             step.greet_again(sender)

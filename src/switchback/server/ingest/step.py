@@ -21,6 +21,8 @@ from switchback.server.ingest.senders import Sender
 from switchback.wire.batch import decode_batch, unpack_payload
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Ack, Close, Closed, Hello, LateAnswer, Refuse, Send
+from switchback.wire.packing import is_allowed
+from switchback.wire.rounding import Rounding
 
 _MESSAGE_COST_BYTES = 2048
 _COLUMN_COST_BYTES = 4096
@@ -49,13 +51,14 @@ class _PendingAnswer(msgspec.Struct, gc=False):
 
 
 class StepBuilder:
-    def __init__(self, ledger: Ledger, archiver: Archiver) -> None:
+    def __init__(self, ledger: Ledger, archiver: Archiver, rounding: Rounding) -> None:
         self.records: list[Record] = []
         self.reports: list[Report] = []
         self.delivered = self.late = 0
         """Measurements in new batches, and how many of those were late."""
         self._ledger = ledger
         self._archiver = archiver
+        self._rounding = rounding
         self._owed: dict[Sender, _PendingAnswer] = {}
 
     def apply(self, record: Record) -> None:
@@ -200,6 +203,9 @@ class StepBuilder:
             return len(send.batch)
         if refusal := _out_of_line(hello, send, seq, mark):
             owed.last = refusal
+            return len(send.batch)
+        if seq >= mark.next_seq and not is_allowed(batch, self._rounding):
+            owed.last = Refuse("unavailable", f"batch {seq} is rounded more than an experiment now allows")
             return len(send.batch)
         if not self._owe_answers(sender, owed, seq):
             return None
