@@ -45,7 +45,9 @@ def test_a_lock_that_outlives_its_agent_is_not_taken_for_a_new_agents(rig, cache
     target = ValkeyTarget(cache.url, None, DEFAULT_PARAMETERS, 3)
     with home.lock() as held:
         assert held
-        Watchdog(Orders(os.getppid(), str(home.path), target, 60), Duty(debt)).release()
+        watchdog = Watchdog()
+        watchdog.watch(Orders(os.getppid(), str(home.path), target, 60), Duty(debt))
+        watchdog.release()
         time.sleep(1)
         assert cache.policy() == LFU
     until(lambda: cache.policy() == LRU)

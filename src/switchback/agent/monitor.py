@@ -2,6 +2,7 @@
 
 import functools
 from collections import Counter
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -15,6 +16,7 @@ from switchback.clock import SECOND_US
 from switchback.service.exposition import EXPOSITION, Scrape
 from switchback.service.http import Health
 from switchback.service.openapi import Operation, described, document
+from switchback.wire.stamp import Arm
 
 _ABOUT = "OFREP to decide, and a batched call to record. The token is needed only if the agent was given one."
 
@@ -30,10 +32,10 @@ class AgentState(msgspec.Struct, kw_only=True):
 
 
 class Monitor:
-    def __init__(self, stream: AgentStream, observer: CacheObserver | None) -> None:
+    def __init__(self, stream: AgentStream, observers: Callable[[], Sequence[CacheObserver]]) -> None:
         self.statuses = Counter({200: 0, 202: 0, 503: 0})
         self._stream = stream
-        self._observer = observer
+        self._observers = observers
 
     def beside(self, others: list[web.RouteDef]) -> list[web.RouteDef]:
         """Those routes and its own, with a description of them all."""
@@ -72,12 +74,11 @@ class Monitor:
 
     def _state(self) -> AgentState:
         link, spool = self._stream.link, self._stream.spool
-        confirmed = self._observer.confirmed if self._observer else {}
         return AgentState(
             ready=self._stream.ready,
             connected=link.connected,
             problem="" if link.connected else link.dialer.problem,
-            cache_confirmed={name: span.arm.label for name, span in confirmed.items()},
+            cache_confirmed={name: arm.label for name, arm in self._confirmed().items()},
             acknowledged=spool.acknowledged,
             late=spool.late,
             waiting_batches=len(spool.backlog.entries),
@@ -104,15 +105,19 @@ class Monitor:
         labelled.include_process()
         return labelled
 
+    def _confirmed(self) -> dict[str, Arm]:
+        """By experiment, the arm that every cache reads back as."""
+        each = [{(name, span.arm) for name, span in one.confirmed.items()} for one in self._observers()]
+        return dict(sorted(set.intersection(*each))) if each else {}
+
     def _confirmations(self, now_us: int) -> dict[str, bool]:
         """By experiment, of those that drive the cache now."""
-        if (observer := self._observer) is None:
-            return {}
+        observers, confirmed = self._observers(), self._confirmed()
         return {
-            grant.name: grant.name in observer.confirmed
+            grant.name: grant.name in confirmed
             for grant in self._stream.knowledge.experiments
             for run in grant.runs
             if not grant.halted
-            and (grant.name, run.version) not in observer.unaffected
+            and any((grant.name, run.version) not in observer.unaffected for observer in observers)
             and 0 <= (now_us - grant.start_us) // grant.block_us - run.first_block < len(run.arms)
         }

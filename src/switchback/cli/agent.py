@@ -14,7 +14,9 @@ import click
 from switchback.agent import sidecar
 from switchback.agent.cache.notice import CacheName, send_notice
 from switchback.agent.cache.targets import CommandTarget, Target, ValkeyTarget
+from switchback.agent.cache.topology import Deployment
 from switchback.agent.cache.valkey import DEFAULT_PARAMETERS
+from switchback.agent.options import Options
 from switchback.cli.output import say
 from switchback.clock import SECOND_US
 from switchback.config import load_config
@@ -25,6 +27,7 @@ from switchback.wire.limits import check_cluster_name, check_label
 from switchback.wire.vouch import CacheState
 
 PASSWORD_VARIABLE = "SWITCHBACK_VALKEY_PASSWORD"
+SENTINEL_PASSWORD_VARIABLE = "SWITCHBACK_SENTINEL_PASSWORD"
 TOKEN_VARIABLE = "SWITCHBACK_AGENT_TOKEN"
 
 
@@ -32,6 +35,9 @@ TOKEN_VARIABLE = "SWITCHBACK_AGENT_TOKEN"
 @click.option("--cluster", required=True, help="The cluster that the cache or the app belongs to.")
 @click.option("--name", help="Names the cache, and must stay the same across restarts. [default: HOST:PORT]")
 @click.option("--valkey", "--redis", "url", metavar="URL", help="The server, as valkey://HOST:PORT.")
+@click.option("--valkey-cluster", "seed", metavar="URL", help="Any server of a cluster. All are then driven.")
+@click.option("--sentinel", metavar="URL", help="A Sentinel. Its primary and replicas are then driven.")
+@click.option("--primary", metavar="NAME", help="The primary's name, if the Sentinel watches several.")
 @click.option("--apply", metavar="COMMAND", help="Applies the settings that it gets as JSON on its input.")
 @click.option("--read", metavar="COMMAND", help="Prints the present settings as JSON.")
 @click.option(
@@ -56,6 +62,9 @@ def agent(
     cluster: str,
     name: str | None,
     url: str | None,
+    seed: str | None,
+    sentinel: str | None,
+    primary: str | None,
     apply: str | None,
     read: str | None,
     settings: tuple[str, ...],
@@ -72,7 +81,17 @@ def agent(
     for option, text in (("--name", name), ("--hits", hits)):
         if text is not None:
             check_label(option, text)
-    target = _target(url, apply, read, settings, _duration_us("--timeout", timeout, 100_000) / SECOND_US)
+    if sum(map(bool, (url, seed, sentinel))) > 1:
+        raise InputError("Give only one of --valkey, --valkey-cluster and --sentinel.")
+    if primary and not sentinel:
+        raise InputError("--primary is a name among Sentinels, so it needs --sentinel.")
+    url = url or seed or sentinel
+    timeout_s = _duration_us("--timeout", timeout, 100_000) / SECOND_US
+    target: Target | Deployment | None = _target(url, apply, read, settings, timeout_s)
+    if isinstance(target, ValkeyTarget) and (seed or sentinel):
+        if target.url.startswith("unix:"):
+            raise InputError("The other servers are reached as the first is, so give its HOST:PORT.")
+        target = Deployment(target, bool(sentinel), primary, os.environ.get(SENTINEL_PASSWORD_VARIABLE))
     if hits and not url:
         raise InputError("--hits reads Valkey's INFO, so it needs --valkey.")
     if not (target or listen or (retire and name)):
@@ -92,9 +111,7 @@ def agent(
     start_logging("agent")
     add_fields(cluster=cluster, agent=name)
     token = os.environ.get(TOKEN_VARIABLE) or None
-    sidecar.run(
-        sidecar.Options(config, cluster, name, state_dir, target, poll_us, hits, address, monitored, token)
-    )
+    sidecar.run(Options(config, cluster, name, state_dir, target, poll_us, hits, address, monitored, token))
 
 
 def _target(
@@ -150,8 +167,10 @@ def _address(option: str, listen: str) -> tuple[str, int]:
     return host, number
 
 
-def _default_name(target: Target | None, address: tuple[str, int] | None) -> str:
+def _default_name(target: Target | Deployment | None, address: tuple[str, int] | None) -> str:
     """A cache on another machine keeps its name wherever its agent runs."""
+    if isinstance(target, Deployment):
+        return f"servers of {target.seed.open().place}"[-128:]
     if isinstance(target, ValkeyTarget):
         place = target.open().place
         host, _, port = place.rpartition(":")

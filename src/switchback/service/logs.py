@@ -6,12 +6,14 @@ A call adds fields with `extra`. The line is ASCII, so no text of a user's can e
 import json
 import logging
 import sys
+from contextvars import ContextVar
 from datetime import UTC, datetime
 from types import TracebackType
 
 _LEVELS = {"WARNING": "warn", "CRITICAL": "fatal"}
 _NOT_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 _fields: dict[str, object] = {}
+_task_fields: ContextVar[tuple[tuple[str, object], ...]] = ContextVar("log_fields", default=())
 
 
 class _JsonLines(logging.Formatter):
@@ -22,6 +24,7 @@ class _JsonLines(logging.Formatter):
             "level": _LEVELS.get(record.levelname, record.levelname.lower()),
             "msg": record.getMessage(),
             **_fields,
+            **dict(_task_fields.get()),
             "pid": record.process,
             "logger": record.name,
             **{name: value for name, value in vars(record).items() if name not in _NOT_FIELDS},
@@ -46,6 +49,11 @@ def start_logging(component: str) -> None:
 def add_fields(**fields: object) -> None:
     """To every later line of this process."""
     _fields.update(fields)
+
+
+def add_task_fields(**fields: object) -> None:
+    """To every later line of this task, and of those that it starts."""
+    _task_fields.set((*_task_fields.get(), *fields.items()))
 
 
 def message_of(line: str) -> str:

@@ -16,7 +16,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from switchback.agent.cache.actuator import Actuator, Lookups, Reading, driven
-from switchback.node.stamper import Decision, Settings
+from switchback.node.stamper import Decision, Knowledge, Settings
 from switchback.wire.batch import Dropped, Rows
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -46,6 +46,16 @@ class Observations(NamedTuple):
 def asked(actuator: Actuator, decision: Decision) -> Settings:
     """A setting that only control names keeps that value in treatment."""
     return driven(actuator, {**decision.control.settings, **decision.choice.settings})
+
+
+def unaffected_by(actuator: Actuator, knowledge: Knowledge) -> tuple[tuple[str, int], ...]:
+    """The experiments and versions that set nothing which it drives."""
+    return tuple(
+        (grant.name, run.version)
+        for grant in knowledge.experiments
+        for run in grant.runs
+        if not any(driven(actuator, settings) for settings in run.settings)
+    )[:MAX_GROUPS]
 
 
 def _counts_on(before: Reading, after: Reading) -> bool:
@@ -97,10 +107,12 @@ class CacheObserver:
         self.unreadable, self.down = True, down
         self._tried_us, self.settled_us = latest_us, earliest_us - 1
 
-    def retire_if_down(self) -> None:
-        """The agent is stopping."""
-        if self.down:
-            self._retired_us = self.settled_us
+    def retire(self) -> None:
+        self._retired_us = self.settled_us
+
+    def note_absence(self, from_us: int, until_us: int) -> None:
+        """The cache was no part of its deployment then."""
+        self._idle_until_us[from_us] = until_us
 
     def see(self, look: Look) -> None:
         last, reading = self._last, look.reading

@@ -17,13 +17,13 @@ import msgspec
 
 from switchback.agent.cache.actuator import Actuator, ActuatorError, CacheDownError, Reading, driven
 from switchback.agent.cache.debt import Debt
-from switchback.agent.cache.observer import CacheObserver, Look, asked
-from switchback.agent.cache.watchdog import Duty, Watchdog
+from switchback.agent.cache.membership import Membership
+from switchback.agent.cache.observer import CacheObserver, Look, asked, unaffected_by
+from switchback.agent.cache.watchdog import Duty, Watch
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Clock
 from switchback.node.stamper import Decision, Settings, due
-from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Arm, Status
 from switchback.wire.vouch import MAX_DEBT_BYTES, MAX_DETAIL_CHARACTERS, CacheState, Trouble
@@ -48,7 +48,8 @@ class Reconciler:
         observer: CacheObserver,
         stream: AgentStream,
         state_dir: StateDir,
-        watchdog: Watchdog,
+        watch: Watch,
+        membership: Membership,
         poll_us: int,
         clock: Clock,
     ) -> None:
@@ -56,10 +57,11 @@ class Reconciler:
         self._observer = observer
         self._stream = stream
         self._state_dir = state_dir
-        self._watchdog = watchdog
+        self._watch = watch
+        self._membership = membership
         self._poll_us = poll_us
         self._clock = clock
-        self._debt = watchdog.duty.debt
+        self._debt = watch.duty.debt
         self._written = self._recorded = Debt()
         """What the disk has, and what the ledger is sure to have."""
         self._inherited = self._stopping = False
@@ -70,6 +72,10 @@ class Reconciler:
         self._failures: dict[str, str] = {}
         self._troubles: dict[str, Trouble | None] = {}
         """What this step has to say. A text is logged unless the last step had it too."""
+
+    @property
+    def observers(self) -> list[CacheObserver]:
+        return [self._observer]
 
     def stop(self) -> None:
         self._stopping = True
@@ -88,7 +94,10 @@ class Reconciler:
             await self._step()
             if not self._debt or self._observer.unreadable:
                 break
-        self._observer.retire_if_down()
+        if self._membership.left and self._observer.state:  # It serves nobody, whatever it is on.
+            self._observer.state = msgspec.structs.replace(self._observer.state, trouble="down", detail="")
+        if self._observer.down or self._membership.left:
+            self._observer.retire()
         self._beat()
 
     async def _step(self) -> int:
@@ -108,7 +117,7 @@ class Reconciler:
         self._note_unaffected()
         if self._stream.halted_here:
             self._troubles["A halt file on its agent's machine keeps the cache on control."] = "unconfirmed"
-        fix, wanted = knowledge.fix, {} if self._stopping else decisions
+        fix, wanted = knowledge.fix, {} if self._stopping or self._membership.left else decisions
         bounds_us = fix and (fix.at(began_us).low_us, fix.at(ended_us).high_us)
         if isinstance(reading, ActuatorError):
             if bounds_us:
@@ -126,13 +135,14 @@ class Reconciler:
         return min(until_us, ended_us + self._poll_us)
 
     def _beat(self) -> None:
-        self._watchdog.beat(Duty(self._debt, reached=self._inherited and self._last is not None))
+        self._watch.beat(Duty(self._debt, reached=self._inherited and self._last is not None))
 
     def _inherit(self) -> None:
         """The ledger knows what the last agent owed, even if its folder was lost with it."""
         if self._inherited or not self._stream.ready:
             return
         self._inherited = True
+        self._membership.observer = self._observer
         if (state := self._stream.first_state) and state.debt:
             self._debt = self._debt.merged(msgspec.json.decode(state.debt, type=Debt))
 
@@ -148,13 +158,7 @@ class Reconciler:
                 self._stream.cut_wanted.set()
 
     def _note_unaffected(self) -> None:
-        unaffected = [
-            (grant.name, run.version)
-            for grant in self._stream.knowledge.experiments
-            for run in grant.runs
-            if not any(driven(self._actuator, settings) for settings in run.settings)
-        ]
-        self._observer.unaffected = tuple(unaffected[:MAX_GROUPS])
+        self._observer.unaffected = unaffected = unaffected_by(self._actuator, self._stream.knowledge)
         known = ", ".join(self._actuator.settings)
         for name, _ in unaffected:
             text = f"{name} sets nothing that this agent drives ({known}). If it should, add --setting."

@@ -9,6 +9,7 @@ import re
 from collections.abc import Collection
 from itertools import chain
 from typing import Any
+from urllib.parse import urlsplit
 
 import redis
 from redis.backoff import NoBackoff
@@ -31,31 +32,44 @@ _NEEDS = (
 _UNITS = {"b": 1, "k": 10**3, "m": 10**6, "g": 10**9, "kb": 1 << 10, "mb": 1 << 20, "gb": 1 << 30}
 
 
+def client_of(url: str, password: str | None, timeout_s: float) -> redis.Redis:
+    """It connects at its first call."""
+    try:
+        client = redis.Redis.from_url(
+            re.sub(r"\Avalkey", "redis", url),
+            password=password,
+            socket_timeout=timeout_s,
+            socket_connect_timeout=timeout_s,
+            retry=Retry(NoBackoff(), 0),
+            decode_responses=True,
+            protocol=2,
+        )
+        pool = client.connection_pool
+        pool.connection_kwargs["db"] = 0  # Settings are of the whole server, so no SELECT is needed.
+        pool.connection_class(**pool.connection_kwargs)  # Checks the URL's options, without connecting.
+    except (ValueError, TypeError, redis.RedisError) as error:
+        raise InputError(
+            "The cache's address is not a URL that can be used. Write valkey://HOST:PORT, "
+            "valkeys://HOST:PORT for TLS, or unix:///PATH. redis:// and rediss:// work too. "
+            "Options after `?` are those of redis-py, such as ssl_ca_certs=FILE."
+        ) from error
+    return client
+
+
+def url_at(url: str, address: str) -> str:
+    """The same scheme, user and options, at another `host:port`."""
+    parts = urlsplit(url)
+    user, at, _ = parts.netloc.rpartition("@")
+    return parts._replace(netloc=user + at + address).geturl()
+
+
 class Valkey:
     def __init__(self, url: str, password: str | None, parameters: dict[str, str], timeout_s: float) -> None:
         """`parameters` maps each setting's name to the server's parameter."""
         self._parameters = parameters
         self._gets, self._resets = -1, 0
         self._last_reset: object = None
-        try:
-            self._client = redis.Redis.from_url(
-                re.sub(r"\Avalkey", "redis", url),
-                password=password,
-                socket_timeout=timeout_s,
-                socket_connect_timeout=timeout_s,
-                retry=Retry(NoBackoff(), 0),
-                decode_responses=True,
-                protocol=2,
-            )
-            pool = self._client.connection_pool
-            pool.connection_kwargs["db"] = 0  # Settings are of the whole server, so no SELECT is needed.
-            pool.connection_class(**pool.connection_kwargs)  # Checks the URL's options, without connecting.
-        except (ValueError, TypeError, redis.RedisError) as error:
-            raise InputError(
-                "The cache's address is not a URL that can be used. Write valkey://HOST:PORT, "
-                "valkeys://HOST:PORT for TLS, or unix:///PATH. redis:// and rediss:// work too. "
-                "Options after `?` are those of redis-py, such as ssl_ca_certs=FILE."
-            ) from error
+        self._client = client_of(url, password, timeout_s)
 
     @property
     def settings(self) -> Collection[str]:

@@ -15,7 +15,8 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -50,32 +51,63 @@ class Duty(msgspec.Struct, frozen=True):
     """The agent has reached both the cache and a server, so the cache's address is no mistake."""
 
 
-class Watchdog:
-    """The agent's end."""
+class _Beat(msgspec.Struct, array_like=True):
+    state_dir: str
+    duty: Duty | None
+    """None once the cache is no longer the agent's."""
+    orders: Orders | None = None
 
-    def __init__(self, orders: Orders, duty: Duty, inherited: tuple[int, ...] = ()) -> None:
-        """The watchdog holds the `inherited` descriptors open."""
-        self.duty = duty
-        self._orders = orders
-        self._inherited = inherited
-        self._process = self._start()
+
+class Watch:
+    """The watchdog's duty for one cache."""
+
+    def __init__(self, watchdog: "Watchdog", orders: Orders, duty: Duty) -> None:
+        self.orders, self.duty = orders, duty
+        self._watchdog = watchdog
 
     def beat(self, duty: Duty) -> None:
         """Returns only once a watchdog has the duty."""
         self.duty = duty
-        assert self._process.stdin
-        line = msgspec.json.encode(duty) + b"\n"
-        with contextlib.suppress(BrokenPipeError, BlockingIOError):
-            if os.write(self._process.stdin.fileno(), line) == len(line):
-                return
-        log.warning("The watchdog died or hung, and is being started again.")
-        self._process.kill()
-        self._process.wait()
-        self.release()
+        self._watchdog.send(_Beat(self.orders.state_dir, duty))
+
+
+class Watchdog:
+    """The agent's end. The process starts with the first cache, and serves them all."""
+
+    def __init__(self, inherited: tuple[int, ...] = ()) -> None:
+        """The watchdog holds the `inherited` descriptors open."""
+        self._inherited = inherited
+        self._watches: dict[str, Watch] = {}
+        self._process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def has_debt(self) -> bool:
+        return any(watch.duty.debt for watch in self._watches.values())
+
+    def watch(self, orders: Orders, duty: Duty) -> Watch:
+        watch = self._watches[orders.state_dir] = Watch(self, orders, duty)
+        self.send(_Beat(orders.state_dir, duty, orders))
+        return watch
+
+    def forget(self, watch: Watch) -> None:
+        del self._watches[watch.orders.state_dir]
+        self.send(_Beat(watch.orders.state_dir, None))
+
+    def send(self, beat: _Beat) -> None:
+        if process := self._process:
+            assert process.stdin
+            line = msgspec.json.encode([beat]) + b"\n"
+            with contextlib.suppress(BrokenPipeError, BlockingIOError):
+                if os.write(process.stdin.fileno(), line) == len(line):
+                    return
+            log.warning("The watchdog died or hung, and is being started again.")
+            process.kill()
+            process.wait()
+            self.release()
         self._process = self._start()
 
     def release(self, patience_s: float = 0) -> None:
-        assert self._process.stdin
+        assert self._process and self._process.stdin
         self._process.stdin.close()
         with contextlib.suppress(subprocess.TimeoutExpired):
             self._process.wait(patience_s)
@@ -87,7 +119,8 @@ class Watchdog:
             command, stdin=pipe, stdout=pipe, bufsize=0, start_new_session=True, pass_fds=self._inherited
         )
         assert process.stdin and process.stdout
-        process.stdin.write(msgspec.json.encode((self._orders, self.duty)) + b"\n")
+        beats = [_Beat(path, watch.duty, watch.orders) for path, watch in self._watches.items()]
+        process.stdin.write(msgspec.json.encode(beats) + b"\n")
         with process.stdout:
             if not process.stdout.read(1):
                 raise UnavailableError("The watchdog did not start, so the agent must not touch the cache.")
@@ -189,31 +222,62 @@ class _Restorer:
             log.warning("The watchdog could not report on the cache. %s", error)
 
 
-def _wait_for_the_end(orders: Orders, duty: Duty) -> Duty:
-    unfinished = b""
-    while select.select([0], [], [], orders.silence_s)[0]:
-        if not (data := os.read(0, 1 << 16)):
-            return duty
-        *lines, unfinished = (unfinished + data).split(b"\n")
-        duty = msgspec.json.decode(lines[-1], type=Duty) if lines else duty
-    if os.getppid() == orders.agent_pid:
-        log.error("The agent has hung for %g s, so the watchdog is killing it.", orders.silence_s)
-        os.kill(orders.agent_pid, signal.SIGSTOP)
-        _Restorer(orders, duty).step()  # First, since a container may end with its agent.
-        os.kill(orders.agent_pid, signal.SIGKILL)
-    return duty
+class _Duties:
+    """The watchdog's end of the pipe."""
+
+    def __init__(self) -> None:
+        self.by_cache: dict[str, tuple[Orders, Duty]] = {}
+        self._due_s: dict[str, float] = {}
+
+    def take(self, line: bytes) -> None:
+        for beat in msgspec.json.decode(line, type=list[_Beat]):
+            if beat.duty:
+                orders = beat.orders or self.by_cache[beat.state_dir][0]
+                self.by_cache[beat.state_dir] = orders, beat.duty
+                self._due_s[beat.state_dir] = time.monotonic() + orders.silence_s
+            else:
+                del self.by_cache[beat.state_dir], self._due_s[beat.state_dir]
+
+    def wait_for_the_end(self) -> Orders | None:
+        """The orders for a cache whose driver has fallen silent, or None if the agent is dead."""
+        unfinished = b""
+        while True:
+            first = min(self._due_s, key=self._due_s.__getitem__, default=None)
+            wait_s = None if first is None else max(0, self._due_s[first] - time.monotonic())
+            if not select.select([0], [], [], wait_s)[0]:
+                assert first
+                return self.by_cache[first][0]
+            if not (data := os.read(0, 1 << 16)):
+                return None
+            *lines, unfinished = (unfinished + data).split(b"\n")
+            for line in lines:
+                self.take(line)
+
+    def for_each(self, work: Callable[[_Restorer], object]) -> None:
+        """All at once, so that a cache that hangs holds up no other."""
+        with ThreadPoolExecutor(len(self.by_cache) or 1) as pool:
+            list(pool.map(work, [_Restorer(*each) for each in self.by_cache.values()]))
+
+
+def _finish(restorer: _Restorer) -> None:
+    linger_until_s = time.monotonic() + LINGER_S
+    if restorer.restore():
+        restorer.linger(linger_until_s)
 
 
 def main() -> None:
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(number, lambda *_: None)
     start_logging("watchdog")
-    orders, duty = msgspec.json.decode(sys.stdin.buffer.readline(), type=tuple[Orders, Duty])
+    duties = _Duties()
+    duties.take(sys.stdin.buffer.readline())
     os.write(1, b".")
-    restorer = _Restorer(orders, _wait_for_the_end(orders, duty))
-    linger_until_s = time.monotonic() + LINGER_S
-    if restorer.restore():
-        restorer.linger(linger_until_s)
+    if (silent := duties.wait_for_the_end()) and os.getppid() == silent.agent_pid:
+        log.error("The agent has hung for %g s, so the watchdog is killing it.", silent.silence_s)
+        os.kill(silent.agent_pid, signal.SIGSTOP)
+        duties.for_each(_Restorer.step)  # First, since a container may end with its agent.
+        os.kill(silent.agent_pid, signal.SIGKILL)
+    duties.for_each(_finish)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,152 @@
+"""Following a Valkey cluster, or a primary and its replicas, and keeping a driver on each of its servers.
+
+Each server is a cache of its own in the ledger. The deployment is one more, which serves nothing itself, and
+says so only for spans in which every server was known and had a driver. So while a server could be serving
+unseen, the cluster's measurements are excluded, and no block seals ahead of a server that has just joined.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Coroutine
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from switchback.agent.cache.actuator import Reading
+from switchback.agent.cache.membership import Membership
+from switchback.agent.cache.observer import CacheObserver, Look, unaffected_by
+from switchback.agent.cache.targets import ValkeyTarget
+from switchback.agent.cache.topology import Contact, Deployment, Topology
+from switchback.agent.state_dir import StateDir
+from switchback.agent.stream import AgentStream
+from switchback.clock import SECOND_US
+from switchback.durable import write_secret
+from switchback.errors import UnavailableError
+from switchback.hedge import first_answer
+from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheState
+
+LOOK_EVERY_S = 0.5
+_NEXT_CONTACT_S = 0.25
+_SERVES_NOTHING = Reading({}, replica=True)
+
+Drive = Callable[[str, ValkeyTarget, Membership], Coroutine[None, None, None]]
+
+log = logging.getLogger("switchback")
+
+
+def _read(file: Path) -> Topology:
+    try:
+        return msgspec.json.decode(file.read_bytes(), type=Topology)
+    except FileNotFoundError:
+        return Topology(frozenset(), (), frozenset())
+
+
+class _Driver(NamedTuple):
+    membership: Membership
+    task: "asyncio.Task[None]"
+
+
+class Follower:
+    def __init__(
+        self, deployment: Deployment, stream: AgentStream, state_dir: StateDir, drive: Drive
+    ) -> None:
+        self._deployment = deployment
+        self._stream = stream
+        self._drive = drive
+        self._actuator = deployment.seed.open()
+        self.observer = CacheObserver(
+            self._actuator, int((LOOK_EVERY_S + deployment.seed.timeout_s) * SECOND_US), None
+        )
+        self._file = state_dir.path / "topology-1.json"
+        """So that the next agent needs no seed, and retires the servers that leave in between."""
+        self._topology = self._written = _read(self._file)
+        self._contacts = {each: Contact(deployment, each) for each in (None, *self._topology.contacts)}
+        """The one that last answered comes first."""
+        self._drivers: dict[str, _Driver] = {}
+        self._known_since_us: int | None = None
+        self._known_until_us = 0
+        """An unbroken run of answers, since the last that lost a member."""
+        self._problem = ""
+        self._stopping = asyncio.Event()
+
+    @property
+    def observers(self) -> list[CacheObserver]:
+        return [each.observer for each, _ in self._drivers.values() if each.observer and not each.left]
+
+    def stop(self) -> None:
+        self._stopping.set()
+
+    async def run(self) -> None:
+        """Return once stopped, and every driver has ended."""
+        async with asyncio.TaskGroup() as tasks:
+            while not self._stopping.is_set():
+                await self._step(tasks)
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._stopping.wait(), LOOK_EVERY_S)
+            for driver in self._drivers.values():
+                driver.membership.stop.set()
+
+    async def _step(self, tasks: asyncio.TaskGroup) -> None:
+        self._drivers = {address: each for address, each in self._drivers.items() if not each.task.done()}
+        began, problem, earlier = self._stream.now(), "", self._topology.members
+        try:
+            await self._look()
+        except UnavailableError as error:
+            problem = f"Cannot learn which servers it has, so its cluster is excluded: {error}"
+            self._known_since_us = None
+        else:
+            self._follow(tasks, earlier)
+        if problem != self._problem:
+            log.warning("%s", problem or "The deployment's servers are known again.")
+        self._problem = problem
+        await self._remember()
+        if not (began and (ended := self._stream.now())):
+            return
+        observer = self.observer
+        observer.unaffected = unaffected_by(self._actuator, self._stream.knowledge)
+        observer.state = CacheState(
+            ended.low_us, "unconfirmed" if problem else None, problem[:MAX_DETAIL_CHARACTERS]
+        )
+        if problem:
+            observer.miss(began.low_us, ended.high_us, down=False)
+        elif len(self.observers) == len(self._topology.members):
+            self._known_since_us, self._known_until_us = self._known_since_us or ended.high_us, began.low_us
+            observer.see(Look(_SERVES_NOTHING, began.low_us, ended.high_us, {}))
+
+    async def _look(self) -> None:
+        addresses = list(self._contacts)
+        asks = [partial(asyncio.to_thread, self._ask, each, self._contacts[each]) for each in addresses]
+        winner, topology = await first_answer(asks, _NEXT_CONTACT_S, self._deployment.seed.timeout_s)
+        self._topology = topology
+        self._contacts = {
+            address: self._contacts.get(address) or Contact(self._deployment, address)
+            for address in (addresses[winner], None, *topology.contacts)
+        }
+
+    def _ask(self, address: str | None, contact: Contact) -> Topology:
+        topology = contact.ask()
+        if address and not topology.ids & self._topology.ids:
+            raise UnavailableError(f"{address} is now part of another deployment")
+        return topology
+
+    def _follow(self, tasks: asyncio.TaskGroup, earlier: frozenset[str]) -> None:
+        members, since_us = self._topology.members, self._known_since_us
+        for address in sorted((members | earlier) - self._drivers.keys()):
+            membership = Membership((since_us, self._known_until_us) if since_us else None)
+            driving = self._drive(address, self._deployment.member(address), membership)
+            self._drivers[address] = _Driver(membership, tasks.create_task(driving))
+        for address, (membership, _) in self._drivers.items():
+            if address not in members and not membership.left:
+                log.info("%s has left the deployment, and is retired.", address)
+                membership.left, self._known_since_us = True, None
+            if membership.left and membership.observer:
+                membership.stop.set()
+
+    async def _remember(self) -> None:
+        if self._topology != self._written and self._drivers.keys() == self._topology.members:
+            with contextlib.suppress(OSError):  # On a full disk, the seed must do.
+                await asyncio.to_thread(write_secret, self._file, msgspec.json.encode(self._topology))
+                self._written = self._topology

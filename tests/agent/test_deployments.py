@@ -1,0 +1,205 @@
+"""One agent follows a real Valkey cluster, or real Sentinels, through failover and resharding."""
+
+import signal
+import subprocess
+import threading
+import time
+
+import psutil
+import pytest
+
+import switchback
+from switchback.agent.cache.topology import parse_cluster_nodes
+from tests.agent.rig import LFU, LRU, Agent, Cache, free_port, program
+from tests.waiting import until
+
+
+def cluster_server(rig):
+    bus = free_port()
+    return Cache(
+        rig,
+        "cluster-enabled yes",
+        f"cluster-port {bus}",
+        f"cluster-config-file nodes-{bus}.conf",
+        "cluster-node-timeout 2000",
+        "repl-diskless-sync-delay 0",
+    )
+
+
+def ask(cache, *command):
+    return cache.client.execute_command("CLUSTER", *command)
+
+
+def join(cache, others):
+    for other in others:
+        ask(cache, "MEET", "127.0.0.1", other.port, other.client.config_get("cluster-port")["cluster-port"])
+    until(lambda: all(ask(cache, "MYID") in ask(other, "NODES") for other in others))
+    until(lambda: all(ask(other, "MYID") in ask(cache, "NODES") for other in others))
+
+
+def name(cache):
+    return f"127.0.0.1:{cache.port}"
+
+
+@pytest.fixture
+def servers(rig):
+    """Three primaries, and a replica of the first."""
+    made = [cluster_server(rig) for _ in range(4)]
+    for index, cache in enumerate(made[:3]):
+        ask(cache, "SET-CONFIG-EPOCH", index + 1)
+        ask(cache, "ADDSLOTSRANGE", index * 16384 // 3, (index + 1) * 16384 // 3 - 1)
+    for index in range(1, 4):
+        join(made[index], made[:index])
+    ask(made[3], "REPLICATE", ask(made[0], "MYID"))
+    until(lambda: made[3].client.info("replication")["master_link_status"] == "up")
+    until(lambda: all("cluster_state:ok" in ask(cache, "INFO") for cache in made))
+    return made
+
+
+@pytest.fixture
+def app(rig):
+    """Its own account of the caches: each request says what the `watched` ones were on as it ended."""
+    rig.create(block="3s", clusters=("a",))
+    done, watched = threading.Event(), []
+
+    def serve():
+        with switchback.connect("a") as node:
+            while not done.wait(0.01):
+                request = node.begin()
+                policies = {cache.policy() for cache in list(watched)} - {None}
+                request.record(x=policies <= {LFU if request.arm("e") == "treatment" else LRU})
+
+    (thread := threading.Thread(target=serve)).start()
+    yield watched
+    done.set()
+    thread.join()
+
+
+def next_block(rig):
+    return rig.sealed_past("e", "a", time.time() + 3)[-1]
+
+
+def both_arms_count(rig):
+    since_us = time.time() * 1e6
+
+    def arms():
+        blocks = rig.json("blocks", "e")
+        return {each["arm"] for each in blocks if each["start_us"] > since_us and each["counts"]["included"]}
+
+    until(lambda: len(arms()) == 2)
+
+
+def assert_every_included_request_saw_its_arm(rig):
+    for block in rig.json("blocks", "e"):
+        if block["counts"]["included"]:
+            detail = rig.json("blocks", "e", "--cluster", "a", "--block", block["block"])
+            assert detail["detail"]["metrics"]["x"]["sum"] == block["counts"]["included"], detail
+    assert rig.json("audit", "e")["ok"]
+
+
+def test_a_cluster_is_followed_through_a_failover_and_resharding(rig, servers, app):
+    app += servers
+    agent = Agent(rig, "--cluster", "a", "--valkey-cluster", servers[0].url)
+    both_arms_count(rig)
+    assert len(psutil.Process(agent.process.pid).children()) == 1
+
+    app.remove(servers[0])
+    next_block(rig)
+    servers[0].process.send_signal(signal.SIGSTOP)  # The seed, and as silent as a machine that has gone.
+    until(lambda: f"{name(servers[0])} has left" in agent.said())
+    both_arms_count(rig)
+    assert rig.troubles() == {}
+
+    new = cluster_server(rig)
+    join(new, servers[1:])
+    for cache in new, *servers[1:]:
+        ask(cache, "SETSLOT", 16383, "NODE", ask(new, "MYID"))
+    until(lambda: f"Agent {name(new)} " in agent.said())
+    app.append(new)
+    both_arms_count(rig)
+
+    servers[0].process.send_signal(signal.SIGCONT)
+    until(lambda: agent.said().count(f"Agent {name(servers[0])} ") == 2)
+    until(lambda: servers[0].policy() == LFU)
+    rig.cli("halt", "e")
+    until(lambda: {cache.policy() for cache in (new, *servers)} == {LRU})
+    assert_every_included_request_saw_its_arm(rig)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL, signal.SIGSTOP])
+def test_control_returns_to_every_server_however_the_agent_ends(rig, servers, number):
+    agent = Agent(rig, "--cluster", rig.create(), "--valkey-cluster", servers[1].url)
+    until(lambda: {cache.policy() for cache in servers} == {LFU})
+    agent.process.send_signal(number)
+    assert agent.process.wait(60) == (0 if number == signal.SIGTERM else -signal.SIGKILL)
+    until(lambda: {cache.policy() for cache in servers} == {LRU})
+
+
+def test_the_next_agent_needs_no_seed_and_retires_what_left_meanwhile(rig, servers, app):
+    agent = Agent(rig, "--cluster", "a", "--valkey-cluster", servers[3].url)
+    until(lambda: next_block(rig)["counts"]["included"])
+    (watchdog,) = psutil.Process(agent.process.pid).children()
+    agent.process.terminate()
+    agent.process.wait(60)
+    until(lambda: not watchdog.is_running() or watchdog.status() == psutil.STATUS_ZOMBIE)
+    servers[3].kill()
+    until(lambda: all("slave,fail " in ask(cache, "NODES") for cache in servers[:3]))
+    assert name(servers[3]) in rig.troubles()
+    agent.start()
+    both_arms_count(rig)
+    assert rig.troubles() == {}
+
+
+def test_a_seed_that_is_no_cluster_excludes_everything_and_says_why(rig, cache, app):
+    Agent(rig, "--cluster", "a", "--valkey-cluster", cache.url)
+    (found,) = until(lambda: [each for each in rig.json("status")["caches"] if each["detail"]])
+    assert found["trouble"] == "unconfirmed" and "cluster support disabled" in found["detail"]
+    assert not next_block(rig)["counts"]["included"]
+
+
+def test_sentinels_are_followed_through_a_failover(rig, app):
+    primary = Cache(rig, "repl-diskless-sync-delay 0")
+    replica, port = Cache(rig, f"replicaof 127.0.0.1 {primary.port}"), free_port()
+    until(lambda: replica.client.info("replication")["master_link_status"] == "up")
+    (rig.folder / "sentinel.conf").write_text(
+        f"bind 127.0.0.1\nport {port}\nsentinel monitor m 127.0.0.1 {primary.port} 1\n"
+        "sentinel down-after-milliseconds m 2000\n"
+    )
+    sentinel = rig.start(program("valkey-server"), "sentinel.conf", "--sentinel", stdout=subprocess.DEVNULL)
+    app.append(primary)
+    agent = Agent(rig, "--cluster", "a", "--sentinel", f"valkey://127.0.0.1:{port}")
+    until(lambda: replica.policy() == LFU)
+    both_arms_count(rig)
+    app[:] = [replica]
+    next_block(rig)
+    primary.kill()
+    until(lambda: f"{name(primary)} has left" in agent.said())
+    both_arms_count(rig)
+    assert_every_included_request_saw_its_arm(rig)
+
+    sentinel.kill()
+    assert not next_block(rig)["counts"]["included"]
+    assert rig.troubles() == {f"servers of 127.0.0.1:{port}": "unconfirmed"}
+
+
+def test_a_failed_primary_is_a_member_until_its_slots_are_anothers():
+    nodes = """a :7000@17000 myself,master - 0 0 1 connected 0-99 [100-<-b]
+b 10.0.0.2:7000@17000,two.example master,fail - 0 0 2 disconnected 100-16383
+c 10.0.0.3:7000@17000 master,fail - 0 0 3 disconnected
+d fd00::4:7000@17000,,shard-id=1 slave,fail? a 0 0 1 connected
+e :0@0 slave,noaddr a 0 0 1 disconnected
+f 10.0.0.6:7000@17000 handshake - 0 0 0 connected
+"""
+    assert parse_cluster_nodes(nodes, "seed").members == {"seed:7000", "10.0.0.2:7000", "[fd00::4]:7000"}
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        (["--valkey", "valkey://a", "--sentinel", "valkey://b"], "only one of"),
+        (["--valkey-cluster", "valkey://a", "--primary", "m"], "needs --sentinel"),
+        (["--valkey-cluster", "unix:///run/valkey"], "HOST:PORT"),
+    ],
+)
+def test_bad_options_are_refused(cli, options, cause):
+    assert cause in cli("agent", "--cluster", "a", *options, check=False).stderr
