@@ -93,7 +93,8 @@ def assert_every_included_request_saw_its_arm(rig):
     for block in rig.json("blocks", "e"):
         if block["counts"]["included"]:
             detail = rig.json("blocks", "e", "--cluster", "a", "--block", block["block"])
-            assert detail["detail"]["metrics"]["x"]["sum"] == block["counts"]["included"], detail
+            values = detail["detail"]["metrics"]["x"]["histogram"]
+            assert [(low > 0.5, count) for low, _, count in values] == [(True, block["counts"]["included"])]
     assert rig.json("audit", "e")["ok"]
 
 
