@@ -7,7 +7,7 @@ that have no agent. A server with no agent is unknown to the ledger, so it exclu
 
 ## Options
 
-None of the losers was built. The memory figures are from the running agent: about 60 MB for it, and 35 MB for its watchdog.
+None of the losers was built. The memory figures are from the running agent: 57 MB for it, with two servers or four, and 38 MB for its watchdog.
 
 | Option | Why not |
 |---|---|
