@@ -4,11 +4,9 @@ import json
 import os
 import shutil
 import signal
-import struct
 import subprocess
 import time
 from datetime import UTC, datetime
-from pathlib import Path
 
 import pytest
 
@@ -16,6 +14,7 @@ import switchback
 from switchback.clock import SECOND_US, SystemClock
 from tests.node.processes import python
 from tests.waiting import until
+from verification.harness.wall_clock import WallClock
 
 DAY_S = 24 * 3600
 FILE = """
@@ -114,17 +113,11 @@ def test_requests_after_a_freeze_are_not_included_in_the_block_before(one_server
 @pytest.fixture
 def set_clock(install, tmp_path, monkeypatch):
     """Starts one server, whose wall clock is this many seconds ahead."""
-    offset = tmp_path / "offset"
-    offset.write_bytes(bytes(8))
-    monkeypatch.setenv("SCENARIO_CLOCK_FILE", str(offset))
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2] / "verification/scenarios/clock_shim"))
+    clock = WallClock(tmp_path / "offset")
+    for name, value in clock.environment.items():
+        monkeypatch.setenv(name, value)
     install.up(1)
-
-    def set_clock(ahead_s):
-        with offset.open("r+b") as file:
-            os.write(file.fileno(), struct.pack("q", ahead_s * 10**9))
-
-    return set_clock
+    return clock.set
 
 
 def fleet_time_is_right():

@@ -2,13 +2,12 @@
 
 import pytest
 
-from verification.scenarios import sandbox
-from verification.scenarios.play import SCENARIOS
+from verification.scenarios.play import SCENARIOS, run
 
 
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_scenario(name, tmp_path):
-    outcome = sandbox.run(name, "ci", tmp_path)
+    outcome = run(name, "ci", tmp_path)
     for log in tmp_path.glob("install/servers/*/log"):  # pytest shows this if the test failed.
         print(f"--- {log}\n{log.read_text(errors='replace')[-6000:]}")
     assert [finding for finding in outcome.findings if not (finding.met or finding.timed)] == []

@@ -1,57 +1,26 @@
 """python -m verification.promise_check --seed N --seconds S"""
 
 import argparse
-import logging
 import shutil
-import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from pathlib import Path
 
-from .churn import Churn
-from .diary import Diary
-from .full_disk import FullDisk
-from .loss import Loss
-from .network import enter_namespace
-from .outages import Outages
+from switchback.errors import SwitchbackError
+from verification.harness import sandbox
+
 from .report import PARTS, report
-from .run import run
 
 
 def run_one(args: argparse.Namespace, part: str, count: int) -> bool:
-    enter_namespace()
-    logging.getLogger("switchback").setLevel(logging.ERROR)  # Its own nodes are refused on purpose.
     folder = Path(tempfile.mkdtemp(prefix=f"promise-check-{args.seed}-{part}-{count}-"))
-    print(f"Recording {part} on {count} in {folder}", flush=True)
-    Diary(folder).note("part", name=part)
-    if part == "faults":
-        run(folder, args.seed, args.seconds, count, args.rate)
-    elif part == "loss":
-        Loss(folder, args.seed, count).run()
-    else:
-        {"churn": Churn, "outages": Outages, "full-disk": FullDisk}[part](folder, args.seed, count).run()
-    if (passed := report(folder)) and not args.keep:
+    done = sandbox.run(f"{__package__}.play", folder, part, args.seed, count, args.seconds, args.rate)
+    print(f"{part} on {count}, recorded in {folder}\n{done.stdout}", flush=True)
+    if not done.returncode and not args.keep:
         shutil.rmtree(folder)
-    return passed
-
-
-def run_apart(part: str, count: int) -> bool:
-    """In a process of its own, and so in namespaces of its own. The last of a repeated option counts."""
-    command = [
-        sys.executable,
-        "-m",
-        "verification.promise_check",
-        *sys.argv[1:],
-        "--parts",
-        part,
-        "--servers",
-        str(count),
-    ]
-    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    print(done.stdout, flush=True)
-    return done.returncode == 0
+    return not done.returncode
 
 
 def main() -> int:
@@ -70,14 +39,15 @@ def main() -> int:
     if args.judge:
         return 0 if report(args.judge) else 1
     runs = list(product(args.parts, args.servers))
-    if len(runs) == 1:
-        return 0 if run_one(args, *runs[0]) else 1
     with ThreadPoolExecutor(args.jobs) as pool:
-        outcomes = list(pool.map(lambda each: run_apart(*each), runs))
+        outcomes = list(pool.map(lambda each: run_one(args, *each), runs))
     for passed, (part, count) in zip(outcomes, runs, strict=True):
         print("passed" if passed else "FAILED", part, "on", count)
     return 0 if all(outcomes) else 1
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    try:
+        sys.exit(main())
+    except SwitchbackError as error:
+        sys.exit(str(error))

@@ -38,10 +38,9 @@ def restore_elsewhere(folder: Path, diary: Diary, count: int) -> None:
     events = diary.read()
     since = max(event["since"] for event in events if event["kind"] == "backup" and event["ok"])
     (home := folder / "restored").mkdir()
-    servers = Servers(home, count, 0)
+    servers = Servers(home, count)
     try:
         servers.ask("restore", str(folder / "archive"), str(servers.folder), "--servers", str(count), tries=1)
-        servers.find()
         for name in (experiment.name for experiment in EXPERIMENTS):
             ours = [event for event in events if event.get("experiment") == name]
             shown = {key for e in ours if e["kind"] == "blocks" and e["at"] < since for key in e["seals"]}
@@ -58,4 +57,4 @@ def restore_elsewhere(folder: Path, diary: Diary, count: int) -> None:
         diary.expect("backups", "the restored history", [wrong, last["action"]], [[], "restore"])
         Canary(servers, diary).sweep_all()
     finally:
-        servers.install.down()
+        servers.down()

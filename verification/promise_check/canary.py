@@ -51,7 +51,7 @@ class Canary:
         self.servers.ask("create", "-", stdin=secret.replace("value", "secret"))
         start = now() + 5 * SECOND
         self.servers.ask("create", "-", stdin=Experiment("brief", 2, 8, 600, (CLUSTER,)).toml(start, 4, 1))
-        config, spool = str(self.servers.config), str(self.servers.folder.with_name("spool"))
+        config, spool = str(self.servers.config_path), str(self.servers.folder.with_name("spool"))
         with switchback.connect(cluster=CLUSTER, config=config, spool_dir=spool) as node:
             sleep_until(start + SECOND)
             request = node.begin()
@@ -61,7 +61,7 @@ class Canary:
 
     def paths(self, server: str) -> Iterator[str]:
         """Every GET that the server describes, so that a new route is covered by itself."""
-        status, body = self.servers.http(server, "/openapi.json", self.servers.client["reader_token"])
+        status, body = self.servers.http(server, "/openapi.json", self.servers.api.config.reader_token)
         routes = json.loads(body)["paths"] if status == 200 else {}
         templates = [path for path in routes if "get" in routes[path]] + [f"/v1/pages/{p}" for p in PAGES]
         filled = (t.format(name=n, cluster=c, block=0) for t in templates for n, c in self.places)
@@ -70,7 +70,7 @@ class Canary:
     def read(self, server: str) -> dict[str, str]:
         texts = {}
         for path in self.paths(server):
-            status, body = self.servers.http(server, path, self.servers.client["reader_token"])
+            status, body = self.servers.http(server, path, self.servers.api.config.reader_token)
             texts[path] = unpacked(body) if status == 200 and path.endswith("/export") else body.decode()
         return texts
 

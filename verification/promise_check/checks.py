@@ -121,7 +121,7 @@ def exactly_once(r: Record) -> Findings:
             wrong = (s[key] != mine[key]) & ~(np.isnan(s[key]) & np.isnan(mine[key]))
             yield from flag(wrong, s["id"], f"{name}: another {key} than was sent")
         after = (mine["returned"] > 0) & (s["time"] > mine["returned"] + TIME_ERROR_US)
-        wrong = after | (s["time"] < mine["finished"] - TIME_ERROR_US)
+        wrong = (after | (s["time"] < mine["finished"] - TIME_ERROR_US)) & ~r.lying(s["node"])
         yield from flag(wrong, s["id"], f"{name}: a wrong time")
         yield from flag(s["block"] != r.blocks_at(name, s["time"]), s["id"], f"{name}: in the wrong block")
 
@@ -179,6 +179,7 @@ def tallies(r: Record) -> Findings:
         )
         if doubted.mean() > MOST_DOUBTED:
             yield f"{name}: {doubted.mean():.1%} are excluded for their nodes' clocks, which were right"
+        doubted |= (s["stamp_status"] == CONFIRMED) & (s["reason"] == CLOCK) & r.lying(s["node"])
         reason = np.select(
             [
                 s["late"],
@@ -225,7 +226,7 @@ def agreement(r: Record) -> Findings:
             ("arm", handed != r.arms(name, cluster, block)),
             ("version", r.stamp(name, "version") != r.versions(name, block)),
             ("setting", r.stamp(name, "setting") != r.by_version(name, block, "control", name) + handed),
-            ("arm for that moment", ~truly & (later - early < 2)),
+            ("arm for that moment", ~truly & (later - early < 2) & ~r.lying(r.sent["node"])),
         ):
             wrong &= r.stamp(name, "status") == CONFIRMED
             yield from flag(wrong, r.sent["id"], f"{name}: confirmed with a wrong {what}")

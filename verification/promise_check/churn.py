@@ -8,8 +8,11 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from . import network
+from verification.harness.network import FAR
+
+from .clones import Clones
 from .lateness import Lateness
+from .nodes import cut_off
 from .plan import CLUSTERS, HALTED, HASTY, PATIENT, SECOND, now
 from .stage import Stage
 from .tripwire import Tripwire
@@ -25,14 +28,15 @@ class Churn(Stage):
 
     def lanes(self) -> list[Callable[[], object]]:
         self.lateness = Lateness(self.servers, self.diary)
+        self.clones = Clones(self.servers, self.diary)
         self.tripwire = Tripwire(self.servers, self.diary)
         for cluster in CLUSTERS[1:]:
             self.nodes.start(cluster, jobs=cluster == FORKING)
         lanes = self.deploy, self.vanish, self.sleep_and_return, self.copy_spools, self.halt
-        return [*lanes, self.lateness.deliver, self.tripwire.trip]
+        return [*lanes, self.lateness.deliver, self.clones.deliver, self.tripwire.trip]
 
     def last_looks(self) -> list[Callable[[], object]]:
-        return [*super().last_looks(), self.lateness.retry, self.tripwire.sweep]
+        return [*super().last_looks(), self.lateness.retry, self.clones.count, self.tripwire.sweep]
 
     def spool_of(self, number: int) -> Path:
         return self.folder / f"spool-{number}"
@@ -76,7 +80,7 @@ class Churn(Stage):
 
     def copy_spools(self) -> None:
         """As a machine image would. Each copy gets a node, while the original lives on."""
-        original = self.nodes.start(COPIED, lone_spool=True, group=network.LONE_GROUP)
+        original = self.nodes.start(COPIED, lone_spool=True, host=FAR)
 
         def copy(name: str) -> str:
             # Files come and go meanwhile, so `cp` may fail on some, as it would for a user.
@@ -92,7 +96,7 @@ class Churn(Stage):
             boot(copy("copy-live"))
         for at_s in (20, 36, 52):
             self.wait_until(at_s, 3)
-            with self.faults.fault("copy_in_a_cut"), network.lone_node_cut_off():
+            with self.faults.fault("copy_in_a_cut"), cut_off(FAR):
                 time.sleep(self.random.uniform(1.2, 2.2))
                 boot(copy(f"copy-{at_s}"))
                 time.sleep(2)

@@ -49,7 +49,9 @@ def lies_in_churn(r: Record) -> Iterator[Lie]:
         f"{PATIENT.name}.status",
         r.stamp(PATIENT.name, "status") + (r.sent["node"] == number),
     )
-    yield from wrong_answers(r, fleet_checks.deploys, fleet_checks.late_answers, read_checks.secrecy)
+    yield from wrong_answers(
+        r, fleet_checks.deploys, fleet_checks.late_answers, fleet_checks.clones, read_checks.secrecy
+    )
 
 
 def lies_in_outages(r: Record) -> Iterator[Lie]:
@@ -60,6 +62,12 @@ def lies_in_outages(r: Record) -> Iterator[Lie]:
     if r.of("partial_halt"):
         yield fleet_checks.halts_without_quorum, status, np.argmax(r.sent["asked"]), 0
     yield from wrong_answers(r, fleet_checks.comebacks)
+
+
+def lies_about_clocks(r: Record) -> Iterator[Lie]:
+    s = r.stored[HASTY.name]
+    misdated = r.blocks_at(HASTY.name, r.sent["finished"][s["sent"]] - 10**6) > s["block"]
+    yield fleet_checks.lying_clocks, s["tally"], _first(misdated & (s["tally"] != 0)), 0
 
 
 def lies_on_a_full_disk(r: Record) -> Iterator[Lie]:

@@ -1,17 +1,18 @@
 """The seeded faults and operator's actions. Each lane runs on a thread of its own."""
 
-import os
 import random
 import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any
 
-from . import network
+from verification.harness import disks
+from verification.harness.network import between, dropping, others
+
 from .diary import Diary
-from .nodes import Nodes
+from .nodes import HOSTS, Nodes, cut_off
 from .plan import CLUSTERS, HALTED, HASTY, PATIENT, SECOND, now, sleep_until
 from .servers import Servers
 
@@ -41,70 +42,48 @@ class Faults:
         time.sleep(seconds)
         self.diary.note("blackout", since=since, cluster=cluster)
 
-    def signal(self, names: list[str], number: int, status: dict[str, Any]) -> None:
-        for pid in [pid for name in names for pid in status[name]["pids"]]:
-            with suppress(ProcessLookupError):
-                os.kill(pid, number)
-
     def kill(self, names: list[str], harm: Callable[[str], None] | None = None) -> None:
-        status = self.servers.status()
         with self.fault(harm.__name__ if harm else "kill", servers=names):
-            self.signal(names, signal.SIGKILL, status)
+            self.servers.kill(*names)
             if names == self.servers.names:
                 self.blackout(self.random.uniform(1, 6))
             else:
                 time.sleep(1 if harm else 4)
             if harm:
                 harm(names[0])
-            self.servers.install.up()
+            self.servers.up()
         if harm:
             self.await_repair()
 
     def pause(self, names: list[str]) -> None:
-        status = self.servers.status()
-        with self.fault("pause", servers=names):
-            self.signal(names, signal.SIGSTOP, status)
-            try:
-                if 2 * len(names) > len(self.servers.names):
-                    self.blackout(self.random.uniform(6, 10))
-                else:
-                    time.sleep(self.random.uniform(2, 6))
-            finally:
-                self.signal(names, signal.SIGCONT, status)
+        with self.fault("pause", servers=names), self.servers.paused(*names):
+            if 2 * len(names) > len(self.servers.names):
+                self.blackout(self.random.uniform(6, 10))
+            else:
+                time.sleep(self.random.uniform(2, 6))
 
     def isolate(self, name: str) -> None:
-        with self.fault("isolate", servers=[name]), network.server_cut_off(name, self.servers.ports[name]):
+        """It loses the other servers, while nodes and readers still reach it."""
+        with self.fault("isolate", servers=[name]), dropping(between([name], others(name))):
             time.sleep(7)
 
     def back_up(self, name: str) -> None:
-        status = self.servers.status()
-        with self.fault("back_up", servers=[name]):
-            self.signal([name], signal.SIGSTOP, status)
-            try:
-                shutil.copytree(self.servers.dirs[name], self.nodes.folder / "backup")
-            finally:
-                self.signal([name], signal.SIGCONT, status)
+        with self.fault("back_up", servers=[name]), self.servers.paused(name):
+            shutil.copytree(self.servers.data(name), self.nodes.folder / "backup")
 
     def empty(self, name: str) -> None:
-        shutil.rmtree(self.servers.dirs[name])
-        self.servers.dirs[name].mkdir()
+        disks.replace(self.servers.data(name))
+        self.servers.data(name).mkdir()
 
     def roll_back(self, name: str) -> None:
-        shutil.rmtree(self.servers.dirs[name])
-        (self.nodes.folder / "backup").rename(self.servers.dirs[name])
+        disks.replace(self.servers.data(name), self.nodes.folder / "backup")
 
     def corrupt(self, name: str) -> None:
-        for path in sorted(self.servers.dirs[name].rglob("*")):
-            if path.is_file() and (size := path.stat().st_size) > 64:
-                # etcd's log is preallocated, so only its beginning holds anything.
-                span = min(size, 100_000) if path.suffix == ".wal" else size
-                with open(path, "r+b") as file:
-                    for _ in range(6):
-                        file.seek(int(self.random.random() * (span - 32)))
-                        file.write(self.random.randbytes(32))
+        draw = random.Random(self.seed + 7)
+        disks.corrupt(self.servers.data(name), draw, lambda last: [draw.randint(0, last) for _ in range(6)])
 
     def lose_index(self, name: str) -> None:
-        for path in list(self.servers.dirs[name].rglob("reports.sqlite*")):
+        for path in list(self.servers.data(name).rglob("reports.sqlite*")):
             path.unlink()
 
     def await_repair(self) -> None:
@@ -122,7 +101,7 @@ class Faults:
 
     def halt(self) -> None:
         time.sleep(2)
-        with self.fault("cut", cluster=CLUSTERS[0]), network.cluster_cut_off(CLUSTERS[0]):
+        with self.fault("cut", cluster=CLUSTERS[0]), cut_off(HOSTS[CLUSTERS[0]]):
             since = now()
             self.diary.note("halt", answer=self.servers.ask("halt", HALTED.name), since=since)
             self.blackout(3, CLUSTERS[0])
@@ -173,7 +152,7 @@ class Faults:
             (0.6, CLUSTERS[3], 13),
         ):
             sleep_until(self.at(fraction + luck.random() / 10))
-            with self.fault("cut", cluster=cluster), network.cluster_cut_off(cluster):
+            with self.fault("cut", cluster=cluster), cut_off(HOSTS[cluster]):
                 self.nodes.start(cluster, skew_us=luck.choice([0, 3600 * SECOND]))
                 self.blackout(seconds, cluster)
 
@@ -224,4 +203,4 @@ class Faults:
             sleep_until(self.at(fraction + luck.random() / 10))
             seconds = luck.choice([-3600, -2, 2, 3600])
             with self.fault("step_clock", seconds=seconds):
-                self.servers.wall_clock.set(seconds)
+                self.servers.set_clock(self.servers.names[self.seed % 3], seconds)

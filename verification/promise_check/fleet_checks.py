@@ -89,6 +89,30 @@ def children(r: Record) -> Findings:
                 yield f"node {number} was confirmed {ours:.1%} of the time, and its parent {parents:.1%}"
 
 
+def lying_clocks(r: Record) -> Findings:
+    """1, 3. What a frozen or slewed node has included ran under that block's arm, in its kept window"""
+    for name, s in r.stored.items():
+        schedule = r.final[name]["schedule"]
+        mine = {key: r.sent[key][s["sent"]] for key in ("asked", "finished", "returned", "cluster")}
+        included = r.lying(s["node"]) & (s["tally"] == 0)
+        start = schedule["start_us"] + s["block"] * schedule["block_us"]
+        for what, wrong in (
+            ("after its block", mine["finished"] > start + schedule["block_us"] + FLEET_ERROR_US),
+            ("before its block", mine["returned"] < start - FLEET_ERROR_US),
+            ("in washout", mine["returned"] < start + schedule["washout_us"] - FLEET_ERROR_US),
+            ("on the other arm", s["stamp_arm"] != r.arms(name, mine["cluster"], s["block"])),
+        ):
+            yield from flag(included & wrong, s["id"], f"{name}: included, but truly finished {what}")
+        last = included & (mine["finished"] > schedule["end_us"] - 10 * SECOND)
+        if name == PATIENT.name and (idle := set(s["node"][r.lying(s["node"])]) - set(s["node"][last])):
+            yield f"nodes {idle} had nothing included once their clocks kept time again"
+
+
+def clones(r: Record) -> Findings:
+    """3. Of two clones that continue one stream, one is acknowledged, and just its measurements count"""
+    yield from judged(r, "clones")
+
+
 def late_answers(r: Record) -> Findings:
     """3. A retry gets its first answer, however many late answers and closed streams came between"""
     yield from judged(r, "late_answers")

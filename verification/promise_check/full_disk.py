@@ -1,7 +1,5 @@
 """Fills every server's disk with the raw data of a block that stays open, and gets out by a retention."""
 
-import shutil
-import subprocess
 import time
 from collections.abc import Callable
 from functools import partial
@@ -21,27 +19,10 @@ class FullDisk(Stage):
     experiments = (PATIENT, HASTY, HALTED._replace(lease_s=600))
     seconds = 100
 
-    def run(self) -> None:
-        self.mounts: list[str] = []
-        try:
-            super().run()
-        finally:
-            for mount in self.mounts:
-                subprocess.run(["umount", "--lazy", mount], check=True)
-
     def start_servers(self) -> None:
-        """Moves each server's data to a small disk in memory. etcd takes 128 MB of one."""
-        self.servers.start()
-        self.servers.install.down()
-        size = "size=400m" if len(self.servers.names) > 1 else "size=256m"
-        for folder in self.servers.dirs.values():
-            aside = folder.rename(folder.with_suffix(".aside"))
-            folder.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", size, "tmpfs", folder], check=True)
-            self.mounts.append(str(folder))
-            shutil.copytree(aside, folder, dirs_exist_ok=True)
-            shutil.rmtree(aside)
-        self.servers.start()
+        """etcd takes 128 MB of a disk."""
+        self.servers.use_small_disks(400 if len(self.servers.names) > 1 else 256)
+        super().start_servers()
 
     def lanes(self) -> list[Callable[[], object]]:
         for cluster in CLUSTERS * 2:
@@ -59,16 +40,17 @@ class FullDisk(Stage):
 
     def is_full(self) -> bool:
         status = self.servers.get(self.servers.names[0], "status") or {"servers": []}
-        return 2 * sum(bool(s["storage"] and s["storage"]["full"]) for s in status["servers"]) > len(
-            self.mounts
-        )
+        full = sum(bool(s["storage"] and s["storage"]["full"]) for s in status["servers"])
+        return 2 * full > len(self.servers.names)
 
     def story(self) -> None:
         servers, expect = self.servers, partial(self.diary.expect, "way_out")
         servers.ask("create", "-", stdin=BULK.toml(now() + 5 * SECOND, 7200, self.seed))
         (spool := self.folder / "spool-bulk").mkdir()
         noise = np.random.default_rng(self.seed)
-        with switchback.connect(cluster="bulk", config=str(servers.config), spool_dir=str(spool)) as node:
+        with switchback.connect(
+            cluster="bulk", config=str(servers.config_path), spool_dir=str(spool)
+        ) as node:
             self.wait_until(5)
             while not (full := self.is_full()) and now() < self.faults.at(0.5):
                 for values in noise.random((3000, len(NAMES))).tolist():

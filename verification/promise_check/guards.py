@@ -30,9 +30,8 @@ def outcome(call: Callable[..., Any], *args: Any, **keywords: Any) -> Any:
 class Guards:
     def __init__(self, servers: Servers, diary: Diary) -> None:
         self.servers, self.diary = servers, diary
-        self.node, self.reader, self.admin = (
-            servers.client[f"{r}_token"] for r in ("node", "reader", "admin")
-        )
+        config = servers.config
+        self.node, self.reader, self.admin = config.node_token, config.reader_token, config.admin_token
         self.first = servers.names[0]
 
     def expect(self, what: str, got: Any, *allowed: Any) -> None:
@@ -68,7 +67,7 @@ class Guards:
             ):
                 self.expect(f"{name}: {what}", self.servers.http(name, path, token, body)[0], *allowed)
             for offset in (2, 3, 4):
-                status = self.servers.http(name, "/version", self.admin, offset=offset)[0]
+                status = self.servers.http(name, "/version", self.admin, port=offset)[0]
                 self.expect(f"{name}: port +{offset} without a certificate", status, 0)
             for token in ("", "wrong", self.reader, self.admin):
                 answer = Link(self.servers, name).hello(token, CLUSTERS[0])
@@ -114,7 +113,7 @@ class Guards:
     def sdk(self) -> None:
         """Nothing on the request's path may raise."""
         spool = str(self.servers.folder.with_name("spool"))
-        node: Any = switchback.connect(cluster="spare", config=str(self.servers.config), spool_dir=spool)
+        node: Any = switchback.connect(cluster="spare", config=str(self.servers.config_path), spool_dir=spool)
         for odd in (None, "text", b"\xff", 10**400, [], {}, object(), 1j, "\ud800"):
             request = node.begin()
             self.expect(f"arm({odd!r:.20})", outcome(request.arm, odd), "control")
@@ -132,8 +131,13 @@ class Guards:
         self.expect("commands that are absent", [c for c in COMMANDS.split() if f"  {c} " not in listed], [])
 
     def fields(self) -> None:
+        listed = self.servers.ask("status")["servers"]
+        lacking = {pid for s in self.servers.servers() for pid in s.pids} - {
+            p for s in listed for p in s["pids"]
+        }
+        self.expect("processes that `status` leaves out", sorted(lacking), [])
         for found, wanted in (
-            (self.servers.status()[self.first], "name up dir pids"),
+            (listed[0], "name up dir pids"),
             (self.servers.ask("blocks", HASTY.name)[0], "cluster block arm digest missing counts"),
             (self.servers.ask("results", HASTY.name), "effect low high verdict reasons"),
         ):

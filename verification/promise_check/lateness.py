@@ -42,7 +42,7 @@ class Lateness:
         answers: Answers = {}
         for _ in range(50):
             link = Link(self.servers, random.choice(self.servers.names))
-            link.hello(self.servers.client["node_token"], CLUSTER, stream, unanswered_seq=seq)
+            link.hello(self.servers.api.config.node_token, CLUSTER, stream, unanswered_seq=seq)
             sent, credit_bytes = seq, 32 * 1024
             while seq < batches:
                 if sent <= seq:

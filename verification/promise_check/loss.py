@@ -11,10 +11,9 @@ from typing import Any
 
 import switchback
 
-from . import network
 from .backups import compare_seals
 from .diary import Diary, Event
-from .nodes import Nodes
+from .nodes import HOSTS, Nodes, cut_off
 from .plan import CLUSTERS, HALTED, HASTY, PATIENT, SECOND, Experiment, now, sleep_until
 from .read_checks import digest_of
 from .readers import prints
@@ -31,18 +30,18 @@ CACHES = ("panels/*", "reports.sqlite*")
 class Loss:
     def __init__(self, folder: Path, seed: int, count: int) -> None:
         self.folder, self.seed, self.random = folder, seed, random.Random(seed)
-        self.diary, self.servers = Diary(folder), Servers(folder, count, seed)
+        self.diary, self.servers = Diary(folder), Servers(folder, count)
         self.stop = threading.Event()
 
     def run(self) -> None:
         servers, nodes = self.servers, None
         try:
-            servers.start()
+            servers.boot()
             self.start = start = (now() // SECOND + 6) * SECOND
             texts = [e.toml(start, SECONDS, self.seed) for e in (HASTY, LONG_LEASE, WIDE)]
             texts[2] = texts[2].replace('"1s"', '"500ms"').replace('"300ms"', '"50ms"')
             together(self.diary, *(partial(servers.ask, "create", "-", stdin=text) for text in texts))
-            nodes = Nodes(self.folder, servers.config, self.seed, 400, start, start + SECONDS * SECOND)
+            nodes = Nodes(self.folder, servers.config_path, self.seed, 400, start, start + SECONDS * SECOND)
             for cluster in CLUSTERS:
                 nodes.start(cluster, skew_us=self.random.choice([0, 3600 * SECOND]))
                 nodes.start(cluster, cache=True)
@@ -50,10 +49,10 @@ class Loss:
         finally:
             if nodes:
                 nodes.kill_all()
-            servers.install.down()
+            servers.down()
 
     def feed_wide(self) -> None:
-        config, spool = str(self.servers.config), str(self.folder / "spool-wide")
+        config, spool = str(self.servers.config_path), str(self.folder / "spool-wide")
         Path(spool).mkdir()
         nodes = [switchback.connect(cluster=c, config=config, spool_dir=spool) for c in WIDE.clusters]
         while not self.stop.wait(0.1):
@@ -75,12 +74,13 @@ class Loss:
             self.keep_caches("lost")
             lost = {name: servers.ask("blocks", name) for name in old}
             schedules = {name: servers.ask("schedule", name) for name in old[:2]}
-            with network.cluster_cut_off(cut := self.random.choice(CLUSTERS)):
+            with cut_off(HOSTS[cut := self.random.choice(CLUSTERS)]):
                 since = now()
                 time.sleep(1.5)
-                servers.install.down()
+                servers.down()
                 down = now()
                 (servers.folder / "data").rename(self.folder / "lost-data")
+                servers.up(await_restore=True)  # Or `restore` would start them, and not on their hosts.
                 servers.ask("restore", str(self.folder / "archive"), str(servers.folder), tries=1)
                 restored = now()
                 seals = {name: servers.ask("blocks", name) for name in old}
@@ -109,9 +109,9 @@ class Loss:
     def kill_one(self) -> None:
         time.sleep(self.random.uniform(0.3, 1.5))
         since, name = now(), self.random.choice(self.servers.names)
-        self.servers.install.kill(name)
+        self.servers.kill(name)
         time.sleep(1)
-        self.servers.install.up()
+        self.servers.up()
         self.diary.note("fault", what="kill", since=since, servers=[name])
 
     def wide_results(self) -> list[Any]:
@@ -119,7 +119,7 @@ class Loss:
 
     def keep_caches(self, label: str) -> None:
         """Copies what the first server has saved, once it has."""
-        folder = self.servers.dirs[self.servers.names[0]] / "server"
+        folder = self.servers.data(self.servers.names[0]) / "server"
         for _ in range(20):
             self.wide_results()
             if saved := any(folder.glob(CACHES[0])):
@@ -139,10 +139,10 @@ class Loss:
         for kind in ("fresh", "damaged", "old", "lost"):
             since = now()
             for name in self.servers.names:
-                self.servers.install.kill(name)
-            for folder in self.servers.dirs.values():
+                self.servers.kill(name)
+            for folder in map(self.servers.data, self.servers.names):
                 self.plant(kind, folder / "server")
-            self.servers.install.up()
+            self.servers.up()
             self.diary.note("fault", what="kill", since=since, servers=self.servers.names)
             expect(f"servers that differ on {kind} files", sum(r != truth for r in self.wide_results()), 0)
             expect(f"blocks on {kind} files", self.servers.ask("blocks", WIDE.name) == seals, True)

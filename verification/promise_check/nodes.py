@@ -5,12 +5,21 @@ import os
 import signal
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from itertools import count
 from pathlib import Path
 from typing import Any
 
-from .network import CLUSTER_GROUPS
+from verification.harness import network
+
+from .plan import CLUSTERS
+
+WORKER = (sys.executable, "-m", "verification.promise_check.worker")
+HOSTS = dict(zip(CLUSTERS, network.RACKS, strict=True))
+
+
+def cut_off(host: str) -> AbstractContextManager[None]:
+    return network.dropping(network.between([host], network.SERVERS))
 
 
 class Nodes:
@@ -25,6 +34,8 @@ class Nodes:
             "from": first_us,
             "until": last_us,
             "skew_us": 0,
+            "lying_clock": False,  # Its monotonic clock is behind by what a file says, and has the `slew`.
+            "slew": [0, 0, 0],  # From when, until when, and by what share.
             "cache": False,
             "small_spool": False,
             "lone_spool": False,
@@ -37,15 +48,14 @@ class Nodes:
             "short_lived": False,  # It stands for all the children of `parent`.
         }
 
-    def start(self, cluster: str, group: int | None = None, **traits: Any) -> int:
+    def start(self, cluster: str, host: str | None = None, **traits: Any) -> int:
         number = next(self.numbers)
         spec = {**self.defaults, "cluster": cluster, "number": number, **traits}
         spec["seed"] = self.seed * 10_000 + 2 * number
         with open(self.folder / f"node-{number}.log", "wb") as log:
             self.processes[number] = subprocess.Popen(
-                [sys.executable, "-m", "verification.promise_check.worker", json.dumps(spec)],
+                [*network.prefix(host or HOSTS[cluster]), *WORKER, json.dumps(spec)],
                 stderr=log,
-                group=group or CLUSTER_GROUPS[cluster],
                 start_new_session=True,
             )
         return number

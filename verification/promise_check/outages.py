@@ -30,9 +30,11 @@ class Outages(Stage):
         """For longer than the 20 s after which fleet time follows a steady clock, and across a restart."""
         self.wait_until(4, 4)
         with self.faults.fault("every_clock_ahead", seconds=AHEAD_S):
-            self.servers.wall_clock.set(AHEAD_S)
+            for name in self.servers.names:
+                self.servers.set_clock(name, AHEAD_S)
             time.sleep(40)
-            self.servers.wall_clock.set(0)
+            for name in self.servers.names:
+                self.servers.set_clock(name, 0)
 
     def halt_one_machine(self) -> None:
         number = self.nodes.start(CLUSTERS[1], lone_spool=True, jobs=True)
@@ -49,27 +51,27 @@ class Outages(Stage):
         self.diary.expect("comebacks", "acknowledgements with the clock ahead", self.acknowledges(30), True)
 
     def three_servers(self) -> None:
-        install, expect = self.servers.install, partial(self.diary.expect, "comebacks")
+        servers, expect = self.servers, partial(self.diary.expect, "comebacks")
         dead, second, third = self.random.sample(self.servers.names, 3)
         self.wait_until(5, 3)
         with self.faults.fault("dead", servers=[dead]):
-            install.kill(dead)
+            servers.kill(dead)
             time.sleep(20)  # Its seat is vacant after about 12 s.
-            for name, end in self.random.sample([(second, install.stop), (third, install.kill)], 2):
+            for name, end in self.random.sample([(second, servers.stop), (third, servers.kill)], 2):
                 with self.faults.fault(f"{end.__name__}_another", servers=[name]):
                     end(name)
-                    install.start(name)
+                    servers.start(name)
                     expect(f"acknowledgements after {end.__name__} of {name}", self.acknowledges(30), True)
                 time.sleep(3)
-            install.up()
+            servers.up()
         self.faults.await_repair()
         self.halt_without_quorum()
 
     def halt_without_quorum(self) -> None:
-        install, expect = self.servers.install, partial(self.diary.expect, "comebacks")
+        servers, expect = self.servers, partial(self.diary.expect, "comebacks")
         survivor, *others = self.random.sample(self.servers.names, 3)
         with self.faults.fault("no_quorum", servers=others):
-            install.kill(*others)
+            servers.kill(*others)
             time.sleep(self.random.uniform(0, 4))
             since, done = now(), self.servers.run("halt", HALTED.name, "--json")
             self.diary.note("partial_halt", since=since)
@@ -77,8 +79,8 @@ class Outages(Stage):
                 "a halt with no quorum", [done.returncode, json.loads(done.stdout)["state"]], [1, "partial"]
             )
             time.sleep(8)
-            install.kill(survivor)  # Only its disk has the halt now.
-            install.up()
+            servers.kill(survivor)  # Only its disk has the halt now.
+            servers.up()
         deadline, halted = now() + 20 * SECOND, False
         while not halted and now() < deadline:
             time.sleep(0.5)

@@ -55,7 +55,7 @@ def seals_stay(r: Record) -> Findings:
             if changed := [key for key, seen in read["seals"].items() if known.get(key) != seen]:
                 yield f"{name}: {read['server']} showed {changed[:3]} otherwise at {read['at']}"
             lacking = [k for k, at in first_seen.items() if at < read["since"] and k not in read["seals"]]
-            if lacking and read["whole"]:
+            if lacking:
                 yield f"{name}: {read['server']} lacked {lacking[:3]} at {read['at']}, after they were shown"
         for seal in final["blocks"]:
             if first_seen.get(key := f"{seal['cluster']}/{seal['block']}", math.inf) < seal["end_us"]:
@@ -68,7 +68,7 @@ def results(r: Record) -> Findings:
     shown = {name: first_shown(r, name) for name in r.final}
     for read in (read for read in r.of("blocks") if read["results"] and read["results"]["seals"]):
         name, result, used = read["experiment"], read["results"], read["results"]["seals"]
-        if read["whole"] and used["last_block"] >= (blocks := paired_blocks(read["seals"])):
+        if used["last_block"] >= (blocks := paired_blocks(read["seals"])):
             yield f"{name}: results used {used}, with {blocks} blocks sealed everywhere"
         if name in r.final:
             if [used["count"], used["digest"]] != digest_of(r.final[name]["blocks"], used):

@@ -1,15 +1,16 @@
-"""Reads one server over and over, and notes all that it says."""
+"""Reads every server over and over, and notes all that each says."""
 
 import hashlib
 import json
 import random
 import threading
-from itertools import count
+from collections.abc import Sequence
 from typing import Any
 
+from verification.harness.api import Api
+
 from .diary import Diary
-from .plan import CLUSTERS, EXPERIMENTS, SECOND, Experiment, now
-from .servers import Servers
+from .plan import CLUSTERS, SECOND, Experiment, now
 
 
 def fingerprint(seal: dict[str, Any]) -> str:
@@ -26,37 +27,41 @@ def brief(results: dict[str, Any] | None) -> dict[str, Any] | None:
     return results and {key: results[key] for key in ("effect", "low", "high", "verdict", "pairs", "seals")}
 
 
-def read_story(servers: Servers, server: str, diary: Diary, experiment: Experiment, start: int) -> None:
+def read_story(api: Api, url: str, diary: Diary, experiment: Experiment, start: int) -> None:
     """The page is read first. So if the story is of an open block, the page was too."""
     block = max(0, (now() - start) // (experiment.block_s * SECOND) - random.choice((0, 1, 2, 2, 8)))
     path = f"experiments/{experiment.name}/clusters/{random.choice(CLUSTERS)}/blocks/{block}"
-    page = servers.http(server, f"/v1/pages/{path}", servers.client["reader_token"])[1]
-    if story := servers.get(server, path):
-        diary.note("story", server=server, story=story, page_has_metric=b">value<" in page)
+    page = api.request(url, f"/v1/pages/{path}", api.config.reader_token)[1]
+    if story := optional(api, url, path):
+        diary.note("story", server=url, story=story, page_has_metric=b">value<" in page)
 
 
-def keep_reading(servers: Servers, server: str, diary: Diary, start: int, stop: threading.Event) -> None:
-    for turn in count():
-        if stop.wait(0.5):
-            return
-        for experiment in EXPERIMENTS:
+def optional(api: Api, url: str, path: str) -> Any:
+    """Any answer but 200 is none. A story past an experiment's end is refused, for one."""
+    status, body = api.request(url, f"/v1/{path}", api.config.reader_token)
+    if status == 500:
+        raise RuntimeError(f"{url} answered {path} with 500 {body[:300]!r}")
+    return json.loads(body) if status == 200 else None
+
+
+def start_reading(api: Api, diary: Diary, experiments: Sequence[Experiment], start: int) -> threading.Event:
+    """Set the event to stop."""
+
+    def read(url: str, turn: int) -> None:
+        for experiment in experiments:
             base = f"experiments/{experiment.name}"
-            who = {"server": server, "experiment": experiment.name}
+            who = {"server": url, "experiment": experiment.name}
             asked = now()
-            overview = servers.get(server, f"{base}/overview") if turn % 8 == 7 else None
-            results = overview["results"] if overview else servers.get(server, f"{base}/results")
-            since = now()
-            if (page := servers.get(server, f"{base}/blocks")) is None:
-                break
-            seals = prints(page["blocks"])
+            overview = optional(api, url, f"{base}/overview") if turn % 8 == 7 else None
+            results = overview["results"] if overview else optional(api, url, f"{base}/results")
+            since, seals = now(), prints(api.seals(url, experiment.name))
             earlier = {"asked": asked, "results": brief(results), "grid": overview and overview["grid"]}
-            diary.note("blocks", since=since, seals=seals, whole=not page["next"], **earlier, **who)
-            if schedule := servers.get(server, f"{base}/schedule"):
-                digests = [version["digest"] for version in schedule["versions"]]
-                diary.note(
-                    "schedule", arms=schedule["arms"], horizon=schedule["horizon"], digests=digests, **who
-                )
-            read_story(servers, server, diary, experiment, start)
-        since = now()
-        if turn % 4 == 0 and (history := servers.get(server, "history")) is not None:
-            diary.note("history", since=since, server=server, entries=history)
+            diary.note("blocks", since=since, seals=seals, **earlier, **who)
+            schedule = api.get(url, f"{base}/schedule")
+            digests = [version["digest"] for version in schedule["versions"]]
+            diary.note("schedule", arms=schedule["arms"], horizon=schedule["horizon"], digests=digests, **who)
+            read_story(api, url, diary, experiment, start)
+        if turn % 4 == 0:
+            diary.note("history", since=now(), server=url, entries=api.get(url, "history"))
+
+    return api.poll(read, lambda error: diary.note("error", text=error))

@@ -39,6 +39,10 @@ class Record:
         """One that no edit of a run changes."""
         return int(self.final[name]["schedule"]["versions"][0]["experiment"][key])
 
+    def lying(self, nodes: Array) -> Array:
+        """Which of these have a monotonic clock that lies."""
+        return np.isin(nodes, [number for number, node in self.nodes.items() if node["lying_clock"]])
+
     def span(self, node: int) -> slice:
         return slice(*np.searchsorted(self.sent["node"], [node, node + 1]))
 

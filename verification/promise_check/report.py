@@ -6,10 +6,10 @@ from pathlib import Path
 import numpy as np
 
 from . import checks as c
+from . import doctor
 from . import fleet_checks as fc
 from . import read_checks as rc
 from .checks import troubled
-from .doctor import lies, lies_after_a_loss, lies_in_churn, lies_in_outages, lies_on_a_full_disk, unnoticed
 from .plan import EXPERIMENTS, HALTED
 from .record import REASONS, Record, load
 
@@ -23,7 +23,7 @@ IN_ANY_FLEET = (
     *(*OF_ROWS, c.leases, c.acknowledgements, c.crashes, c.nothing_partial, c.patience),
     *(rc.seals_stay, rc.results, rc.pages, fc.nobody_healthy_is_named, fc.children, c.recovery),
 )
-IN_CHURN = (*IN_ANY_FLEET, c.halts, fc.deploys, fc.vanished, fc.late_answers, rc.secrecy)
+IN_CHURN = (*IN_ANY_FLEET, c.halts, fc.deploys, fc.vanished, fc.late_answers, fc.clones, rc.secrecy)
 IN_OUTAGES = (*IN_ANY_FLEET, fc.halts_without_quorum, fc.comebacks)
 ON_A_FULL_DISK = (
     c.agreement,
@@ -35,11 +35,12 @@ ON_A_FULL_DISK = (
     c.recovery,
 )
 PARTS = {
-    "faults": (UNDER_FAULTS, lies),
-    "loss": (AFTER_A_LOSS, lies_after_a_loss),
-    "outages": (IN_OUTAGES, lies_in_outages),
-    "full-disk": (ON_A_FULL_DISK, lies_on_a_full_disk),
-    "churn": (IN_CHURN, lies_in_churn),
+    "faults": (UNDER_FAULTS, doctor.lies),
+    "loss": (AFTER_A_LOSS, doctor.lies_after_a_loss),
+    "outages": (IN_OUTAGES, doctor.lies_in_outages),
+    "full-disk": (ON_A_FULL_DISK, doctor.lies_on_a_full_disk),
+    "churn": (IN_CHURN, doctor.lies_in_churn),
+    "node-clocks": ((*IN_ANY_FLEET, fc.lying_clocks), doctor.lies_about_clocks),
 }
 
 
@@ -81,6 +82,6 @@ def report(folder: Path) -> bool:
     if len(record.final) < len(EXPERIMENTS):
         print("Not every experiment could be exported.")
         return False
-    blind = unnoticed(record, untruths(record), findings)
+    blind = doctor.unnoticed(record, untruths(record), findings)
     print(f"These missed a falsified record: {blind}" if blind else "Every check caught a falsified record.")
     return not blind and not any(findings.values())

@@ -15,7 +15,7 @@ from .faults import Faults
 from .guards import Guards
 from .nodes import Nodes
 from .plan import EXPERIMENTS, SECOND, now, sleep_until
-from .readers import keep_reading
+from .readers import start_reading
 from .servers import Servers
 
 
@@ -44,21 +44,20 @@ def collect(servers: Servers, diary: Diary, folder: Path, name: str, **known: ob
 
 
 def run(folder: Path, seed: int, seconds: int, count: int, rate: int) -> None:
-    diary, servers, stop = Diary(folder), Servers(folder, count, seed), threading.Event()
+    diary, servers, stop = Diary(folder), Servers(folder, count), threading.Event()
     nodes = None
     try:
-        servers.start()
+        servers.boot()
         guards = Guards(servers, diary)
         start = (now() // SECOND + 6) * SECOND
         texts = [experiment.toml(start, seconds, seed) for experiment in EXPERIMENTS]
         together(diary, *(partial(servers.ask, "create", "-", stdin=text) for text in texts))
-        nodes = Nodes(folder, servers.config, seed, rate, start + SECOND // 2, start + (seconds - 1) * SECOND)
+        nodes = Nodes(
+            folder, servers.config_path, seed, rate, start + SECOND // 2, start + (seconds - 1) * SECOND
+        )
         faults = Faults(servers, nodes, diary, seed, start, seconds)
         faults.populate()
-        for name in servers.names:
-            threading.Thread(
-                target=keep_reading, args=(servers, name, diary, start, stop), daemon=True
-            ).start()
+        stop = start_reading(servers.api, diary, EXPERIMENTS, start)
         sleep_until(start - 3 * SECOND)
         refusals = partial(guards.refusals, start, seconds)
         canary = Canary(servers, diary)
@@ -72,11 +71,12 @@ def run(folder: Path, seed: int, seconds: int, count: int, rate: int) -> None:
         await_seals(servers)
         faults.kill(servers.names)
         finals = [partial(collect, servers, diary, folder, e.name) for e in EXPERIMENTS]
-        together(diary, guards.fields, guards.retries_after_the_faults, canary.sweep_all, *finals)
+        together(diary, guards.fields)
+        together(diary, guards.retries_after_the_faults, canary.sweep_all, *finals)
         diary.note("acts", entries=servers.ask("history"))
     finally:
         stop.set()
         if nodes:
             nodes.kill_all()
-        servers.install.down()
+        servers.down()
     together(diary, partial(restore_elsewhere, folder, diary, 3 if count == 1 else 1))

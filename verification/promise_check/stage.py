@@ -12,7 +12,7 @@ from .diary import Diary
 from .faults import Faults
 from .nodes import Nodes
 from .plan import EXPERIMENTS, SECOND, now, sleep_until
-from .readers import keep_reading
+from .readers import start_reading
 from .run import await_seals, collect, together
 from .servers import Servers
 
@@ -24,7 +24,7 @@ class Stage:
 
     def __init__(self, folder: Path, seed: int, count: int) -> None:
         self.folder, self.seed, self.random = folder, seed, random.Random(seed)
-        self.diary, self.servers = Diary(folder), Servers(folder, count, seed, every_clock=True)
+        self.diary, self.servers = Diary(folder), Servers(folder, count)
 
     def lanes(self) -> list[Callable[[], object]]:
         """Starts the first nodes, and gives the jobs that then run side by side."""
@@ -43,12 +43,10 @@ class Stage:
             texts = [experiment.toml(start, self.seconds, self.seed) for experiment in self.experiments]
             together(self.diary, *(partial(servers.ask, "create", "-", stdin=text) for text in texts))
             span = start + SECOND // 2, end - SECOND
-            self.nodes = Nodes(self.folder, servers.config, self.seed, self.rate, *span)
+            self.nodes = Nodes(self.folder, servers.config_path, self.seed, self.rate, *span)
             try:
                 self.faults = Faults(servers, self.nodes, self.diary, self.seed, start, self.seconds)
-                for name in servers.names:
-                    reading = partial(keep_reading, servers, name, self.diary, start, stop)
-                    threading.Thread(target=reading, daemon=True).start()
+                stop = start_reading(servers.api, self.diary, self.experiments, start)
                 together(self.diary, *self.lanes())
                 self.nodes.wait()
             finally:
@@ -59,17 +57,17 @@ class Stage:
             together(self.diary, *self.last_looks())
         finally:
             stop.set()
-            servers.install.down()
+            servers.down()
 
     def start_servers(self) -> None:
-        self.servers.start()
+        self.servers.boot()
 
     def wait_until(self, seconds: float, jitter: float = 0) -> None:
         sleep_until(self.start + (seconds + jitter * self.random.random()) * SECOND)
 
     def acknowledges(self, within_s: float) -> bool:
         """Whether a new node gets a measurement acknowledged."""
-        config, spool = str(self.servers.config), self.folder / "spool-probe"
+        config, spool = str(self.servers.config_path), self.folder / "spool-probe"
         spool.mkdir(exist_ok=True)
         node = switchback.connect(cluster="spare", config=config, spool_dir=str(spool))
         node.begin().record(value=1)

@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 
 import switchback
+from verification.harness import network
 
 from .canary import SECRET, Canary
 from .diary import Diary
@@ -16,6 +17,7 @@ from .plan import SECOND, Experiment, now, sleep_until
 from .servers import Servers
 
 TRIPPED = Experiment("tripped", 3600, 600, 600, ("t0", "t1"))
+ROUTER = network.gateway(network.NODES)
 EVENT_FIELDS = ["at", "event", "experiment", "id", "text", "trip", "verdict"]
 
 
@@ -37,15 +39,15 @@ class Tripwire:
             def log_message(self, *_: Any, **__: Any) -> None:
                 pass
 
-        receiver = HTTPServer(("127.0.0.1", 0), Receiver)
+        receiver = HTTPServer((ROUTER, 0), Receiver)
         threading.Thread(target=receiver.serve_forever, daemon=True).start()
         return receiver.server_port
 
     def trip(self) -> None:
         text = TRIPPED.toml(start := now() + 8 * SECOND, 7200, 1)
         text = text.replace('value = { better = "lower" }', 'value = { better = "higher", halt_below = 0 }')
-        self.servers.ask("create", "-", stdin=f'webhook = "http://127.0.0.1:{self.listen()}/"{text}')
-        config, spool = str(self.servers.config), self.servers.folder.with_name("spool-tripped")
+        self.servers.ask("create", "-", stdin=f'webhook = "http://{ROUTER}:{self.listen()}/"{text}')
+        config, spool = str(self.servers.config_path), self.servers.folder.with_name("spool-tripped")
         spool.mkdir()
         nodes = [switchback.connect(cluster=c, config=config, spool_dir=str(spool)) for c in TRIPPED.clusters]
         sleep_until(start)

@@ -9,7 +9,7 @@ from typing import Any
 import zstandard
 from msgspec import msgpack
 
-from .servers import Servers
+from .servers import INGEST, Servers
 
 HELLO, SEND, CLOSE = 1, 3, 5
 WELCOME, ACK, CLOSED, REDIRECT, REFUSE = 16, 18, 20, 21, 22
@@ -23,12 +23,13 @@ def batch(
     watermark_us: int,
     padding: int = 0,
     count: int = 1,
+    follows: int | None = None,
 ) -> bytes:
     """Equal measurements, so each byte plane repeats one byte."""
     planes = b"".join(bytes([byte]) * count for byte in struct.pack("<Id", 0, 1.5))
     payload = zstandard.compress(planes + bytes(padding))
     group = [stamps, ["value"], ["d"], count, time_us, time_us]
-    return msgpack.encode([1, stream, seq, watermark_us, [], [group], payload])
+    return msgpack.encode([1, stream, seq, watermark_us, [], [group], payload, None, follows])
 
 
 class Link:
@@ -37,7 +38,7 @@ class Link:
         self.open(server)
 
     def open(self, server: str) -> None:
-        self.socket = self.servers.connect(server, 0, timeout=8)
+        self.socket = self.servers.api.connect(self.servers.url(server, INGEST))
         self.file = self.socket.makefile("rb")
 
     def hang_up(self) -> None:
@@ -66,7 +67,7 @@ class Link:
             return False
         self.hang_up()
         time.sleep(0.2)
-        named = [name for name, port in self.servers.ports.items() if answer[1].endswith(f":{port}")]
+        named = [name for name, address in self.servers.addresses.items() if address == answer[1]]
         self.open(secrets.choice(named or self.servers.names))
         return True
 

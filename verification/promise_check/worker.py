@@ -40,6 +40,27 @@ class WrongClock:
         return now() + self.skew_us * (1 if now() // (7 * SECOND) % 2 else -1)
 
 
+class LyingClock:
+    """A monotonic clock that others can set back while the process is stopped, and that is slewed a while."""
+
+    def __init__(self, file: Path, since: int, until: int, slew: float) -> None:
+        file.write_bytes(bytes(8))
+        with file.open("r+b") as opened:
+            self.behind_us = memoryview(mmap.mmap(opened.fileno(), 8)).cast("q")
+        self.since, self.until, self.slew = since, until, slew
+        self.booted = now() - time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
+
+    def monotonic_us(self) -> int:
+        while True:  # A freeze may come between two readings.
+            behind_us, true_us = self.behind_us[0], time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
+            if behind_us == self.behind_us[0]:
+                slewed_us = min(max(self.booted + true_us, self.since), self.until) - self.since
+                return true_us - behind_us + int(slewed_us * self.slew)
+
+    def wall_us(self) -> int:
+        return self.booted + self.monotonic_us()
+
+
 class Worker:
     def __init__(self, spec: dict[str, Any]) -> None:
         self.spec = spec
@@ -50,6 +71,8 @@ class Worker:
         options: dict[str, Any] = {}
         if spec["skew_us"]:
             options["clock"] = WrongClock(spec["skew_us"])
+        if spec["lying_clock"]:
+            options["clock"] = LyingClock(self.folder / f"lag-{spec['number']}", *spec["slew"])
         if spec["cache"]:
             self.applied = dict.fromkeys(NAMES, 0)
             options.update(role="cache", on_flip=self.apply)

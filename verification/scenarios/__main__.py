@@ -19,16 +19,16 @@ from pathlib import Path
 import msgspec
 
 from switchback.errors import SwitchbackError
-from verification.scenarios import outside, sandbox
+from verification.scenarios import outside
 from verification.scenarios.findings import SIZES, Outcome, show
-from verification.scenarios.play import SCENARIOS
+from verification.scenarios.play import SCENARIOS, run
 
 
 def _run(name: str, size: str, logs: Path | None) -> Outcome:
     print(f"{name}: {SCENARIOS[name].__doc__}", file=sys.stderr)
     with tempfile.TemporaryDirectory(prefix="switchback-scenario-") as folder:
         try:
-            return sandbox.run(name, size, Path(folder))
+            return run(name, size, Path(folder))
         finally:
             for log in Path(folder).glob("install/servers/*/log") if logs else ():
                 shutil.copy(log, f"{logs}/{name}-{log.parent.name}.log")

@@ -7,10 +7,10 @@ from switchback.api.blocks import Story
 from switchback.clock import SECOND_US
 from switchback.fleet.witness import wall_us
 from switchback.wire.stamp import Status
-from verification.scenarios import network
+from verification.harness import network
+from verification.harness.network import FAR, SERVERS
 from verification.scenarios.findings import BUSIEST, Finding, none_of, seconds
 from verification.scenarios.load import Load
-from verification.scenarios.network import FAR, SERVERS
 from verification.scenarios.reader import Key
 from verification.scenarios.stage import NAME, Stage
 

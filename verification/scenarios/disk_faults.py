@@ -1,7 +1,5 @@
 """Empty, rolled-back, corrupt and full disks, and the sequence in which bare etcd loses writes."""
 
-import contextlib
-import errno
 import os
 import random
 import shutil
@@ -9,17 +7,14 @@ from pathlib import Path
 
 from switchback.clock import SECOND_US
 from switchback.fleet.witness import wall_us
-from verification.scenarios import network
+from verification.harness import disks as harm
+from verification.harness.network import SERVERS, others
 from verification.scenarios.findings import Finding, none_of, seconds
-from verification.scenarios.network import SERVERS
 from verification.scenarios.server_faults import RESUME_S, endure, recover, start, victim
-from verification.scenarios.servers import others
 from verification.scenarios.stage import Stage
 
 ROOM_FOR_ETCD_BYTES = 30 << 20
 """Under the servers' reserve. With etcd alive, only the need for two copies stops the answers."""
-SCARS = 3
-SCAR_BYTES = 64
 
 
 def disks(stage: Stage) -> None:
@@ -37,7 +32,8 @@ def disks(stage: Stage) -> None:
     started_us = wall_us()
     recover(stage, "the corruption")
     stage.wait(
-        "the damaged bytes are restored", lambda: all(_read(*at) == good for at, good in scars.items())
+        "the damaged bytes are restored",
+        lambda: all(harm.read_scar(*at) == good for at, good in scars.items()),
     )
     stage.findings += [
         Finding("damaged places in packs, all restored", len(scars), at_least=1),
@@ -46,7 +42,7 @@ def disks(stage: Stage) -> None:
 
     stage.phase("a server stops, and its disk is rolled back", limit_s=RESUME_S)
     servers.kill(name)
-    _replace_disk(stage, name, backup)
+    harm.replace(servers.data(name), backup)
     endure(stage)
     servers.start(name)
     recover(stage, "the rollback")
@@ -55,13 +51,13 @@ def disks(stage: Stage) -> None:
     for ordinal, name in zip(("first", "second"), (first, others(first)[0]), strict=True):
         stage.phase(f"a {ordinal} server stops, and its disk is emptied", limit_s=RESUME_S)
         servers.kill(name)
-        _replace_disk(stage, name, None)
+        harm.replace(servers.data(name))
         endure(stage)
         servers.start(name)
         recover(stage, f"the {ordinal} empty disk")
 
     emptied_us = stage.phase("the third disk is emptied under its running server", limit_s=RESUME_S)
-    _replace_disk(stage, others(first)[1], None)
+    harm.replace(servers.data(others(first)[1]))
     endure(stage)
     packs = servers.data(others(first)[1]) / "server" / "segments"
     stage.wait("the launcher makes the folder again", packs.is_dir)
@@ -85,7 +81,7 @@ def stale_etcd(stage: Stage) -> None:
         endure(stage)
         stage.phase(f"A and B stop, B's disk is {fate}, and B and C start", measure=False)
         servers.kill(a, b)
-        _replace_disk(stage, b, backup)
+        harm.replace(servers.data(b), backup)
         servers.start(b, c)
         until_us = wall_us() + stage.size.pick(ci=8, full=15) * SECOND_US
         while wall_us() < until_us:
@@ -100,18 +96,13 @@ def stale_etcd(stage: Stage) -> None:
 def full_disk(stage: Stage) -> None:
     """One disk fills to its last byte, etcd's included, and then a second. The disks are in memory."""
     servers = stage.servers
-    volumes = {name: stage.folder / f"volume-{name}" for name in SERVERS}
-    for volume in volumes.values():
-        volume.mkdir()
-        network.run(
-            "mount", "-t", "tmpfs", "-o", f"size={stage.size.pick(ci=512, full=4096)}m", "tmpfs", volume
-        )
-    servers.volumes = volumes
+    servers.use_small_disks(stage.size.pick(ci=512, full=4096))
+    volumes = servers.volumes
     start(stage)
 
     first = victim(stage)
     stage.phase("one disk is full", limit_s=RESUME_S)
-    fillers = [_fill(volumes[first])]
+    fillers = [harm.fill(volumes[first])]
     endure(stage)
     sizes = {
         pack: pack.stat().st_size for v in volumes.values() for pack in v.glob("*/server/segments/raw-*")
@@ -128,7 +119,7 @@ def full_disk(stage: Stage) -> None:
     _keep_full(stage, fillers)
     stage.wait("etcd still has a quorum", servers.etcd_answers)
     stage.phase("two disks are full", measure=False)
-    fillers.append(_fill(second))
+    fillers.append(harm.fill(second))
     _keep_full(stage, fillers)
     answered_us = stage.loads[0].fleet.settled_us
     shrunk = [str(pack) for pack, size in sizes.items() if not pack.exists() or pack.stat().st_size < size]
@@ -148,49 +139,15 @@ def _keep_full(stage: Stage, fillers: list[Path]) -> None:
     while wall_us() < until_us:
         stage.sleep(0.05)
         for filler in fillers:
-            _fill(filler.parent)
+            harm.fill(filler.parent)
 
 
 def _back_up(stage: Stage, name: str) -> Path:
     return shutil.copytree(stage.servers.data(name), stage.folder / "backup")
 
 
-def _replace_disk(stage: Stage, name: str, backup: Path | None) -> None:
-    data = stage.servers.data(name)
-    old = data.rename(stage.folder / "old-disk")
-    if backup:
-        backup.rename(data)
-    shutil.rmtree(old)
-
-
-def _read(file: Path, offset: int) -> bytes:
-    with file.open("rb") as opened:
-        return os.pread(opened.fileno(), SCAR_BYTES, offset)
-
-
 def _corrupt(data: Path) -> dict[tuple[Path, int], bytes]:
-    """Damage every file, etcd's too. Returns what was in the packs. Their ends may be torn anyway."""
-    draw, scars = random.Random(0), {}
-    for file in sorted(path for path in data.rglob("*") if path.is_file()):
-        content = file.read_bytes().rstrip(b"\0")
-        if len(content) < 2 * SCARS * SCAR_BYTES:
-            continue
-        with file.open("r+b") as opened:
-            for offset in 0, *draw.sample(range(len(content) // 2), SCARS - 1):
-                os.pwrite(opened.fileno(), draw.randbytes(SCAR_BYTES), offset)
-                if file.name.startswith(("raw-", "kept-")):
-                    scars[file, offset] = content[offset : offset + SCAR_BYTES]
-    return scars
-
-
-def _fill(volume: Path) -> Path:
-    with (volume / "filler").open("ab", buffering=0) as filler:
-        with contextlib.suppress(OSError):
-            os.posix_fallocate(filler.fileno(), filler.tell(), shutil.disk_usage(volume).free * 9 // 10)
-        try:
-            while True:
-                filler.write(bytes(1 << 20))
-        except OSError as error:
-            if error.errno != errno.ENOSPC:
-                raise
-    return volume / "filler"
+    """Each file's head, and two places more. Returns what was in the packs. Their ends may be torn anyway."""
+    draw = random.Random(0)
+    scars = harm.corrupt(data, draw, lambda last: (0, draw.randint(0, last // 2), draw.randint(0, last // 2)))
+    return {at: good for at, good in scars.items() if at[0].name.startswith(("raw-", "kept-"))}

@@ -9,7 +9,7 @@ from switchback.config import ClientConfig
 from switchback.fleet.report import FleetReport
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.supervisor import Fleet
-from verification.scenarios import network
+from verification.harness import network
 
 
 class Load:

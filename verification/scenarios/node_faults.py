@@ -15,9 +15,9 @@ from switchback.fleet.reconcile import category
 from switchback.fleet.report import rows
 from switchback.fleet.witness import Diary, wall_us
 from switchback.wire.stamp import Status
-from verification.scenarios import network
+from verification.harness import network
+from verification.harness.network import FAR, NODES, SERVERS
 from verification.scenarios.findings import Finding, none_of, seconds
-from verification.scenarios.network import FAR, NODES, SERVERS
 from verification.scenarios.stage import NAME, Stage
 
 SAMPLE_S = 0.25

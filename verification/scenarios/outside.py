@@ -20,9 +20,10 @@ from switchback.config import ClientConfig
 from switchback.errors import InputError, UnavailableError
 from switchback.fleet.report import Row
 from switchback.schedule.versions import History
+from verification.harness.api import POLL_S
 from verification.scenarios import judge
 from verification.scenarios.findings import Finding, Outcome, none_of
-from verification.scenarios.reader import POLL_S, Key, Reader
+from verification.scenarios.reader import Key, Reader
 
 T = TypeVar("T")
 
@@ -114,7 +115,7 @@ def gather(client: Client, name: str, seen: Sequence[Sighting], needed: set[Key]
         time.sleep(POLL_S)
     reader.stop()
     answered = 0
-    for each in reader.clients:
+    for each in client.config.api:
         with suppress(UnavailableError):
             reader.read(each)
             answered += 1

@@ -1,6 +1,5 @@
-"""Plays one scenario, as the first process of the namespaces that `sandbox` made. Prints its outcome."""
+"""Plays one scenario, as the first process of a sandbox, and prints its outcome."""
 
-import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -8,7 +7,8 @@ from pathlib import Path
 import msgspec
 
 from switchback.errors import SwitchbackError
-from verification.scenarios import cut_off, disk_faults, network, node_faults, server_faults
+from verification.harness import sandbox
+from verification.scenarios import cut_off, disk_faults, node_faults, server_faults
 from verification.scenarios.findings import SIZES, Outcome, none_of
 from verification.scenarios.stage import Stage
 
@@ -31,7 +31,6 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
 
 
 def play(name: str, size: str, folder: str) -> Outcome:
-    network.build()
     stage = Stage(SIZES[size], Path(folder))
     try:
         SCENARIOS[name](stage)
@@ -41,9 +40,14 @@ def play(name: str, size: str, folder: str) -> Outcome:
     return Outcome(name, size, ok, stage.findings)
 
 
+def run(name: str, size: str, folder: Path) -> Outcome:
+    """In a new sandbox."""
+    result = sandbox.run(__name__, name, size, folder.resolve())
+    if result.returncode:
+        raise SwitchbackError(f"The scenario {name} ended with status {result.returncode}.")
+    return msgspec.json.decode(result.stdout, type=Outcome)
+
+
 if __name__ == "__main__":
-    if os.getpid() != 1:
-        sys.exit(
-            "This changes mounts and routes, so it needs a sandbox. Use `python -m verification.scenarios`."
-        )
+    sandbox.set_up()
     print(msgspec.json.encode(play(*sys.argv[1:])).decode(), flush=True)

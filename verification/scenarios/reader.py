@@ -1,21 +1,18 @@
 """Polls `blocks` on every server throughout, and keeps each seal as it was first shown."""
 
-import contextlib
-import itertools
 import threading
 from collections.abc import Sequence
 
+import msgspec
 from msgspec.structs import replace
 
 from switchback.api.blocks import SealedBlock
-from switchback.cli.blocks import sealed_blocks
-from switchback.cli.client import Client
 from switchback.config import ClientConfig
-from switchback.errors import SwitchbackError, UnavailableError
 from switchback.fleet.witness import wall_us
 from switchback.schedule.experiment import Experiment
+from verification.harness.api import Api
 
-POLL_S = 0.75
+ANSWER_S = 30
 RECENT_BLOCKS = 3
 WHOLE_EVERY = 20
 """Most polls ask only for the recent blocks."""
@@ -35,12 +32,10 @@ class Reader:
         self.reads = 0
         self._experiment = experiment
         self._lock = threading.Lock()
-        self._ended = threading.Event()
+        self._unsealed = 0
         self._take(seen)
-        self.clients = [Client(replace(config, api=(url,)), patience_s=0) for url in config.api]
-        for number, client in enumerate(self.clients):
-            delay_s = POLL_S * number / len(self.clients)
-            threading.Thread(target=self._poll, args=(client, delay_s), daemon=True).start()
+        self._api = Api(config, ANSWER_S)
+        self._ended = self._api.poll(self._poll, lambda error: self.problems.append(error))
 
     def stop(self) -> None:
         self._ended.set()
@@ -48,15 +43,15 @@ class Reader:
     def sealed_everywhere(self, block: int) -> bool:
         return all((cluster, block) in self.seals for cluster in self._experiment.weights)
 
-    def read(self, client: Client, first_block: int = 0) -> list[SealedBlock]:
+    def read(self, url: str, first_block: int = 0) -> list[SealedBlock]:
         with self._lock:
             owed = {key for key in self.seals if key[1] >= first_block}
-        shown = list(sealed_blocks(client, self._experiment.name, first_block=first_block))
+        shown = msgspec.convert(self._api.seals(url, self._experiment.name, first_block), list[SealedBlock])
         with self._lock:
             self.reads += 1
             self._take(shown)
             owed -= {(seal.cluster, seal.block) for seal in shown}
-            self.problems += (f"{key} was sealed, and {client.config.api[0]} lacks it" for key in owed)
+            self.problems += (f"{key} was sealed, and {url} lacks it" for key in owed)
         return shown
 
     def _take(self, shown: Sequence[SealedBlock]) -> None:
@@ -67,16 +62,9 @@ class Reader:
             if self.seals.setdefault(key, fixed := replace(seal, late=0)) != fixed:
                 self.problems.append(f"{key} changed from {self.seals[key]} to {fixed}")
 
-    def _poll(self, client: Client, delay_s: float) -> None:
-        self._ended.wait(delay_s)
-        unsealed = 0
-        for turn in itertools.count():
-            if self._ended.wait(POLL_S):
-                return
-            while self.sealed_everywhere(unsealed):
-                unsealed += 1
-            try:
-                with contextlib.suppress(UnavailableError):
-                    self.read(client, max(0, unsealed - RECENT_BLOCKS) if turn % WHOLE_EVERY else 0)
-            except SwitchbackError as error:
-                self.problems.append(f"{client.config.api[0]} answered: {error}")
+    def _poll(self, url: str, turn: int) -> None:
+        unsealed = self._unsealed
+        while self.sealed_everywhere(unsealed):
+            unsealed += 1
+        self._unsealed = unsealed
+        self.read(url, max(0, unsealed - RECENT_BLOCKS) if turn % WHOLE_EVERY else 0)

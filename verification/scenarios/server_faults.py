@@ -4,15 +4,13 @@ The victim is always the owner of the busiest cluster, and etcd's leader too. A 
 have resumed and a block has sealed everywhere in spite of it.
 """
 
-import signal
 from collections.abc import Callable
 
 from switchback.clock import SECOND_US
 from switchback.fleet.witness import wall_us
-from verification.scenarios import network
+from verification.harness import network
+from verification.harness.network import NODES, SERVERS, others
 from verification.scenarios.findings import Finding, seconds
-from verification.scenarios.network import NODES, SERVERS
-from verification.scenarios.servers import others
 from verification.scenarios.stage import Stage
 
 RESUME_S = 5
@@ -76,9 +74,8 @@ def crashes(stage: Stage) -> None:
 
     name = victim(stage)
     stage.phase("an owner is paused", limit_s=RESUME_S)
-    servers.send(signal.SIGSTOP, name)
-    endure(stage)
-    servers.send(signal.SIGCONT, name)
+    with servers.paused(name):
+        endure(stage)
     recover(stage, "the pause")
 
     stage.phase("each server's clock in turn steps by an hour", limit_s=RESUME_S)

@@ -1,44 +1,22 @@
-"""Three real servers, each on its own host, with a wall clock that can be stepped."""
+"""What the scenarios ask of their three servers."""
 
 import contextlib
-import struct
-from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from switchback.api.status import ServerStatus, Status
 from switchback.cli.client import Client
-from switchback.deploy.install import Install
 from switchback.deploy.remote import fetch, not_ready
 from switchback.errors import UnavailableError
 from switchback.segments.replicated.https import ROOT
 from switchback.server.fleet_time import Reading
-from verification.scenarios import network
+from verification.harness import servers
+from verification.harness.network import SERVERS
 from verification.scenarios.findings import BUSIEST
-from verification.scenarios.network import SERVERS
-
-_SHIM = Path(__file__).with_name("clock_shim")
 
 
-class Servers(Install):
-    def __init__(self, folder: Path) -> None:
-        self.volumes: dict[str, Path] = {}
-        """Set before `boot`, to keep servers' data on file systems of their own."""
-        self._clocks = {name: folder / f"clock-{name}" for name in SERVERS}
-        prefixes = {}
-        for name, clock in self._clocks.items():
-            clock.write_bytes(bytes(8))
-            shim = ["env", f"PYTHONPATH={_SHIM}", f"SCENARIO_CLOCK_FILE={clock}"]
-            prefixes[name] = [*network.prefix(name), *shim]
-        super().__init__(folder / "install", prefixes)
-
-    def data(self, name: str) -> Path:
-        return self.volumes[name] / "data" if name in self.volumes else super().data(name)
-
-    def boot(self) -> None:
-        self.up(len(SERVERS), hosts=[network.address(name) for name in SERVERS])
-
+class Servers(servers.Servers):
     def status(self) -> dict[str, ServerStatus]:
         return {each.name: each for each in Client(self.config).get("/v1/status", type=Status).servers}
 
@@ -71,10 +49,6 @@ class Servers(Install):
                 return bool(fetch(self.bundle(name).tls(), url, {"key": "AA=="}))
         return False
 
-    def set_clock(self, name: str, offset_s: float) -> None:
-        with self._clocks[name].open("r+b") as file:
-            file.write(struct.pack("q", round(offset_s * 1e9)))
-
     def clocks(self, name: str) -> Reading:
         manifest = self.manifest()
         url = f"{manifest.server(name).api_url}{ROOT}/time"
@@ -84,7 +58,3 @@ class Servers(Install):
     def _etcd(self, name: str, call: str, **body: object) -> Any:
         url = f"{self.manifest().server(name).etcd_url}/v3/maintenance/{call}"
         return msgspec.json.decode(fetch(self.bundle(name).tls(), url, body))
-
-
-def others(name: str) -> list[str]:
-    return [other for other in SERVERS if other != name]

@@ -24,7 +24,8 @@ from switchback.fleet.report import rows
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.witness import STALL_US, wall_us
 from switchback.schedule.experiment import Experiment, Metric
-from verification.scenarios import judge, network
+from verification.harness import network
+from verification.scenarios import judge
 from verification.scenarios.findings import Finding, Size, none_of, seconds
 from verification.scenarios.load import Load
 from verification.scenarios.reader import Reader
@@ -157,8 +158,8 @@ class Stage:
         record = [row for load in self.loads for row in rows(load.fleet.tally)]
         self.wait_sealed(max(row.last_block for row in record))
         self.reader.stop()
-        for client in self.reader.clients:
-            self.wait("every server answers `blocks`", partial(self.reader.read, client))
+        for url in self.servers.config.api:
+            self.wait("every server answers `blocks`", partial(self.reader.read, url))
         self.say("auditing")
         published = judge.schedule(self.client, NAME, BLOCKS)
         diaries = [diary for load in self.loads for diary in load.fleet.diaries]

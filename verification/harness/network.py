@@ -1,6 +1,6 @@
 """Hosts on one machine: a network namespace each, around a router that can drop their packets.
 
-The router is the scenario's own namespace, so the operator's calls are never cut. A dropped packet draws no
+The router is the sandbox's own namespace, so the operator's calls are never cut. A dropped packet draws no
 error, as on a real network. Nothing here can reach the machine's other interfaces.
 """
 
@@ -17,7 +17,9 @@ import psutil
 SERVERS = ("s1", "s2", "s3")
 NODES, FAR = "nodes", "far"
 """Two hosts for nodes, so that some can be cut off alone."""
-_HOSTS = (*SERVERS, NODES, FAR)
+RACKS = ("rack0", "rack1", "rack2", "rack3")
+"""And more, to give each of a few clusters its own."""
+_HOSTS = (*SERVERS, NODES, FAR, *RACKS)
 _LISTENING_PORTS = "10000-32005"
 """Servers listen within these, and calls leave from higher ones."""
 
@@ -33,18 +35,26 @@ def build() -> None:
     for name, value in settings.items():
         Path("/proc/sys/net/ipv4", name).write_text(value)
     for host in _HOSTS:
-        gateway = address(host).removesuffix("2") + "1"
         run("ip", "netns", "add", host)
         run("ip", "link", "add", "name", host, "up", "type", "veth", "peer", "name", "eth0", "netns", host)
-        run("ip", "address", "add", f"{gateway}/24", "dev", host)
+        run("ip", "address", "add", f"{gateway(host)}/24", "dev", host)
         run(*prefix(host), "ip", "address", "add", f"{address(host)}/24", "dev", "eth0")
         for device in "lo", "eth0":
             run(*prefix(host), "ip", "link", "set", device, "up")
-        run(*prefix(host), "ip", "route", "add", "default", "via", gateway)
+        run(*prefix(host), "ip", "route", "add", "default", "via", gateway(host))
+
+
+def others(server: str) -> list[str]:
+    return [other for other in SERVERS if other != server]
 
 
 def address(host: str) -> str:
     return f"10.9.{_HOSTS.index(host)}.2"
+
+
+def gateway(host: str) -> str:
+    """Where the host reaches the router."""
+    return address(host).removesuffix("2") + "1"
 
 
 def prefix(host: str) -> list[str]:

@@ -1,0 +1,35 @@
+"""Records one part and judges it, as the first process of a sandbox."""
+
+import logging
+import sys
+from pathlib import Path
+
+from verification.harness import sandbox
+
+from .churn import Churn
+from .diary import Diary
+from .full_disk import FullDisk
+from .loss import Loss
+from .node_clocks import NodeClocks
+from .outages import Outages
+from .report import report
+from .run import run
+
+STAGES = {"churn": Churn, "outages": Outages, "full-disk": FullDisk, "node-clocks": NodeClocks}
+
+
+def play(folder: Path, part: str, seed: int, count: int, seconds: int, rate: int) -> bool:
+    logging.getLogger("switchback").setLevel(logging.ERROR)  # Its own nodes are refused on purpose.
+    Diary(folder).note("part", name=part)
+    if part == "faults":
+        run(folder, seed, seconds, count, rate)
+    elif part == "loss":
+        Loss(folder, seed, count).run()
+    else:
+        STAGES[part](folder, seed, count).run()
+    return report(folder)
+
+
+if __name__ == "__main__":
+    sandbox.set_up()
+    sys.exit(not play(Path(sys.argv[1]), sys.argv[2], *map(int, sys.argv[3:])))
