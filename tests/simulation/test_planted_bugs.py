@@ -122,6 +122,10 @@ def a_seal_waits_for_nobody(patch):
     patch(sealing, "awaited", lambda *_: iter(()))
 
 
+def a_stream_is_gone_as_soon_as_it_is_silent(patch):
+    patch(sealing, "gone", lambda state, *_: list(state.roster.silent_since(state.worked_us - 2_000_000)))
+
+
 def a_new_owner_seals_a_block_again(patch):
     apply = ledger.Ledger.apply
     patch(ledger.Ledger, "apply", lambda self, it: [] if isinstance(it, ledger.Sealed) else apply(self, it))
@@ -178,6 +182,7 @@ BUGS = [
     ("promise 4", an_edit_reaches_granted_blocks),
     ("promise 5", a_seal_does_not_name_the_silent),
     ("promise 5", a_seal_waits_for_nobody),
+    ("promise 5", a_stream_is_gone_as_soon_as_it_is_silent),
     ("promise 5", a_new_owner_seals_a_block_again),
     ("progress", a_seal_waits_for_ever),
     ("progress", nothing_is_repaired),

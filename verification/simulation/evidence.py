@@ -70,6 +70,10 @@ class Client:
     """Another machine has had a copy of its spool."""
     clock_lied: bool = False
     """Its monotonic clock has been frozen or slewed."""
+    lies: list[list[int]] = field(default_factory=list)
+    """When each freeze or slew began, and ended."""
+    fixes_us: list[int] = field(default_factory=list)
+    """When its own process finished each round trip for fleet time."""
     lineage: set[str] = field(default_factory=set)
     """If its process was cloned, or is a clone: every stream id that it has had."""
     acknowledged: list[bytes] = field(default_factory=list)
@@ -77,6 +81,13 @@ class Client:
 
     def owns(self, stream: str) -> bool:
         return stream == self.stream or stream in self.lineage
+
+    def has_recovered(self, at_us: int) -> bool:
+        """Whether it has made a whole round trip since the end of every lie so far."""
+        ends_us = [lie[1] if lie[1:] else at_us for lie in self.lies if lie[0] <= at_us]
+        if self.lineage or not ends_us:
+            return False
+        return sum(max(ends_us) < fix_us < at_us for fix_us in self.fixes_us) >= 2
 
     def see_fix(self, fix: Fix) -> None:
         self.clock_error_us = max(self.clock_error_us or 0, fix.then.high_us - fix.then.low_us)

@@ -265,9 +265,11 @@ class Faults:
         if node := self._node():
             self._note("node.frozen", node.place)
             node.client.clock_lied, began_us = True, true_us()
+            node.client.lies.append(lie := [began_us])
             node.process.pause()
             await self._lasts(f"freeze of {node.place}")
             node.clock.hold_back(true_us() - began_us)
+            lie.append(true_us())
             node.process.resume()
 
     async def node_slewed(self) -> None:
@@ -275,9 +277,11 @@ class Faults:
             clock, by_ppm = node.clock, self._random.choice([-83_333, 83_333])
             self._note("node.slewed", f"{node.place} by {by_ppm} ppm")
             node.client.clock_lied = True
+            node.client.lies.append(lie := [true_us()])
             clock.slew(by_ppm)
             await self._lasts(f"slew of {node.place}")
             clock.slew(-by_ppm)
+            lie.append(true_us())
 
     async def churn(self) -> None:
         if node := self._node():

@@ -142,6 +142,7 @@ class _Stream(Stream):
     client: Client
 
     def on_fix(self, fix: Fix) -> None:
+        self.client.fixes_us.append(true_us())
         self.client.see_fix(fix)
         super().on_fix(fix)
 

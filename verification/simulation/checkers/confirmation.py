@@ -10,7 +10,6 @@ from verification.simulation.rawlog import Stored
 from verification.simulation.story import seconds
 
 _ANY_TIME = Interval(0, 1 << 53)
-"""A node whose clock has lied must still go by its newest grant."""
 
 
 def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
@@ -22,7 +21,7 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
     }
     for n, served in enumerate(evidence.requests):
         who = f"request {n} of {served.client.name} at {seconds(served.began_us)}"
-        now = evidence.fleet_time(served.began_us) if served.clock_was_true else _ANY_TIME
+        now = _time_to_go_by(evidence, served)
         confirmed = {
             stamp.experiment: stamp for stamp in served.first_stamps if stamp.status is Status.CONFIRMED
         }
@@ -35,6 +34,16 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
             if now.low_us > leases_end_us.get(name, now.low_us):
                 yield f"{who} claims {stamp}, more than a lease after the halt"
     yield from _included_in_time(evidence, stored)
+
+
+def _time_to_go_by(evidence: Evidence, served: Served) -> Interval:
+    """A node whose clock has lied must still go by its newest grant, and by the time once it can know it."""
+    now, client = evidence.fleet_time(served.began_us), served.client
+    if served.clock_was_true:
+        return now
+    if not client.has_recovered(served.began_us):
+        return _ANY_TIME
+    return Interval(now.low_us - (client.clock_error_us or 0), now.high_us + (client.clock_error_us or 0))
 
 
 def _included_in_time(evidence: Evidence, stored: Stored) -> Iterator[str]:

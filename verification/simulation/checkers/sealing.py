@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from switchback.clock import Interval
 from switchback.ledger.records import Join, Mark, Sealed
 from switchback.ledger.seal import Seal
+from switchback.wire.stamp import Status
 from verification.simulation.evidence import Evidence, Served
 from verification.simulation.rawlog import Log, Row, Stored
 from verification.simulation.story import seconds
@@ -29,6 +30,7 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
         records = [(r.experiment, r.block, r.digest) for r, _, _ in log.records if isinstance(r, Sealed)]
         if records != [(seal.plan.experiment, seal.plan.block, seal.digest()) for seal in log.seals]:
             yield f"the seals that {cluster} published are not those in its log"
+        yield from (f"{cluster}: {problem}" for problem in _gone_fairly(evidence, log, recorded))
         rows = {row.n: row for row in log.rows}
         for seal in log.seals:
             problems = *_complete(evidence, log, seal, recorded, rows), *_justified(evidence, log, seal)
@@ -76,7 +78,7 @@ def _complete(
                     yield f"it counts measurement {n} of {served.client.name}, which is not on its roster"
                 continue
             when = evidence.finished(served)
-            if when and row and evidence.time_was_steady:
+            if row and evidence.time_was_steady and (when or served.client.clock_lied):
                 when = Interval(row.time_us, row.time_us)
             if not (when and from_us <= when.low_us and when.high_us < to_us):
                 continue
@@ -97,14 +99,36 @@ def _justified(evidence: Evidence, log: Log, seal: Seal) -> Iterator[str]:
         ):
             yield f"it says that an operator marked {gap.node}"
         if gap.reason == "silent" and sealed < len(log.records):
-            heard = [position for position, batch, _ in log.batches if batch.stream == gap.stream]
-            heard += [
-                at
-                for at, (r, _, _) in enumerate(log.records)
-                if isinstance(r, Join) and r.stream == gap.stream
-            ]
-            heard = [at for at in heard if not getattr(log.records[at].record, "courier", False)]
-            heard_us = log.records[max(position for position in heard if position < sealed)].at_us
-            silence_us = evidence.fleet_time(log.records[sealed].committed_us).high_us - heard_us
-            if silence_us + evidence.time_spread_us < seal.plan.missing_after_us:
+            silence_us = _silence_us(evidence, log, gap.stream, sealed)
+            if silence_us < seal.plan.missing_after_us:
                 yield f"it gave up on {gap.node} after {silence_us} us of silence"
+
+
+def _gone_fairly(
+    evidence: Evidence, log: Log, recorded: dict[str, list[tuple[int, Served]]]
+) -> Iterator[str]:
+    """No seal answers for a stream that is gone. So its grant and every `missing_after` must have run out."""
+    for position, (mark, _, marked_us) in enumerate(log.records):
+        if not (isinstance(mark, Mark) and mark.gone and mark.by is None):
+            continue
+        silence_us = _silence_us(evidence, log, mark.stream, position)
+        for seal in log.seals:
+            opened, sealed = log.span_of(seal)
+            if opened < position < sealed and silence_us < seal.plan.missing_after_us:
+                yield f"stream {mark.stream[:8]} was gone after {silence_us} us of silence"
+        later = log.records[position:]
+        joins_us = (at_us for r, _, at_us in later if isinstance(r, Join) and r.stream == mark.stream)
+        back_us = next(joins_us, math.inf)
+        for n, served in recorded[mark.stream]:
+            confirmed = any(stamp.status is Status.CONFIRMED for stamp in served.first_stamps)
+            if confirmed and served.clock_was_true and marked_us < served.began_us < back_us:
+                yield f"request {n} of {served.client.name} was confirmed while its stream was gone"
+
+
+def _silence_us(evidence: Evidence, log: Log, stream: str, until: int) -> int:
+    """The longest that any server could have thought it silent, by that position in the log."""
+    heard = [position for position, batch, _ in log.batches if batch.stream == stream]
+    heard += [at for at, (r, _, _) in enumerate(log.records) if isinstance(r, Join) and r.stream == stream]
+    heard = [at for at in heard if at < until and not getattr(log.records[at].record, "courier", False)]
+    now_us = evidence.fleet_time(log.records[until].committed_us).high_us
+    return now_us - log.records[max(heard)].at_us + evidence.time_spread_us
