@@ -67,21 +67,31 @@ def print_figures(r: Record) -> None:
         print(f"    not counted or excluded {reasons}; missing {missing}; times within {error_ms:.0f} ms")
 
 
+def judge(record: Record) -> tuple[dict[str, list[str]], list[str]]:
+    """What each check finds, and the checks that miss a falsified record."""
+    checks, untruths = PARTS[record.of("part")[0]["name"]]
+    findings = {check.__name__: list(dict.fromkeys(check(record))) for check in checks}
+    if absent := {e.name for e in EXPERIMENTS} - set(record.final):
+        return findings | {"recovery": [f"{absent} could not be exported", *findings["recovery"]]}, list(
+            findings
+        )
+    return findings, doctor.unnoticed(record, untruths(record), findings)
+
+
 def report(folder: Path) -> bool:
     record = load(folder)
     print_figures(record)
-    checks, untruths = PARTS[record.of("part")[0]["name"]]
-    findings = {check.__name__: list(dict.fromkeys(check(record))) for check in checks}
-    for check in checks:
+    findings, blind = judge(record)
+    for check in PARTS[record.of("part")[0]["name"]][0]:
         found = findings[check.__name__]
         print("BROKEN" if found else "kept  ", check.__doc__)
         for finding in found[:6]:
             print("       ", finding)
         if len(found) > 6:
             print(f"        and {len(found) - 6} more")
-    if len(record.final) < len(EXPERIMENTS):
-        print("Not every experiment could be exported.")
-        return False
-    blind = doctor.unnoticed(record, untruths(record), findings)
-    print(f"These missed a falsified record: {blind}" if blind else "Every check caught a falsified record.")
+    print(
+        f"Not shown to catch a falsified record: {blind}"
+        if blind
+        else "Every check caught a falsified record."
+    )
     return not blind and not any(findings.values())

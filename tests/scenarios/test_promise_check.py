@@ -1,0 +1,16 @@
+"""The promise check at toy size. The checks that a slow machine can fail are run, and not judged."""
+
+from verification.harness import sandbox
+from verification.promise_check.record import load
+from verification.promise_check.report import judge
+
+UNTIMED = "labels no_guessing acknowledgements crashes edits nothing_partial seals_stay results pages backups"
+
+
+def test_one_server_keeps_its_promises_and_every_check_notices_a_lie(tmp_path):
+    seed, servers, seconds, rate = 1, 1, 60, 200
+    done = sandbox.run("verification.promise_check.play", tmp_path, "faults", seed, servers, seconds, rate)
+    print(done.stdout)
+    findings, blind = judge(load(tmp_path))
+    assert {name: findings[name] for name in UNTIMED.split() if findings[name]} == {}
+    assert blind == []
