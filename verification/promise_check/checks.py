@@ -154,7 +154,11 @@ def acknowledgements(r: Record) -> Findings:
         if number in closed:
             said = [flushes[-1][key] for key in ("recorded", "acknowledged", "late", "dropped")]
             found = [len(bad), int((~bad).sum()), int(late[span].sum()), int(absent[span].sum())]
-            if said != found or not closed[number]:
+            family = [n for n, node in r.nodes.items() if n == number or number == node["parent"]]
+            family += [r.nodes[number]["parent"] or number]
+            shared_loss = len(set(family)) > 1 and any((absent | late)[r.span(n)].any() for n in family)
+            cautious = said[0] == found[0] == sum(said[1:]) and said[1] <= found[1]
+            if not closed[number] or not (cautious if shared_loss else said == found):
                 yield f"node {number}: stats say {said}, the export {found}, close {closed[number]}"
 
 

@@ -113,8 +113,11 @@ def _gone_fairly(
             continue
         silence_us = _silence_us(evidence, log, mark.stream, position)
         for seal in log.seals:
-            opened, sealed = log.span_of(seal)
-            if opened < position < sealed and silence_us < seal.plan.missing_after_us:
+            opened = log.opened.get((log.shards[position], seal.plan.experiment, seal.plan.block), position)
+            if (
+                opened < position < log.closed_at(seal, mark.stream)
+                and silence_us < seal.plan.missing_after_us
+            ):
                 yield f"stream {mark.stream[:8]} was gone after {silence_us} us of silence"
         later = log.records[position:]
         joins_us = (at_us for r, _, at_us in later if isinstance(r, Join) and r.stream == mark.stream)
