@@ -82,10 +82,6 @@ class Faults:
         draw = random.Random(self.seed + 7)
         disks.corrupt(self.servers.data(name), draw, lambda last: [draw.randint(0, last) for _ in range(6)])
 
-    def lose_index(self, name: str) -> None:
-        for path in list(self.servers.data(name).rglob("reports.sqlite*")):
-            path.unlink()
-
     def await_repair(self) -> None:
         since = now()
         time.sleep(4)  # `short_packs` lags by up to this.
@@ -112,7 +108,7 @@ class Faults:
         everyone = self.servers.names
         steps: list[Callable[[], None]] = [lambda: self.kill(everyone), lambda: self.pause(names[:2])]
         if len(names) == 1:
-            steps = [*steps * 3, lambda: self.kill(names, self.lose_index)]
+            steps = [*steps * 3, steps[0]]
         else:
             self.back_up(names[0])
             steps += [

@@ -1,7 +1,6 @@
 """Loses every server's data under load, and restores a backup beneath nodes that live on."""
 
 import random
-import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import switchback
+from verification.harness import disks
 
 from .backups import compare_seals
 from .diary import Diary, Event
@@ -22,9 +22,8 @@ from .servers import Servers
 
 SECONDS = 600  # Of the experiments that the restore ends.
 LONG_LEASE = HALTED._replace(lease_s=120)  # So that a cut-off node holds a grant across the restore.
-# It soon has the 4,000 seals from which a server saves what `results` works from.
+# It soon has thousands of seals, so that `results` works from summaries.
 WIDE = Experiment("wide", 1, 4, 600, tuple(f"w{i:02}" for i in range(100)))
-CACHES = ("panels/*", "reports.sqlite*")
 
 
 class Loss:
@@ -66,12 +65,11 @@ class Loss:
         try:
             while len(servers.ask("blocks", WIDE.name, "--cluster", WIDE.clusters[-1])) < 46:
                 time.sleep(2)
-            self.keep_caches("old")
             shown = {name: set(prints(servers.ask("blocks", name))) for name in old}
             together(diary, partial(servers.ask, "backup", str(self.folder / "archive")), self.kill_one)
             servers.ask("edit", "-", stdin=HASTY.toml(self.start, SECONDS, self.seed, 1))
             time.sleep(9)  # The edit takes effect, in a history that will be lost.
-            self.keep_caches("lost")
+            self.wide_results()
             lost = {name: servers.ask("blocks", name) for name in old}
             schedules = {name: servers.ask("schedule", name) for name in old[:2]}
             with cut_off(HOSTS[cut := self.random.choice(CLUSTERS)]):
@@ -117,43 +115,25 @@ class Loss:
     def wide_results(self) -> list[Any]:
         return [self.servers.await_index(n, f"experiments/{WIDE.name}/results") for n in self.servers.names]
 
-    def keep_caches(self, label: str) -> None:
-        """Copies what the first server has saved, once it has."""
-        folder = self.servers.data(self.servers.names[0]) / "server"
-        for _ in range(20):
-            self.wide_results()
-            if saved := any(folder.glob(CACHES[0])):
-                break
-            time.sleep(1)
-        self.diary.expect("saved_results", f"a panel is saved, to keep as the {label} one", saved, True)
-        (self.folder / label / "panels").mkdir(parents=True)
-        for path in (path for pattern in CACHES for path in folder.glob(pattern)):
-            shutil.copy(path, self.folder / label / path.relative_to(folder))
-
     def saved_results(self, seals: list[Event]) -> None:
-        """Restarts every server on each kind of saved file. The answer must be the one made from the log."""
+        """The answer after a restore is made from the seals. Those after each restart, from summaries."""
         truth = self.wide_results()[0]
         used, expect = truth["seals"], partial(self.diary.expect, "saved_results")
         expect("the seals that results used", [used["count"], used["digest"]], digest_of(seals, used))
         expect("results have an effect", truth["effect"] is None, False)
-        for kind in ("fresh", "damaged", "old", "lost"):
+        names = self.servers.names
+        for kind in ("sound", "damaged", "empty") if len(names) > 1 else ("sound", "sound"):
+            time.sleep(6)  # For repair, and for summaries to be stored.
             since = now()
-            for name in self.servers.names:
-                self.servers.kill(name)
-            for folder in map(self.servers.data, self.servers.names):
-                self.plant(kind, folder / "server")
+            self.servers.kill(*names)
+            segments = self.servers.data(names[self.seed % len(names)]) / "server" / "segments"
+            if kind == "damaged":
+                disks.corrupt(segments, self.random, lambda last: range(0, last, 4096))
+            elif kind == "empty":
+                disks.replace(segments)
             self.servers.up()
-            self.diary.note("fault", what="kill", since=since, servers=self.servers.names)
-            expect(f"servers that differ on {kind} files", sum(r != truth for r in self.wide_results()), 0)
-            expect(f"blocks on {kind} files", self.servers.ask("blocks", WIDE.name) == seals, True)
-
-    def plant(self, kind: str, folder: Path) -> None:
-        if kind == "damaged":
-            for path in folder.glob(CACHES[0]):
-                with open(path, "r+b") as file:
-                    file.seek(path.stat().st_size // 2)
-                    file.write(self.random.randbytes(4096))
-        elif kind != "fresh":
-            for path in [path for pattern in CACHES for path in folder.glob(pattern)]:
-                path.unlink()
-            shutil.copytree(self.folder / kind, folder, dirs_exist_ok=True)
+            self.diary.note("fault", what="kill", since=since, servers=names)
+            expect(
+                f"servers that differ, with one {kind} disk", sum(r != truth for r in self.wide_results()), 0
+            )
+            expect(f"blocks, with one {kind} disk", self.servers.ask("blocks", WIDE.name) == seals, True)

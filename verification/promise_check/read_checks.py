@@ -149,7 +149,7 @@ def backups(r: Record) -> Findings:
 
 
 def saved_results(r: Record) -> Findings:
-    """5. Results are the same from saved files that are fresh, damaged, old or from a lost history"""
+    """5. Results are the same on every server after a restore, restarts, and damage to one disk"""
     yield from judged(r, "saved_results")
 
 
