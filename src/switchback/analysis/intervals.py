@@ -47,6 +47,16 @@ class Estimate:
         df = 1 / ((self.se / se) ** 4 / self.df + (other.se / se) ** 4 / other.df)
         return Estimate(self.value + other.value, se, df)
 
+    def pooled_with(self, other: "Estimate") -> "Estimate":
+        """The mean with an independent estimate of the same thing, weighted by precision.
+
+        The weights favour whichever error happens to be understated, and Meier's correction allows for that.
+        """
+        weight = 1 / (1 + (self.se / other.se) ** 2)
+        mean = self.times(weight).plus(other.times(1 - weight))
+        luck = 4 * weight * (1 - weight) * (1 / self.df + 1 / other.df)
+        return replace(mean, se=mean.se * math.sqrt(1 + luck))
+
     def times(self, factor: float) -> "Estimate":
         return Estimate(self.value * factor, self.se * abs(factor), self.df)
 

@@ -108,10 +108,7 @@ class Launch:
     def slow(self) -> Estimate | None:
         """Carry-over, if it is the same whether one cluster changes arm or all do. Weighted by precision."""
         own, whole = self.slow_apart, self.slow_in_fleet
-        if not (own and whole and own.se and whole.se):
-            return own or whole
-        weight = 1 / (1 + (own.se / whole.se) ** 2)
-        return own.times(weight).plus(whole.times(1 - weight))
+        return own.pooled_with(whole) if own and whole and own.se and whole.se else own or whole
 
     @cached_property
     def slow_apart(self) -> Estimate | None:
@@ -132,8 +129,28 @@ class Launch:
         return (slow, gap) if slow and gap else None
 
     @cached_property
+    def slow_in_fleet(self) -> Estimate | None:
+        """All carry-over, in whatever the clusters share too, from the fleet as one. It is far noisier."""
+        return self._in_fleet(self._unsettled)
+
+    @cached_property
+    def sign_of_slow_sharing(self) -> Estimate | None:
+        """How much more the fleet as one carries over than its clusters do apart.
+
+        One time constant cannot tell where an effect settles, but it best shows that it moves at all.
+        """
+        terms = [self._unsettled[len(self._decays) // 2]]
+        if not (self.slow_apart and (whole := self._in_fleet(terms))):
+            return None
+        fit, multiples = self._regress_apart(terms)
+        own = fit.estimate(fit.weights(multiples))
+        return own and whole.plus(own.times(-1))
+
+    @cached_property
     def _fit_apart(self) -> tuple[Regression, list[float]]:
-        terms = self._unsettled
+        return self._regress_apart(self._unsettled)
+
+    def _regress_apart(self, terms: Sequence[Floats]) -> tuple[Regression, list[float]]:
         # Holds and short pairs may cover the hours unequally, and the effect may differ by hour.
         by_hour = [self._treated * wave for wave in self._day]
         values, *apart = (self._apart(each) for each in (self._values, *terms, *by_hour))
@@ -143,12 +160,10 @@ class Launch:
         multiples = [-self._shown(term) for term in terms] + [0.0] * len(by_hour)
         return self._by_cluster(values, apart, nuisances), multiples
 
-    @cached_property
-    def slow_in_fleet(self) -> Estimate | None:
-        """All carry-over, in whatever the clusters share too, from the fleet as one. It is far noisier."""
+    def _in_fleet(self, unsettled: Sequence[Floats]) -> Estimate | None:
         if self._differ and not (self._schedule.together & ~self._schedule.short.any(axis=0)).any():
             return None
-        share, *terms = (self._weights[None] @ each for each in (self._treated, *self._unsettled))
+        share, *terms = (self._weights[None] @ each for each in (self._treated, *unsettled))
         seen = self._weights[None] @ self._seen > 0.5
         # No toss decided that control came before the start, so what fades from then on is no evidence.
         fading = [kept ** np.arange(seen.shape[1])[None] for kept in self._decays]

@@ -36,7 +36,7 @@ class SecondOpinion(NamedTuple):
 
     slow: Estimate
     gap: Estimate
-    """Between it and what it is set against."""
+    """Zero if that assumption holds."""
     cause: str
     """What a gap would mean, as a clause."""
     contradicts_user: bool = False
@@ -100,11 +100,12 @@ class Biases:
         if launch.settles_us < DEFAULT_HOLD_US and launch.slow and (longer := Launch(self._measure).slow):
             gap = Estimate(longer.value - launch.slow.value, max(longer.se, launch.slow.se), longer.df)
             opinions.append(SecondOpinion(longer, gap, wrong, True))
-        if not (own := launch.slow_apart):
+        if not launch.slow_apart:
             return opinions
-        if whole := launch.slow_in_fleet:
-            cause = "something that the clusters share is slow to respond"
-            opinions.append(SecondOpinion(whole, whole.plus(own.times(-1)), cause))
+        if (whole := launch.slow_in_fleet) and (sign := launch.sign_of_slow_sharing):
+            opinions.append(
+                SecondOpinion(whole, sign, "something that the clusters share is slow to respond")
+            )
         if by_traffic := launch.slow_by_traffic:
             opinions.append(
                 SecondOpinion(*by_traffic, "the busiest clusters settle differently from the rest")

@@ -11,9 +11,9 @@ from switchback.analysis.launch import NOTHING
 from switchback.analysis.report import Check, MetricResult, Verdict
 from switchback.schedule.durations import format_duration
 
-EVIDENCE_ERROR = 0.25
-"""Two-sided, so the odds are seven to one that the launch is on the verdict's side. This comes on top of the
-answer's own interval, which is what keeps false verdicts rare."""
+EVIDENCE_ERROR = 0.2
+"""Two-sided, so a launch on the wrong side passes at most one time in ten, however noisy the fleet. This
+comes on top of the answer's own interval, which is what keeps false verdicts rare."""
 OBJECTION_ERROR = 0.05
 MISSED_ERROR = 0.4
 """Two-sided, for an 80% chance of a verdict."""
@@ -42,14 +42,14 @@ def confirm(
         why = f"Once a full launch has settled, it could be anywhere {reach}."
         return doubt(why, _what_would_settle(biases, settled, _room(settled, verdict, row)))
 
-    # Second opinions are too noisy to confirm a small effect, yet they may overturn one. Waiting is cheap, so
-    # while the experiment runs they need not be beyond their noise.
+    # Second opinions are too noisy to confirm a small effect. But once the data objects to an assumption, the
+    # evidence must do without it. Waiting is cheap, so while the experiment runs, a mere reversal is enough.
     for each in biases.second_opinions if biases.launch.has_held else ():
         other = biases.settled(short, scale, each.slow) or settled
-        waiting = table.stage == "running" and not each.contradicts_user
-        if _room(other, verdict, row) <= 0 and (
-            waiting or abs(each.gap.value) > each.gap.half_width(OBJECTION_ERROR)
-        ):
+        room = _room(other, verdict, row)
+        waits = room <= 0 and table.stage == "running" and not each.contradicts_user
+        objects = abs(each.gap.value) > each.gap.half_width(OBJECTION_ERROR)
+        if waits or (objects and room <= other.half_width(EVIDENCE_ERROR)):
             why = f"The holds suggest that {each.cause}, which would make it {shown(other)}."
             return doubt(
                 why, _WAIT if table.stage == "running" else "Run a longer experiment, with the defaults."
