@@ -9,6 +9,7 @@ from switchback.analysis.checks.by_arm import Lean
 from switchback.analysis.results import read_run, results
 from switchback.ledger.seal import Gone, Missing
 from switchback.schedule.versions import History
+from switchback.timing import BATCH_INTERVAL_US
 from tests.analysis.fleets import SECOND_US, Fleet, scaled
 from tests.analysis.test_checks import failed
 from tests.analysis.test_results import BEGUN, PLAN, SEALS, answer, panel_of
@@ -54,6 +55,23 @@ def test_a_death_counts_against_the_arm_under_which_it_happened(block_us, when):
         fleet.kill(seal.cluster, seal.plan.start_us + after_us.get(when, block_us - 400_000))
     found = answer(fleet.seals(), History.begin(plan))
     assert found.verdict == "withheld" and "deaths" in failed(found)
+
+
+@pytest.mark.parametrize("block_us", [20 * SECOND_US, HOUR_US])
+def test_a_death_at_the_flip_counts_against_it_though_nodes_report_rarely(block_us):
+    plan, chance = experiment(block_us=block_us, washout_us=block_us // 4, hold_us=0), random.Random(1)
+    fleet = Fleet(plan)
+    for seal in [each for each in fleet.sound if each.plan.arm and each.plan.block][::7]:
+        fleet.kill(seal.cluster, seal.plan.start_us - chance.randrange(BATCH_INTERVAL_US))
+    assert "deaths" in failed(answer([replace(s, format=2) for s in fleet.seals()], History.begin(plan)))
+
+
+@pytest.mark.parametrize(("seal_format", "lost_s"), [(1, 1.0), (2, 5.5)])
+def test_a_vanished_node_loses_half_of_its_releases_interval(seal_format, lost_s):
+    fleet = Fleet(PLAN, nodes=9)
+    fleet.kill("cache-00", PLAN.start_of(5) + 3 * HOUR_US // 4)
+    shares = lost_shares([replace(seal, format=seal_format) for seal in fleet.seals()])
+    assert shares[0, 5] == pytest.approx(lost_s / 1799 / 10)
 
 
 def test_one_accident_that_kills_many_nodes_is_one_event_and_is_mentioned():

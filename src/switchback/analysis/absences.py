@@ -13,10 +13,10 @@ import numpy as np
 from switchback.analysis.table import Flags, Floats, ratio
 from switchback.ledger.seal import Missing, Seal
 from switchback.schedule.plan import KEPT
-from switchback.wire.limits import BATCH_INTERVAL_US
+from switchback.timing import BATCH_INTERVAL_US, FIRST_INTERVAL_US, report_window_us
 
-OUTLIVES_REPORT_US = BATCH_INTERVAL_US * 3 // 2
-"""A node can live this long after the last instant that it reported: a batch takes time to cut and send."""
+SENDING_US = 500_000
+"""A batch takes time to cut and send, so a node can outlive its last report by this more than an interval."""
 CLEAR_DIP = 6
 """In median deviations of a block from its neighbours: four standard deviations of normal noise."""
 
@@ -44,7 +44,7 @@ class Absences(NamedTuple):
         return np.asarray(np.maximum.reduce([self.certain, dips, late_share, self.switched_off() * 1.0]))
 
     def deaths(self) -> tuple[Floats, ...]:
-        """A node dies between its last report and the next, so it is dated at each of them, and halfway."""
+        """A node dies between its last report and the next, so it is dated at each, and at its likeliest."""
         at_edge = (self.silent_at_start - _before(self.silent_at_end, np.inf)).clip(min=0)
         earliest = self.fell_silent + at_edge
         moved = (self.fell_silent_at_end, self.fell_silent_near_end)
@@ -63,7 +63,10 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
     silences = [span for span in seal.missing if span.stream and span.reason != "dropped"]
     at_start = sum(span.from_us <= plan.start_us for span in silences)
     fell_silent = [span for span in silences if span.from_us > plan.start_us]
-    outlived_us = min(OUTLIVES_REPORT_US, plan.end_us - plan.start_us)
+    interval_us = FIRST_INTERVAL_US if seal.format == 1 else BATCH_INTERVAL_US
+    # Every node reports again soon after a block's end, so few that fell silent earlier outlived the block.
+    outlived_us = interval_us + SENDING_US
+    probably_us = min(outlived_us // 2, report_window_us(plan.end_us - plan.start_us))
     serving = seal.serving()
     reporting = serving - {span.stream for span in silences if span.from_us <= plan.start_us}
     nodes = max(len(reporting) + seal.unlisted_serving, 1)
@@ -82,7 +85,9 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
         return dropped / (dropped + reported)
 
     certain = sum(declared(span) for span in seal.missing if not span.stream or span.reason == "dropped")
-    certain += sum(kept(s.from_us, min(s.to_us, s.from_us + BATCH_INTERVAL_US)) for s in fell_silent) / nodes
+    for span in fell_silent:  # On average, a node dies halfway to its next report.
+        lived_us = min(span.to_us - span.from_us, interval_us) // 2 + SENDING_US
+        certain += kept(span.from_us, min(span.to_us, span.from_us + lived_us)) / nodes
     to_the_end = {span.stream: span.from_us for span in silences if span.to_us >= plan.end_us}
     if serving and not seal.unlisted_serving and serving <= to_the_end.keys():
         certain = max(certain, kept(max(to_the_end[stream] for stream in serving), plan.end_us))
@@ -96,7 +101,7 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
         at_start,
         len(to_the_end),
         len(fell_silent),
-        *(sum(span.from_us >= plan.end_us - outlived_us // part for span in fell_silent) for part in (1, 2)),
+        *(sum(plan.end_us - span.from_us <= us for span in fell_silent) for us in (outlived_us, probably_us)),
     )
 
 
