@@ -18,9 +18,11 @@ from switchback.errors import InputError
 MIN_HOLD = 4
 MAX_LAG = 200
 NEAR_LAGS = 3
-NEAR_CHANCE = 1e-4
+NEAR_CHANCE = 1e-6
 FAR_CHANCE = 1e-8
-"""A fair coin is refused about once in 3,000 schedules."""
+"""A fair coin is refused about once in 200,000 schedules."""
+UNBROKEN_CHANCE = 1e-4
+"""For a near pattern with no exception, which is all that a short schedule can show."""
 
 _WANTED = (
     "It takes pairs of blocks that run control and treatment in a tossed order, with or without long holds, "
@@ -86,13 +88,13 @@ def _require_tossed_pairs(arms: Arms, short: Flags, matches: Integers, together:
 def _pattern(tosses: Floats, unit: str, heads: str, lost: int = 0) -> str:
     """What is wrong with these rows of 1, -1 and 0 (unknown), or nothing. Loss may explain an imbalance."""
     count, excess = int(np.abs(tosses).sum()), int(tosses.sum())
-    if _chance(max(abs(excess) - lost, 0), count) < NEAR_CHANCE:
+    if _is_unfair(max(abs(excess) - lost, 0), count, near=True):
         return f"{(count + excess) / 2 / count:.0%} of the {unit}s {heads}, where a fair coin gives half"
     known = np.abs(tosses)
     for lag in range(1, min(MAX_LAG, tosses.shape[1] - 1) + 1):
         count = int(np.einsum("ij,ij", known[:, lag:], known[:, :-lag]))
         excess = int(np.einsum("ij,ij", tosses[:, lag:], tosses[:, :-lag]))
-        if _chance(abs(excess), count) < (NEAR_CHANCE if lag <= NEAR_LAGS else FAR_CHANCE):
+        if _is_unfair(abs(excess), count, near=lag <= NEAR_LAGS):
             before = "the one before" if lag == 1 else f"the one {lag} before"
             return (
                 f"{(count + excess) / 2 / count:.0%} of the {unit}s repeat {before}, where a coin gives half"
@@ -100,9 +102,10 @@ def _pattern(tosses: Floats, unit: str, heads: str, lost: int = 0) -> str:
     return ""
 
 
-def _chance(excess: int, count: int) -> float:
-    """That heads and tails differ by this much in so many tosses."""
-    return 2 * float(bdtr((count - excess) // 2, count, 0.5)) if count else 1.0
+def _is_unfair(excess: int, count: int, near: bool) -> bool:
+    """Whether chance cannot explain that heads and tails differ by this much in so many tosses."""
+    least = FAR_CHANCE if not near else UNBROKEN_CHANCE if excess == count else NEAR_CHANCE
+    return count > 0 and 2 * float(bdtr((count - excess) // 2, count, 0.5)) < least
 
 
 def _signs(arms: Arms) -> Floats:
