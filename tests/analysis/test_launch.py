@@ -7,6 +7,7 @@ import pytest
 from scipy.signal import lfilter
 
 from switchback.analysis.decision import analyze
+from switchback.analysis.intervals import Estimate
 from switchback.analysis.regression import Regression
 from tests.analysis.worlds import HOUR_US, World, experiment
 
@@ -62,6 +63,14 @@ def test_the_default_finds_the_harm_behind_a_short_run_gain(world, clusters):
 def test_an_old_schedule_is_not_misled_either(world):
     found = analyze(adding(World().table(plan(coin="matched")), MISLEADING[world]))
     assert found.metrics[0].short_blocks.high < 0 and found.verdict == "worse"
+
+
+def test_a_shared_backend_that_is_slow_to_respond_is_not_outvoted_by_the_clusters():
+    def verdict(seed):
+        table = World(noise=0.5).table(plan(seed=seed))
+        return analyze(adding(table, lambda arms, share: 1.3 * lagged(share, 0.75))).verdict
+
+    assert "better" not in map(verdict, range(12))
 
 
 def test_no_early_look_gives_the_verdict_that_the_holds_overturn():
@@ -131,12 +140,24 @@ def test_an_effect_that_follows_the_daily_cycle_is_not_carry_over():
     assert (found.verdict, found.basis) == ("better", "short_blocks") and found.low < -2 < found.high
 
 
+def test_two_estimates_that_are_pooled_by_their_own_errors_do_not_understate_it():
+    random = np.random.default_rng(0)
+    values, errors = random.normal(0, 1, (20_000, 2)), np.sqrt(random.chisquare(10, (20_000, 2)) / 10)
+    pooled = [
+        Estimate(value[0], se[0], 10).pooled_with(Estimate(value[1], se[1], 10))
+        for value, se in zip(values, errors, strict=True)
+    ]
+    assert np.mean([each.value**2 for each in pooled]) == pytest.approx(
+        np.mean([each.se**2 for each in pooled]), rel=0.05
+    )
+
+
 def test_the_regressions_error_holds_under_noise_that_its_whitening_does_not_fit():
     random, sizes = np.random.default_rng(0), []
     for _ in range(300):
         term = random.choice([-1.0, 1.0], (3, 12)).repeat(20, axis=1)
         noise = random.normal(0, 1, (3, 240)) + random.normal(0, 0.3, (1, 240)).cumsum(axis=1)
         fit = Regression(2 * term + noise, [term], [], np.ones((3, 240), bool), np.ones(3))
-        found = fit.estimate(fit.weights([1.0]))
+        found = fit.sum_of_slopes(np.ones(1))
         sizes.append(abs(found.value - 2) / found.half_width(0.1))
     assert 0.85 < np.mean(np.array(sizes) < 1) < 0.96

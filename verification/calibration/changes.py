@@ -59,10 +59,27 @@ def slightly_shared(arms: Floats, share: Floats, random: np.random.Generator) ->
     return Response(-0.01 * arms + 0.015 * share, 0.005)
 
 
+def saturating_database(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """The database copes until nearly all of the traffic is treated."""
+    return Response(-0.02 * arms + 0.05 * (share > random.uniform(0.75, 0.95)), 0.03)
+
+
+def lagging_database(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """A backlog builds up in the database, so it takes the gain back over the better part of an hour."""
+    return Response(-0.02 * arms + 0.03 * lagged(share, random.uniform(15, 60)), 0.01)
+
+
 def autoscaler(gain: float, arms: Floats, share: Floats, random: np.random.Generator) -> Response:
     """Spare capacity gives a gain, until an autoscaler has removed it over some hours."""
     taken = (gain + 0.005) * lagged(arms, random.uniform(2, 4) * HOUR * _each(arms, random))
     return Response(taken - gain * arms, 0.005)
+
+
+def sluggish_autoscaler(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """It follows the mean load of the last six to twelve hours."""
+    minutes, total = int(random.uniform(6, 12) * HOUR), arms.cumsum(axis=1)
+    recent = (total - np.pad(total, ((0, 0), (minutes, 0)))[:, :-minutes]) / minutes
+    return Response(0.025 * recent - 0.02 * arms, 0.005)
 
 
 def cautious_autoscaler(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
@@ -88,6 +105,17 @@ def shared_autoscaler(arms: Floats, share: Floats, random: np.random.Generator) 
     """One pool serves every cluster, and its autoscaler takes hours to turn the gain into a loss."""
     gain, loss = random.uniform(0.01, 0.02), random.uniform(0.01, 0.03)
     return Response((gain + loss) * lagged(share, random.uniform(1, 3) * HOUR) - gain * arms, loss)
+
+
+def slight_shared_autoscaler(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """The same, with a gain and a loss that are both less than the fleet's own noise over such hours."""
+    return Response(0.015 * lagged(share, random.uniform(2, 4) * HOUR) - 0.01 * arms, 0.005)
+
+
+def emptied_cache(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Every flip to treatment starts it cold, and it is better only after an hour or two."""
+    cold = np.exp(-_minutes_on(arms) / (random.uniform(1, 3) * HOUR))
+    return Response(arms * (random.uniform(0.02, 0.05) * cold - 0.01), -0.01)
 
 
 def slow_cache(arms: Floats, share: Floats, random: np.random.Generator) -> Response:

@@ -18,7 +18,7 @@ from scipy.signal import lfilter
 
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, norm
 from switchback.analysis.measure import Measure
-from switchback.analysis.regression import Regression, without_gaps
+from switchback.analysis.regression import Gaps, Regression
 from switchback.analysis.table import ASSUMED_BLOCK_US, Floats, over_slices, ratio
 from switchback.schedule.assignment import DEFAULT_HOLD_US
 from switchback.schedule.durations import UNITS_US
@@ -51,7 +51,7 @@ class Launch:
         self.settles_us = settles_us
         self._measure, self._table, self._contrast = measure, measure.table, measure.contrast
         self._schedule, self._seen = measure.table.schedule, measure.contrast.seen
-        self._treated = measure.contrast.treated
+        self._treated, self._gaps = measure.contrast.treated, Gaps(self._seen)
         self._fleet_share = measure.contrast.shares[None] @ self._treated
         self._differ = not self._schedule.together.all()
 
@@ -69,7 +69,7 @@ class Launch:
         if not self._differ or self._schedule.only_together:
             return NOTHING
         fit = self._by_cluster(self._values, [self._fleet_share], [self._treated])
-        return fit.estimate(fit.weights([self._shown(self._treated) - self._shown(self._fleet_share)]))
+        return fit.sum_of_slopes(np.array([self._shown(self._treated) - self._shown(self._fleet_share)]))
 
     @cached_property
     def minutes(self) -> Estimate | None:
@@ -107,22 +107,18 @@ class Launch:
     @cached_property
     def slow(self) -> Estimate | None:
         """Carry-over, if it is the same whether one cluster changes arm or all do. Weighted by precision."""
-        own, whole = self.slow_apart, self.slow_in_fleet
-        return own.pooled_with(whole) if own and whole and own.se and whole.se else own or whole
+        return _pooled_by_precision(self.slow_apart, self.slow_in_fleet)
 
     @cached_property
     def slow_apart(self) -> Estimate | None:
         """Each cluster's own carry-over, from how clusters on different arms move apart."""
-        if not self._differ:
-            return None
-        fit, multiples = self._fit_apart
-        return fit.estimate(fit.weights(multiples))
+        return self._fit_apart.sum_of_slopes(self._to_settled) if self._differ else None
 
     @cached_property
     def slow_by_traffic(self) -> tuple[Estimate, Estimate] | None:
         """The same with each cluster counted by its traffic, and how far that is from `slow_apart`."""
-        fit, multiples = self._fit_apart
-        pooled, by_traffic = fit.weights(multiples), fit.weights(multiples, self._contrast.shares)
+        fit = self._fit_apart
+        pooled, by_traffic = (fit.weights(self._to_settled, each) for each in (None, self._contrast.shares))
         if pooled is None or by_traffic is None:
             return None
         slow, gap = fit.estimate(by_traffic), fit.estimate(by_traffic - pooled)
@@ -131,45 +127,50 @@ class Launch:
     @cached_property
     def slow_in_fleet(self) -> Estimate | None:
         """All carry-over, in whatever the clusters share too, from the fleet as one. It is far noisier."""
-        return self._in_fleet(self._unsettled)
+        if self._differ and not (self._schedule.together & ~self._schedule.short.any(axis=0)).any():
+            return None
+        return self._fit_fleet.sum_of_slopes(self._to_settled)
+
+    @cached_property
+    def sign_of_carry_over(self) -> Estimate | None:
+        own = self._fit_apart.sum_of_slopes(self._sharpest(self._fit_apart)) if self._differ else None
+        return _pooled_by_precision(own, self._fit_fleet.sum_of_slopes(self._sharpest(self._fit_fleet)))
 
     @cached_property
     def sign_of_slow_sharing(self) -> Estimate | None:
-        """How much more the fleet as one carries over than its clusters do apart.
+        """How much more the fleet as one carries over than its clusters do apart."""
+        multiples = self._sharpest(self._fit_fleet)
+        own, whole = (fit.sum_of_slopes(multiples) for fit in (self._fit_apart, self._fit_fleet))
+        return own and whole and whole.plus(own.times(-1))
 
-        One time constant cannot tell where an effect settles, but it best shows that it moves at all.
-        """
-        terms = [self._unsettled[len(self._decays) // 2]]
-        if not (self.slow_apart and (whole := self._in_fleet(terms))):
-            return None
-        fit, multiples = self._regress_apart(terms)
-        own = fit.estimate(fit.weights(multiples))
-        return own and whole.plus(own.times(-1))
+    def _sharpest(self, fit: Regression) -> Floats:
+        """One time constant cannot tell where an effect ends, but it best shows that it moves at all."""
+        middle = len(self._decays) // 2
+        return np.asarray(fit.alone(middle)[: len(self._unsettled)] * self._to_settled[middle])
 
     @cached_property
-    def _fit_apart(self) -> tuple[Regression, list[float]]:
-        return self._regress_apart(self._unsettled)
+    def _to_settled(self) -> Floats:
+        """The multiples of the slopes that lead from the short blocks' effect to the settled one."""
+        return np.array([-self._shown(term) for term in self._unsettled])
 
-    def _regress_apart(self, terms: Sequence[Floats]) -> tuple[Regression, list[float]]:
+    @cached_property
+    def _fit_apart(self) -> Regression:
         # Holds and short pairs may cover the hours unequally, and the effect may differ by hour.
         by_hour = [self._treated * wave for wave in self._day]
-        values, *apart = (self._apart(each) for each in (self._values, *terms, *by_hour))
-        fleet = self._pooled(self._values)
-        nuisances = [self._treated, self._pooled(self._treated), self._treated * self._load, fleet]
-        nuisances += self._day[:2]
-        multiples = [-self._shown(term) for term in terms] + [0.0] * len(by_hour)
-        return self._by_cluster(values, apart, nuisances), multiples
+        values, *terms = map(self._apart, (self._values, *self._unsettled, *self._in_short_pairs, *by_hour))
+        nuisances = [self._treated, self._pooled(self._treated), self._treated * self._load]
+        nuisances += [self._pooled(self._values), *self._day[:2]]
+        return self._by_cluster(values, terms, nuisances)
 
-    def _in_fleet(self, unsettled: Sequence[Floats]) -> Estimate | None:
-        if self._differ and not (self._schedule.together & ~self._schedule.short.any(axis=0)).any():
-            return None
-        share, *terms = (self._weights[None] @ each for each in (self._treated, *unsettled))
+    @cached_property
+    def _fit_fleet(self) -> Regression:
+        share, *terms = (self._weights[None] @ each for each in (self._treated, *self._unsettled))
         seen = self._weights[None] @ self._seen > 0.5
         # No toss decided that control came before the start, so what fades from then on is no evidence.
         fading = [kept ** np.arange(seen.shape[1])[None] for kept in self._decays]
-        nuisances = [share, share * self._load, *fading, *self._day]
-        fit = Regression(self._pooled(self._left), terms, nuisances, seen, np.ones(1))
-        return fit.estimate(fit.weights([-self._shown(term) for term in terms]))
+        short = [self._weights[None] @ each for each in self._in_short_pairs]
+        nuisances = [share, share * self._load, *fading, *self._day, *short]
+        return Regression(self._pooled(self._left), terms, nuisances, seen, np.ones(1))
 
     @cached_property
     def has_held(self) -> bool:
@@ -191,26 +192,27 @@ class Launch:
         """Terms that are all zero once a cluster has long been on one arm."""
         treated = self._treated
         terms: list[Floats] = [lfilter([0, 1 - kept], [1, -kept], treated) - treated for kept in self._decays]
-        if self._schedule.rounds and not self._schedule.short.all():
-            short = self._schedule.short.repeat(2, axis=1) * 1.0
-            terms += [short * (treated - 0.5), short]
-        return terms
+        return terms + [short * (treated - 0.5) for short in self._in_short_pairs]
+
+    @cached_property
+    def _in_short_pairs(self) -> list[Floats]:
+        """One array by cluster and block, or none if there are no holds to tell them from."""
+        short = self._schedule.short
+        return [short.repeat(2, axis=1) * 1.0] if self._schedule.rounds and not short.all() else []
 
     def _shown(self, term: Floats) -> float:
         """How much of a term with a slope of 1 the short blocks' effect holds."""
         return self._contrast.mean(self._contrast.differences(term * self._scales))
 
     def _by_cluster(self, values: Floats, terms: Sequence[Floats], nuisances: Sequence[Floats]) -> Regression:
-        terms, nuisances = (
-            [without_gaps(each, self._seen) for each in group] for group in (terms, nuisances)
-        )
+        terms, nuisances = ([self._gaps.filled(each) for each in group] for group in (terms, nuisances))
         return Regression(values, terms, nuisances, self._seen, self._weights)
 
     def _pooled(self, array: Floats) -> Floats:
-        return np.asarray(self._weights[None] @ without_gaps(array, self._seen))
+        return np.asarray(self._weights[None] @ self._gaps.filled(array))
 
     def _apart(self, array: Floats) -> Floats:
-        return without_gaps(array, self._seen) - self._pooled(array)
+        return self._gaps.filled(array) - self._pooled(array)
 
     @cached_property
     def _scales(self) -> Floats:
@@ -223,7 +225,7 @@ class Launch:
 
     @cached_property
     def _values(self) -> Floats:
-        return without_gaps(self._measure.values / self._scales, self._seen)
+        return self._gaps.filled(self._measure.values / self._scales)
 
     @cached_property
     def _left(self) -> Floats:
@@ -243,7 +245,7 @@ class Launch:
     @cached_property
     def _load(self) -> Floats:
         """The fleet's traffic over its mean, less 1. An effect often follows it."""
-        counts = without_gaps(self._measure.counts, self._seen).sum(axis=0, keepdims=True)
+        counts = self._gaps.filled(self._measure.counts).sum(axis=0, keepdims=True)
         return np.asarray(counts / counts.mean() - 1)
 
     @cached_property
@@ -259,3 +261,7 @@ class Launch:
         angles = 2 * np.pi * days * np.arange(blocks)[None] / blocks
         harmonics = [n for n in range(1, HARMONICS + 1) if MIN_DAYS <= days < blocks / (8 * n)]
         return [wave(n * angles) for n in harmonics for wave in (np.sin, np.cos)]
+
+
+def _pooled_by_precision(own: Estimate | None, whole: Estimate | None) -> Estimate | None:
+    return own.pooled_with(whole) if own and whole and own.se and whole.se else own or whole

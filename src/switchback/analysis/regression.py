@@ -25,12 +25,18 @@ COLLINEAR = 1e-10
 """A regressor that keeps less than this share of its sum of squares is made of the others."""
 
 
-def without_gaps(array: Floats, seen: Flags) -> Floats:
-    """A block that was not seen repeats the last one that was, or else the first."""
-    if seen.all():
-        return array
-    columns = np.where(seen, np.arange(seen.shape[1]), seen.argmax(axis=1)[:, None])
-    return np.take_along_axis(np.broadcast_to(array, seen.shape), np.maximum.accumulate(columns, axis=1), 1)
+class Gaps:
+    """The blocks that were not seen. Each repeats the last one that was, or else the first."""
+
+    def __init__(self, seen: Flags) -> None:
+        self._shape, self._unseen = seen.shape, np.nonzero(~seen)
+        columns = np.where(seen, np.arange(seen.shape[1]), seen.argmax(axis=1)[:, None])
+        self._sources = self._unseen[0], np.maximum.accumulate(columns, axis=1)[self._unseen]
+
+    def filled(self, array: Floats) -> Floats:
+        result = np.array(np.broadcast_to(array, self._shape), order="C")
+        result[self._unseen] = result[self._sources]
+        return result
 
 
 class Regression:
@@ -76,12 +82,21 @@ class Regression:
         slopes = _inverse(self._grams.sum(axis=0)) @ (self._left @ values.mT).sum(axis=0)[:, 0]
         self._residuals = self._explained - slopes @ self._left
 
-    def weights(self, multiples: Sequence[float], shares: Floats | None = None) -> Floats | None:
+    def alone(self, term: int) -> Floats:
+        """The multiples of the slopes that give the slope which this term would have without the others."""
+        products = self._grams.sum(axis=0)[term] * self._sizes
+        return ratio(products, products[term])
+
+    def sum_of_slopes(self, multiples: Floats) -> Estimate | None:
+        return self.estimate(self.weights(multiples))
+
+    def weights(self, multiples: Floats, shares: Floats | None = None) -> Floats | None:
         """What `estimate` needs for the sum of the slopes times these. None if the schedule cannot tell it.
 
-        With `shares`, each cluster has slopes of its own, and they are averaged in those proportions.
+        Later terms need no multiple. With `shares`, each cluster has slopes of its own, and they are averaged
+        in those proportions.
         """
-        wanted: Floats = np.asarray(multiples, np.float64)
+        wanted: Floats = np.pad(multiples, (0, len(self._sizes) - len(multiples)))
         if np.abs(wanted[self._sizes == 0]).sum() > 1e-9:
             return None
         wanted = ratio(wanted, self._sizes)
@@ -110,7 +125,7 @@ class Regression:
         seen = float((weights**2).sum(axis=1) @ (self._rows[:, 0] > 0).mean(axis=1) / power.sum())
         if left.sum() <= 1e-3 * power.sum():
             return None
-        df = float(left.sum() ** 2 / (left * power / both_signs).sum())
+        df = seen * float(left.sum() ** 2 / (left * power / both_signs).sum())
         se = math.sqrt(variance * power.sum() / left.sum() / seen)
         return Estimate(float((weights * self._explained).sum()), se, max(df, 1.0)).times(self._unit)
 

@@ -19,7 +19,7 @@ def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[Metric
     """The trust leaves out the evidence for a launch, since each statistic needs its own."""
     biases, short, loss = Biases(measure), measure.effect, DataLoss(measure)
     interval = biases.answer(short, look)
-    checks = [*biases.checks, *loss.checks()]
+    checks = [*loss.checks(), *biases.checks]  # Loss comes first, since it can look like a bias.
     if (verdict := decide(interval, row)) != "undecided":
         checks += loss.check_bounds(interval, verdict)
     trust = Trust(tuple(checks), biases)

@@ -28,13 +28,17 @@ DECIDED = ("better", "worse", "harmful")
 MISLEADING: dict[str, Change] = {
     "shared-database": changes.shared_database,
     "slightly-shared": changes.slightly_shared,
+    "saturating-database": changes.saturating_database,
+    "lagging-database": changes.lagging_database,
     "autoscaler": partial(changes.autoscaler, 0.01),
     "autoscaler-3%": partial(changes.autoscaler, 0.03),
+    "sluggish-autoscaler": changes.sluggish_autoscaler,
     "cautious-autoscaler": changes.cautious_autoscaler,
     "big-clusters-autoscale": changes.big_clusters_autoscale,
     "biggest-cluster-autoscales": changes.biggest_cluster_autoscales,
     "shared-autoscaler": changes.shared_autoscaler,
     "slow-cache": changes.slow_cache,
+    "emptied-cache": changes.emptied_cache,
     "hourly-job": changes.hourly_job,
     "costly-flip": changes.costly_flip,
 }
@@ -151,6 +155,12 @@ def misleading(name: str, binding: bool = True, **options: object) -> Case:
     return Case(f"misleading/{name}/{setting.label()}", partial(_at_end, setting), _score_misleading, binding)
 
 
+def beyond_the_promise(clusters: int) -> Case:
+    setting = Setting(changes.slight_shared_autoscaler, clusters)
+    name = f"misleading/slight-shared-autoscaler/{setting.label()}"
+    return Case(name, partial(_at_end, setting), _score_misleading, binding=False)
+
+
 def watched(name: str, clusters: int) -> Case:
     setting = Setting(MISLEADING[name], clusters)
     return Case(f"watched/{name}/{setting.label()}", partial(_first_verdict, setting, 24), _score_watched)
@@ -182,6 +192,7 @@ CASES = [
     *(misleading(name, False, from_file=True, coin="matched") for name in MISLEADING),
     *(misleading(name, False, settles_within_us=_TWO_MINUTES_US) for name in MISLEADING),
     *(watched(name, clusters) for name in MISLEADING for clusters in (40, 4)),
+    *(beyond_the_promise(clusters) for clusters in (40, 4)),
     sound("2%-gain", _BUSY, 0.9),
     sound("1%-gain", _SMALL, 0.8),
     sound("1%-gain", replace(_SMALL, from_file=True), 0.8),

@@ -96,7 +96,8 @@ class Biases:
         launch, opinions = self.launch, []
         wrong = "`settles_within` is wrong"
         if self.declared:
-            return [SecondOpinion(launch.slow, launch.slow, wrong, True)] if launch.slow else []
+            slow, sign = launch.slow, launch.sign_of_carry_over
+            return [SecondOpinion(slow, sign, wrong, True)] if slow and sign else []
         if launch.settles_us < DEFAULT_HOLD_US and launch.slow and (longer := Launch(self._measure).slow):
             gap = Estimate(longer.value - launch.slow.value, max(longer.se, launch.slow.se), longer.df)
             opinions.append(SecondOpinion(longer, gap, wrong, True))
@@ -143,7 +144,9 @@ class Biases:
                 Check("long_holds", "untested", "Carry-over that outlasts a block went untested.")
             )
         for each in self.second_opinions:
-            found = f"The effect goes on moving, by {shown(each.slow)}, because {each.cause}."
+            found = (
+                f"The effect goes on moving, because {each.cause}. In all, it moves by {shown(each.slow)}."
+            )
             if finding := self._carry_over(
                 each.gap, SECOND_OPINION_ERROR, found, each.slow, each.contradicts_user
             ):
