@@ -1,5 +1,7 @@
 """The SDK beside gevent and eventlet. test_app_servers.py has their servers."""
 
+import signal
+
 import msgspec
 import pytest
 
@@ -29,6 +31,21 @@ assert node.wait_ready(30) and node.close(30)
 assert calls == [("treatment", os.getpid()), ("control", os.getpid())]
 """
     run(PATCHES[library] + program)
+
+
+def test_an_unhandled_signal_still_restores_control(platform, library):
+    platform.pattern = b"\1"
+    program = """
+import signal, time
+def on_flip(experiment, arm, settings):
+    time.sleep(0.01)
+    os.write(1, f"{arm} ".encode())
+node = switchback.connect("cache-01", on_flip=on_flip)
+assert node.wait_ready(30)
+os.kill(os.getpid(), signal.SIGTERM)
+time.sleep(60)
+"""
+    assert run(PATCHES[library] + program, -signal.SIGTERM).stdout == "treatment control "
 
 
 def test_a_warning_while_the_app_is_logging_stalls_nobody(platform, library):

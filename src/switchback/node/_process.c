@@ -75,6 +75,10 @@ static PyObject *delay_default(PyObject *Py_UNUSED(module), PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *dying(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    return PyBool_FromLong(is_dying());
+}
+
 static PyObject *stop_if_dying(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
     if (is_dying()) {
         PyEval_SaveThread();
@@ -240,6 +244,7 @@ static PyMethodDef methods[] = {
     {"copies_on_write", copies_on_write, METH_VARARGS, NULL},
     {"delay_default", delay_default, METH_VARARGS, NULL},
     {"defer_handler", defer_handler, METH_VARARGS, NULL},
+    {"is_dying", dying, METH_NOARGS, NULL},
     {"stop_if_dying", stop_if_dying, METH_NOARGS, NULL},
     {"watch", watch, METH_VARARGS, NULL},
     {"unwatch", unwatch, METH_NOARGS, NULL},

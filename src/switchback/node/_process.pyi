@@ -19,6 +19,9 @@ def delay_default(number: int, /) -> None:
 def defer_handler(number: int, /) -> None:
     """Have this signal's handler, which ends the process, wait up to a second for a safe moment."""
 
+def is_dying() -> bool:
+    """Whether a signal is being delayed."""
+
 def stop_if_dying() -> None:
     """Never return if a signal is being delayed. Other threads go on."""
 

@@ -20,7 +20,7 @@ from random import Random
 from typing import Any, TypeVar
 
 from switchback.config import ClientConfig
-from switchback.node import unpatched
+from switchback.node import _process, unpatched
 from switchback.node.green_log import GreenLog
 from switchback.node.link import tls
 from switchback.node.link.config import Surroundings
@@ -144,7 +144,11 @@ class CallbackThread:
 
     async def apply(self, experiment: str, arm: str, settings: Settings) -> None:
         done: asyncio.Future[None] = asyncio.Future()
-        self._calls.put((done, experiment, arm, copy.deepcopy(settings)))
+        call = done, experiment, arm, copy.deepcopy(settings)
+        if _process.is_dying() and unpatched.is_green():  # The main thread has stopped, with its greenlets.
+            unpatched.start_thread(lambda: self._call(*call))
+        else:
+            self._calls.put(call)
         await done
 
     def stop(self) -> None:
@@ -152,16 +156,18 @@ class CallbackThread:
 
     def _run(self) -> None:
         while call := unpatched.take(self._calls):
-            done, experiment, arm, settings = call
-            if done.cancelled():
-                continue
-            failure = None
-            try:
-                self._on_flip(experiment, arm, settings)
-            except BaseException as error:
-                failure = RuntimeError(f"on_flip raised {error!r}")
-                failure.__cause__ = error
-            done.get_loop().call_soon_threadsafe(_settle, done, failure)
+            self._call(*call)
+
+    def _call(self, done: asyncio.Future[None], experiment: str, arm: str, settings: Settings) -> None:
+        if done.cancelled():
+            return
+        failure = None
+        try:
+            self._on_flip(experiment, arm, settings)
+        except BaseException as error:
+            failure = RuntimeError(f"on_flip raised {error!r}")
+            failure.__cause__ = error
+        done.get_loop().call_soon_threadsafe(_settle, done, failure)
 
 
 def _settle(done: asyncio.Future[None], failure: Exception | None) -> None:
