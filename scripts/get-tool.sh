@@ -1,5 +1,5 @@
 #!/bin/sh
-# Usage: get-tool.sh TOOLS NAME. Make TOOLS/NAME a working etcd, valkey-server, weed, promtool or node.
+# Usage: get-tool.sh TOOLS NAME. Make TOOLS/NAME a working copy of one of the programs below.
 # Needs no root, and installs or starts no system service.
 set -eu
 name=$2
@@ -19,6 +19,10 @@ weed)
     programs=weed debian="" conda=seaweedfs wanted="SeaweedFS 4.18 or later" ask_version=version ;;
 promtool)
     programs=promtool debian_program=promtool debian=prometheus conda=prometheus wanted="promtool, from Prometheus" ;;
+helm)
+    programs=helm debian="" conda=kubernetes-helm wanted="Helm 3 or later" ask_version=version ;;
+kube-apiserver)
+    programs=kube-apiserver debian="" conda=kubernetes-server wanted="kube-apiserver, from Kubernetes" ;;
 node)
     programs=node debian="" conda=nodejs wanted="Node.js 20 or later, with npm" ;;
 esac

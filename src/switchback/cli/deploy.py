@@ -5,15 +5,20 @@ import shlex
 from pathlib import Path
 
 import click
+import msgspec
 
 from switchback.cli.options import FOLDER, install_folder
 from switchback.cli.output import clean, say
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.bundle import Bundle
-from switchback.deploy.certificates import is_ip
+from switchback.deploy.certificates import is_ip, read_authorities
 from switchback.deploy.install import Install
+from switchback.deploy.kubernetes import FORWARDED_CONFIG, forwarded_config, secrets_of, servers_of
 from switchback.deploy.machines import make_bundles, parse_server
+from switchback.deploy.manifest import check_count
 from switchback.deploy.processes import launcher_command
+from switchback.deploy.work_dir import linked_bundle
+from switchback.durable import write_secret
 from switchback.errors import InputError
 from switchback.segments.bucket import Bucket, parse_bucket
 
@@ -23,6 +28,14 @@ s3_option = click.option(
     callback=lambda _context, _option, url: None if url is None else parse_bucket(url, os.environ),
     help="Keep a new install's segments at https://HOST/BUCKET[/PREFIX], and not on its disks. "
     "Keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.",
+)
+
+trust_option = click.option(
+    "--trust",
+    metavar="FILE",
+    type=Path,
+    callback=lambda _context, _option, file: read_authorities(file) if file else "",
+    help="Also trust this authority of your own, so that servers can show certificates that it signed.",
 )
 
 
@@ -58,30 +71,71 @@ def down(folder: Path) -> None:
 @install_folder
 @click.argument("servers", metavar="NAME=ADDRESS[:PORT]...", nargs=-1, required=True)
 @s3_option
-def bundle(folder: Path, servers: tuple[str, ...], s3: Bucket | None) -> None:
+@trust_option
+def bundle(folder: Path, servers: tuple[str, ...], s3: Bucket | None, trust: str) -> None:
     """Make a bundle for each machine of a real deployment, or add machines to one."""
     install = Install(folder)
-    for member in make_bundles(install, [parse_server(text) for text in servers], s3).servers:
+    for member in make_bundles(install, [parse_server(text) for text in servers], s3, trust).servers:
         say(f"Copy {clean(install.bundle(member.name).folder)} to {member.host}.")
     say("On each, run `switchback server BUNDLE --data DIR`. Restart running servers one at a time.")
     say(f"Clients need {clean(install.config_path)}. Keep {clean(install.manifest_file)} safe.")
 
 
 @click.command()
+@install_folder
+@click.option("--namespace", required=True, help="Of the Helm release.")
+@click.option("--release", default="switchback", show_default=True, help="The Helm release's name.")
+@click.option("--servers", default=3, show_default=True, help="As `servers.count` in the chart's values.")
+@s3_option
+@trust_option
+def kubernetes(
+    folder: Path, namespace: str, release: str, servers: int, s3: Bucket | None, trust: str
+) -> None:
+    """Make an install for the Helm chart, and print its Secrets for `kubectl apply -f -`."""
+    check_count(servers)
+    install, wanted = Install(folder), servers_of(release, namespace, servers)
+    if install.manifest_file.exists() and install.manifest().servers[0].host != wanted[0].host:
+        raise InputError(
+            f"{folder} is the install of {install.manifest().servers[0].host}. Name a new folder."
+        )
+    make_bundles(install, wanted, s3, trust)
+    write_secret(install.folder / FORWARDED_CONFIG, forwarded_config(install))
+    click.echo(msgspec.json.encode(secrets_of(install, release, namespace)))
+
+
+@click.command()
 @click.argument("folder", metavar="BUNDLE", type=FOLDER)
 @click.option("--data", type=FOLDER, required=True, help="The folder for all that this server stores.")
 @click.option("--bind", metavar="IP", help="Default: the bundle's address, or 0.0.0.0 if that is a DNS name.")
-def server(folder: Path, data: Path, bind: str | None) -> None:
+@click.option("--work-dir", type=FOLDER, help="A folder for the server's notes, if the bundle is read-only.")
+@click.option(
+    "--certificate", type=Path, help="One of your own to show, as PEM. It needs --key and --work-dir."
+)
+@click.option("--key", type=Path, help="That certificate's key.")
+def server(
+    folder: Path,
+    data: Path,
+    bind: str | None,
+    work_dir: Path | None,
+    certificate: Path | None,
+    key: Path | None,
+) -> None:
     """Run one machine of a real deployment, in the foreground, from a folder that `bundle` made."""
-    source = Bundle(folder.resolve())
+    if (certificate or key) and not (certificate and key and work_dir):
+        raise InputError("A certificate of your own needs all of --certificate, --key and --work-dir.")
+    source = Bundle(folder.absolute() if work_dir else folder.resolve())
     host = source.machine().server.host
     if bind is None:
         bind = host if is_ip(host) else "127.0.0.1" if host == "localhost" else "0.0.0.0"
     if not is_ip(bind):
         raise InputError(f"--bind takes an IP address, not {bind!r}.")
+    if work_dir:
+        source = linked_bundle(
+            source, work_dir.resolve(), (certificate, key) if certificate and key else None
+        )
     command = launcher_command(source, data.resolve(), bind)
     os.chdir("/")
     os.execv(command[0], command)
 
 
-COMMANDS = [up, down, bundle, server]
+COMMANDS = [up, down, bundle, kubernetes, server]

@@ -17,6 +17,7 @@ COMMANDS = {
     "up": ("deploy", "Start servers on this machine, or restart those that are down."),
     "down": ("deploy", "Stop the servers that `up` started."),
     "bundle": ("deploy", "Make the folders that a real deployment's machines start from."),
+    "kubernetes": ("deploy", "Make an install for the Helm chart, and print its Secrets."),
     "server": ("deploy", "Run one machine of a real deployment."),
     "wait": ("maintain", "Wait until the install can spare a server."),
     "remove": ("maintain", "Take a server out of an install, once its data is safe."),

@@ -79,6 +79,16 @@ class Bundle:
         return self.folder / "identity.pem"
 
     @property
+    def own_files(self) -> tuple[Path, Path]:
+        """The operator's own certificate and key, which `work_dir` may link here."""
+        return self.folder / "own-certificate.pem", self.folder / "own-key.pem"
+
+    @property
+    def shown_files(self) -> tuple[Path, Path]:
+        """The certificate that the server shows, and its key."""
+        return self.own_files if self.own_files[0].is_symlink() else (self.identity_file, self.identity_file)
+
+    @property
     def settings_file(self) -> Path:
         return self.folder / "settings.toml"
 
@@ -102,7 +112,7 @@ class Bundle:
         """Each side must show a server's certificate."""
         try:
             context = ssl.create_default_context(purpose, cafile=self.authority_file)
-            context.load_cert_chain(self.identity_file)
+            context.load_cert_chain(*self.shown_files)
         except OSError as error:
             raise InputError(f"Cannot use the certificates in {self.folder}: {error}") from error
         context.verify_mode = ssl.CERT_REQUIRED
@@ -121,8 +131,8 @@ class Bundle:
             worker_ports=tuple(range(me.port + FIXED_PORTS, me.port + PORTS_PER_SERVER)),
             etcd=tuple(member.etcd_url for member in sorted(machine.members, key=lambda m: m != me)),
             authority_file=str(self.authority_file),
-            certificate_file=str(self.identity_file),
-            key_file=str(self.identity_file),
+            certificate_file=str(self.shown_files[0]),
+            key_file=str(self.shown_files[1]),
             server_token=machine.server_token,
             first_tokens=machine.first_tokens,
             install=machine.install,

@@ -6,7 +6,10 @@ They have no CommonName, which etcd's JSON gateway may take for a user's name an
 
 import ipaddress
 import secrets
+import ssl
+from contextlib import suppress
 from datetime import UTC, datetime
+from pathlib import Path
 
 import msgspec
 from cryptography import x509
@@ -21,6 +24,7 @@ from cryptography.hazmat.primitives.serialization import (
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from switchback.config import TLS_NAME
+from switchback.errors import InputError
 
 
 class Identity(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -37,21 +41,56 @@ def new_authority() -> Identity:
     return _identity(draft.sign(key, hashes.SHA256()), key)
 
 
-def issue(authority: Identity, host: str) -> Identity:
+def issue(authority: Identity, *hosts: str) -> Identity:
     """A certificate for both ends of a connection."""
     signer = load_pem_private_key(authority.key.encode(), None)
     assert isinstance(signer, ec.EllipticCurvePrivateKey)
     key = ec.generate_private_key(ec.SECP256R1())
-    host_name = x509.IPAddress(ipaddress.ip_address(host)) if is_ip(host) else x509.DNSName(host)
+    names = [
+        x509.IPAddress(ipaddress.ip_address(host)) if is_ip(host) else x509.DNSName(host)
+        for host in (TLS_NAME, *hosts)
+    ]
     uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     draft = (
         _draft(_name("Switchback server"), key, authority=False)
         .issuer_name(x509.load_pem_x509_certificate(authority.certificate.encode()).subject)
-        .add_extension(x509.SubjectAlternativeName([x509.DNSName(TLS_NAME), host_name]), critical=False)
+        .add_extension(x509.SubjectAlternativeName(names), critical=False)
         .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), False)
     )
     return _identity(draft.sign(signer, hashes.SHA256()), key)
+
+
+def read_authorities(file: Path) -> str:
+    """The operator's own, as PEM, without whatever else the file has."""
+    try:
+        found = x509.load_pem_x509_certificates(file.read_bytes())
+    except (OSError, ValueError) as error:
+        raise InputError(f"Cannot read certificates in PEM from {file}: {error}") from error
+    return "".join(each.public_bytes(Encoding.PEM).decode() for each in found)
+
+
+def check_own_certificate(certificate: Path, key: Path, authority: Path, host: str) -> None:
+    """Shake hands with itself, under each name by which a server is called."""
+    try:
+        ends = [ssl.create_default_context(purpose, cafile=authority) for purpose in ssl.Purpose]
+        for end in ends:
+            end.load_cert_chain(certificate, key)
+            end.verify_mode = ssl.CERT_REQUIRED
+        for name in TLS_NAME, host:
+            up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+            caller = ends[0].wrap_bio(down, up, server_hostname=name)
+            for side in 3 * (caller, ends[1].wrap_bio(up, down, server_side=True)):
+                with suppress(ssl.SSLWantReadError):
+                    side.do_handshake()
+        subject = x509.load_pem_x509_certificate(certificate.read_bytes()).subject
+        if subject.get_attributes_for_oid(NameOID.COMMON_NAME):
+            raise ValueError("it has a common name, which etcd takes for a user's")
+    except (OSError, ValueError) as error:
+        raise InputError(
+            f"Cannot use {certificate} with {key}: {error}. It needs the names {TLS_NAME} and {host}, no "
+            "common name, both server and client authentication, and an authority that was given as --trust."
+        ) from error
 
 
 def is_ip(host: str) -> bool:

@@ -18,6 +18,7 @@ from aiohttp import web
 
 from switchback.deploy import processes
 from switchback.deploy.bundle import Bundle, Server
+from switchback.deploy.certificates import check_own_certificate
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.claims import claim
 from switchback.deploy.etcd.admin import EtcdAdmin
@@ -33,6 +34,7 @@ from switchback.server.settings import HALTS_FILE, STANDBY_VARIABLE
 from switchback.service.http import json_response
 
 MAX_LOG_BYTES = 16 << 20
+RENEWAL_POLL_S = 5.0
 log = logging.getLogger(__name__)
 
 
@@ -41,7 +43,9 @@ class Launcher:
         self._bundle, self._data, self._bind = bundle, data, bind
         machine = bundle.machine()
         self._me, self._members = machine.server, machine.members
+        self._own_identity = tuple(file.read_bytes() for file in bundle.shown_files)
         self._tls = bundle.tls()
+        self._serving_tls = bundle.tls(ssl.Purpose.CLIENT_AUTH)
         self._fingerprint = bundle.fingerprint()
         self._server_failures = 0
         self._settings = bundle.settings(data / "server", bind)
@@ -87,8 +91,7 @@ class Launcher:
             app.router.add_post("/excuse", self._excuse)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
-        tls = self._bundle.tls(ssl.Purpose.CLIENT_AUTH)
-        await web.TCPSite(runner, self._bind, self._me.port + 2, ssl_context=tls).start()
+        await web.TCPSite(runner, self._bind, self._me.port + 2, ssl_context=self._serving_tls).start()
         return runner
 
     async def _state(self, _: web.Request) -> web.Response:
@@ -144,11 +147,29 @@ class Launcher:
             self._check_data()
             began_s = time.monotonic()
             async with child(processes.server_command(self._bundle), grace_s=5.0) as process:
-                code = await first(process.wait(), displaced(folder))
+                code = await first(process.wait(), displaced(folder), self._renewed())
             failed = code is not None and code > 0 and time.monotonic() < began_s + SETTLED_S
             self._server_failures = self._server_failures + 1 if failed else 0
             log.warning("the server ended with status %s", code)
             await asyncio.sleep(RESTART_PAUSE_S * min(max(1, self._server_failures - 1), 10))
+
+    async def _renewed(self) -> None:
+        """Return once the operator's certificate has been replaced by a good one. etcd notices by itself."""
+        certificate, key = self._bundle.own_files
+        if not certificate.is_symlink():
+            await asyncio.Event().wait()
+        while True:
+            try:
+                if (found := (certificate.read_bytes(), key.read_bytes())) != self._own_identity:
+                    check_own_certificate(certificate, key, self._bundle.authority_file, self._me.host)
+                    break
+            except (OSError, InputError) as error:
+                log.error("the certificate cannot be renewed: %s", error)
+            await asyncio.sleep(RENEWAL_POLL_S)
+        log.info("the certificate was renewed, so the server restarts")
+        for context in self._tls, self._serving_tls:
+            context.load_cert_chain(certificate, key)
+        self._own_identity = found
 
     def _check_data(self) -> None:
         """The only server has nobody to refill it. For more servers, `turn` has the same rule."""

@@ -3,6 +3,8 @@
 import re
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from switchback.deploy.bundle import PORTS_PER_SERVER, Server
 from switchback.deploy.certificates import is_ip
 from switchback.deploy.install import Install
@@ -35,7 +37,9 @@ def parse_server(text: str) -> Server:
     return Server(name=match["name"], host=host, port=port)
 
 
-def make_bundles(install: Install, wanted: Sequence[Server], s3: Bucket | None = None) -> Manifest:
+def make_bundles(
+    install: Install, wanted: Sequence[Server], s3: Bucket | None = None, own_authority: str = ""
+) -> Manifest:
     """Make the install, or add to it the servers that it lacks."""
     if not install.manifest_file.exists():
         check_count(len(wanted))
@@ -48,6 +52,7 @@ def make_bundles(install: Install, wanted: Sequence[Server], s3: Bucket | None =
             if not any(_is_known(new, old) for old in servers):
                 servers.append(new)
         manifest = manifest.with_bucket(s3).with_servers(servers)
+        manifest = replace(manifest, own_authority=own_authority or manifest.own_authority)
         manifest.save(install.folder)
         return manifest
 

@@ -31,6 +31,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     next_authority: Identity | None = None
     old_authority: str | None = None
     """These two are trusted as well, before and after the middle step of a rotation."""
+    own_authority: str = ""
+    """The operator's, which signs the certificates that they give to servers."""
     removed: tuple[str, ...] = ()
     """Names that may not be used again."""
     servers: tuple[Server, ...] = ()
@@ -55,7 +57,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     @property
     def trusted(self) -> str:
         upcoming = self.next_authority.certificate if self.next_authority else ""
-        return self.authority.certificate + upcoming + (self.old_authority or "")
+        return self.authority.certificate + upcoming + (self.old_authority or "") + self.own_authority
 
     def server(self, name: str) -> Server:
         for server in self.servers:

@@ -49,6 +49,7 @@ class Etcd(NamedTuple):
         """`peers` (comma-separated URLs by name) and `new` matter only to a member with no log."""
         me = (machine := bundle.machine()).server
         experimental = "experimental-" if self.version < (3, 6) else ""
+        certificate, key = bundle.shown_files
         flags = {
             "name": me.name,
             "data-dir": data_dir,
@@ -60,12 +61,12 @@ class Etcd(NamedTuple):
             "initial-cluster-state": "new" if new else "existing",
             "initial-cluster-token": machine.install,
             "client-cert-auth": "true",
-            "cert-file": bundle.identity_file,
-            "key-file": bundle.identity_file,
+            "cert-file": certificate,
+            "key-file": key,
             "peer-client-cert-auth": "true",
             "peer-trusted-ca-file": bundle.authority_file,
-            "peer-cert-file": bundle.identity_file,
-            "peer-key-file": bundle.identity_file,
+            "peer-cert-file": certificate,
+            "peer-key-file": key,
             # Only servers hold certificates, and their calls may leave from any of their addresses.
             f"{experimental}peer-skip-client-san-verification": "true",
             "heartbeat-interval": HEARTBEAT_MS,

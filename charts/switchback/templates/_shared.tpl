@@ -1,0 +1,41 @@
+{{- define "switchback.labels" -}}
+app.kubernetes.io/name: switchback
+app.kubernetes.io/instance: {{ .Release.Name }}
+{{- end }}
+
+{{/* The settings of every pod, given the chart as `root` and the pod's own values as `own`. */}}
+{{- define "switchback.pod" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 7400
+  runAsGroup: 7400
+  fsGroup: 7400
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+imagePullSecrets: {{ toJson .root.Values.image.pullSecrets }}
+nodeSelector: {{ toJson .own.nodeSelector }}
+tolerations: {{ toJson .own.tolerations }}
+{{- end }}
+
+{{- define "switchback.container" -}}
+{{- $image := .root.Values.image -}}
+image: {{ printf "%s:%s" (required "Set image.repository to where you pushed the image." $image.repository) ($image.tag | default .root.Chart.AppVersion) | quote }}
+securityContext:
+  readOnlyRootFilesystem: true
+  allowPrivilegeEscalation: false
+  capabilities: {drop: [ALL]}
+resources: {{ toJson .own.resources }}
+{{- end }}
+
+{{- define "switchback.claim" -}}
+- metadata: {name: data}
+  spec:
+    accessModes: [ReadWriteOnce]
+    resources:
+      requests: {storage: {{ .storage | quote }}}
+    {{- with .storageClass }}
+    storageClassName: {{ quote . }}
+    {{- end }}
+{{- end }}

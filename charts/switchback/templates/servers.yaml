@@ -1,0 +1,114 @@
+{{- if .Values.servers.count }}
+{{- $name := .Release.Name }}
+{{- $own := .Values.servers }}
+{{- $pod := dict "root" . "own" $own }}
+{{- $labels := printf "%s\napp.kubernetes.io/component: server" (include "switchback.labels" .) }}
+# Gives each server its name. Servers must find each other before any is ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $name }}
+  labels: {{- $labels | nindent 4 }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{- $labels | nindent 4 }}
+  ports:
+    - {name: ingest, port: 7400}
+    - {name: api, port: 7401}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $name }}
+  labels: {{- $labels | nindent 4 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $name }}
+  labels: {{- $labels | nindent 4 }}
+spec:
+  replicas: {{ $own.count }}
+  serviceName: {{ $name }}
+  # None becomes ready until all have started once.
+  podManagementPolicy: Parallel
+  # Time for etcd's member and the disk to catch up, before the next server is restarted.
+  minReadySeconds: 30
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- $labels | nindent 8 }}
+    spec:
+      {{- include "switchback.pod" $pod | nindent 6 }}
+      # The pause container then reaps whatever a killed server leaves behind.
+      shareProcessNamespace: true
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- $labels | nindent 18 }}
+      containers:
+        - name: server
+          {{- include "switchback.container" $pod | nindent 10 }}
+          args:
+            - server
+            - /etc/switchback/$(POD_NAME)
+            - --data=/var/lib/switchback/data
+            - --work-dir=/run/switchback/bundle
+            {{- if $own.certificateSecret }}
+            - --certificate=/etc/switchback-tls/tls.crt
+            - --key=/etc/switchback-tls/tls.key
+            {{- end }}
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - {name: SWITCHBACK_WORKERS, value: {{ sub $own.processes 1 | quote }}}
+            - {name: TMPDIR, value: /run/switchback}
+          ports:
+            - {name: ingest, containerPort: 7400}
+            - {name: api, containerPort: 7401}
+            - {name: launcher, containerPort: 7402}
+            - {name: etcd, containerPort: 7403}
+            - {name: etcd-peers, containerPort: 7404}
+            {{- range $index := until (int (sub $own.processes 1)) }}
+            - {name: ingest-{{ add 1 $index }}, containerPort: {{ add 7405 $index }}}
+            {{- end }}
+          # There is no liveness probe: the launcher restarts its children, and may rightly wait for a quorum.
+          readinessProbe:
+            httpGet: {scheme: HTTPS, port: api, path: /health/ready}
+            periodSeconds: 5
+            timeoutSeconds: 3
+          volumeMounts:
+            - {name: bundles, mountPath: /etc/switchback, readOnly: true}
+            - {name: work, mountPath: /run/switchback}
+            - {name: data, mountPath: /var/lib/switchback}
+            {{- if $own.certificateSecret }}
+            - {name: tls, mountPath: /etc/switchback-tls, readOnly: true}
+            {{- end }}
+      volumes:
+        - name: bundles
+          secret:
+            secretName: {{ $name }}-servers
+            defaultMode: 0440
+            items:
+              {{- range $index := until (int $own.count) }}
+              {{- range $file := list "machine.toml" "authority.pem" "identity.pem" }}
+              - {key: {{ $name }}-{{ $index }}.{{ $file }}, path: {{ $name }}-{{ $index }}/{{ $file }}}
+              {{- end }}
+              {{- end }}
+        - name: work
+          emptyDir: {medium: Memory, sizeLimit: 16Mi}
+        {{- with $own.certificateSecret }}
+        - name: tls
+          secret: {secretName: {{ quote . }}, defaultMode: 0440}
+        {{- end }}
+  volumeClaimTemplates: {{- include "switchback.claim" $own | nindent 4 }}
+{{- end }}

@@ -1,0 +1,37 @@
+image:
+  # Required: where you pushed the image that the repository's Dockerfile builds.
+  repository: ""
+  # By default, the chart's appVersion.
+  tag: ""
+  pullSecrets: []
+
+servers:
+  # As given to `switchback kubernetes`: 1, or from 3 to 64. With 0, the release has only agents.
+  count: 3
+  # The processes of each server that take measurements. Each has a port for nodes, and can use one core.
+  processes: 2
+  storage: 500Gi
+  storageClass: ""
+  resources:
+    requests: {cpu: "2", memory: 2Gi}
+  # To show certificates of your own: a kubernetes.io/tls Secret. Renewals are picked up by themselves.
+  certificateSecret: ""
+  nodeSelector: {}
+  tolerations: []
+
+# One agent for each entry. `args` are those of `switchback agent`, and `env` is a container's.
+#   cache-01:
+#     args: [--cluster, cache-01, --valkey-cluster, "valkey://valkey.cache-01.svc:6379", --hits, cache_hit]
+#     env:
+#       - name: SWITCHBACK_VALKEY_PASSWORD
+#         valueFrom: {secretKeyRef: {name: valkey, key: password}}
+#     listen: true    # serve OFREP, record calls and OTLP to other pods, behind the agents' token
+agents: {}
+
+agentDefaults:
+  storage: 2Gi
+  storageClass: ""
+  resources:
+    requests: {cpu: 200m, memory: 256Mi}
+  nodeSelector: {}
+  tolerations: []
