@@ -18,6 +18,7 @@ import numpy as np
 from switchback.clock import SECOND_US, Fix, SystemClock
 from switchback.node.link.config import Surroundings
 from switchback.node.link.dialer import Opener
+from switchback.node.link.link import Link
 from switchback.node.stamper import Knowledge, decide
 from switchback.wire.batch import Batch, Group, pack_payload
 from switchback.wire.messages import Ack, Grant
@@ -164,7 +165,7 @@ class Node:
         self._cluster, self._shared = cluster, shared
         self._spool = MemorySpool(name, shared.counts)
         surroundings = Surroundings(cluster, shared.token, shared.addresses, opener, clock, shared.random)
-        self.link = surroundings.link(self._spool, self, clock.monotonic_us())
+        self.link = Link(surroundings, self._spool, self, clock.monotonic_us())
         self.sending = asyncio.create_task(self.link.run())
         shared.counts.streams += 1
         self._knowledge = Knowledge()

@@ -8,6 +8,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
+from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US
 from switchback.wire import messages as wire
 from switchback.wire.batch import WIDTH_BYTES, Batch, Dropped, decode_batch, unpack_payload
 from switchback.wire.frames import FROM_NODE, FrameReader, encode_frame
@@ -65,7 +66,10 @@ class Platform:
         self.lease_us = 60 * SECOND_US
         self.halted = False
         self.revision = 1
+        self.interval_us = BATCH_INTERVAL_US
         self.commit_s = 0.1
+        self.tick_s = COMMIT_TICK_US / SECOND_US
+        """How long a batch that can wait does wait."""
         self.credit_bytes = 32 << 10
         self.late_before_us = 0
         self.refuse_seq: int | None = None
@@ -136,13 +140,22 @@ class Session:
         self._redirect = redirect
         self._frames = FrameReader(FROM_NODE)
         self._ended = False
+        self._answers: list[bytes] = []
+        self._answered = 0
 
     def send(self, message: wire.ServerMessage) -> None:
         self._write(encode_frame(message))
 
-    def _commit(self, *messages: wire.ServerMessage) -> None:
-        data = b"".join(map(encode_frame, messages))
-        asyncio.get_running_loop().call_later(self._platform.commit_s, self._write, data)
+    def _commit(self, *messages: wire.ServerMessage, can_wait: bool = False) -> None:
+        self._answers.append(b"".join(map(encode_frame, messages)))
+        wait_s = self._platform.commit_s + can_wait * self._platform.tick_s
+        asyncio.get_running_loop().call_later(wait_s, self._answer, len(self._answers))
+
+    def _answer(self, count: int) -> None:
+        """A commit answers all that came before it too."""
+        if count > self._answered:
+            self._write(b"".join(self._answers[self._answered : count]))
+            self._answered = count
 
     def _ack(self, from_seq: int) -> wire.Ack:
         late = tuple(answer for answer in self.stream.late if answer.seq >= from_seq)
@@ -164,7 +177,8 @@ class Session:
                 self.stream = platform.streams.setdefault(message.stream, Received(message))
                 platform.sessions.append(self)
                 self._answered_seq = message.unanswered_seq
-                self._commit(wire.Welcome(()), self._ack(self._answered_seq), platform.grant(message.stream))
+                welcome = wire.Welcome((), platform.interval_us)
+                self._commit(welcome, self._ack(self._answered_seq), platform.grant(message.stream))
             case wire.Ping():
                 self.send(wire.Pong(message.sent_us, platform.now_us(), platform.now_us()))
             case wire.Renew():
@@ -175,7 +189,7 @@ class Session:
             case wire.Send():
                 platform.store(self.stream, message)
                 if not platform.lose_answers:
-                    self._commit(self._ack(self._answered_seq))
+                    self._commit(self._ack(self._answered_seq), can_wait=message.can_wait)
             case wire.Close():
                 self.stream.close = message
                 self._commit(self._ack(self._answered_seq), wire.Closed())

@@ -6,19 +6,20 @@ from collections import Counter
 import pytest
 
 from switchback.clock import SECOND_US
+from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire import messages as wire
-from switchback.wire.limits import RECONNECT_GRACE_US
 from tests.node.world import World
 from verification.simulation.clocks import SimulatedClock
 from verification.simulation.loop import simulated
 
 
 @simulated
-async def test_an_idle_node_sends_a_watermark_each_second():
+async def test_an_idle_node_sends_a_watermark_each_second_to_a_released_server():
     with World() as world:
+        world.platform.interval_us = wire.Welcome(()).interval_us
         node = await world.ready_node()
         await asyncio.sleep(100)
-        assert 99 <= node.received.next_seq <= 101
+        assert 99 <= node.received.next_seq <= 112
         assert world.platform.now_us() - node.received.watermark_us < 1.1 * SECOND_US
         assert len(world.heard_at_us(wire.Ping)) < 30
 
@@ -30,9 +31,10 @@ async def test_a_long_outage_piles_up_no_empty_batches():
         world.set("cut")
         await asyncio.sleep(600)
         world.set("up")
+        healed_us = world.platform.now_us()
         await asyncio.sleep(4)
-        assert node.received.next_seq < 12
-        assert world.platform.now_us() - node.received.watermark_us < 1.1 * SECOND_US
+        assert node.received.next_seq < 5
+        assert node.received.watermark_us > healed_us
 
 
 @simulated
@@ -163,6 +165,7 @@ async def test_answers_resume_within_five_seconds_of_losing_the_owner(fault):
         await asyncio.sleep(0.01)
         for node in nodes:
             node.record()
+            node.stream.cut()
         await asyncio.sleep(3)
         world.owner = "b:1"
         await asyncio.sleep(1.99)
@@ -170,17 +173,16 @@ async def test_answers_resume_within_five_seconds_of_losing_the_owner(fault):
 
 
 @simulated
-async def test_the_next_server_is_called_ahead_and_gets_the_batches_with_the_hello():
+async def test_the_next_server_gets_the_batches_with_the_hello():
     with World() as world:
         node = await world.ready_node()
         await asyncio.sleep(2)
         calls, hellos = world.calls, len(world.heard_at_us(wire.Hello))
+        world.platform.sessions[-1].send(wire.Welcome(("a:1", "c:1", "b:1"), world.platform.interval_us))
+        await asyncio.sleep(0.01)
         world.set("paused", world.owner)
-        world.owner = node.stream._link.dialer._order[1]
+        world.owner = "c:1"
         node.record()
-        while world.calls == calls:
-            await asyncio.sleep(0.01)
-        assert node.stream.stats().connected
         assert await node.stream.flush(2)
         assert world.calls == calls + 1
         assert world.heard_at_us(wire.Hello)[hellos] in world.heard_at_us(wire.Send)
@@ -203,10 +205,10 @@ async def test_a_crowd_that_reconnects_to_a_slow_owner_calls_nobody_else():
 async def test_an_owner_that_has_been_slow_gets_longer_until_it_is_quick_again():
     with World() as world:
         node = await world.ready_node()
-        calls, world.platform.commit_s = world.calls, 1.5
-        await asyncio.sleep(4)
+        calls, world.platform.commit_s, world.delay_s = world.calls, 1.5, 0.4
+        await asyncio.sleep(15)
         world.delay_s = 1.2
-        await asyncio.sleep(20)
+        await asyncio.sleep(30)
         assert world.calls == calls
         world.platform.commit_s, world.delay_s = 0.1, 0.001
         await asyncio.sleep(25)
@@ -240,7 +242,7 @@ async def test_every_node_says_hello_within_the_grace_after_a_heal(outage, third
         await asyncio.sleep(12)
         world.set("up")
         world.set(third, "c:1")
-        await asyncio.sleep(RECONNECT_GRACE_US / SECOND_US)
+        await asyncio.sleep(NEWBORN_WAIT_US / SECOND_US)
         assert len(world.platform.streams) == len(nodes)
 
 
@@ -248,7 +250,7 @@ async def test_every_node_says_hello_within_the_grace_after_a_heal(outage, third
 async def test_a_stall_of_our_own_is_not_taken_for_silence():
     with World() as world:
         node = await world.ready_node()
-        world.delay_s = 0.02
+        world.delay_s, world.platform.tick_s = 0.02, 0
         calls = world.calls
         for _ in range(200):
             await asyncio.sleep(world.random.random())
@@ -272,14 +274,15 @@ async def test_redirects_in_a_circle_are_slowed():
 @simulated
 async def test_stampede_nodes_born_together_never_call_together():
     with World() as world:
+        world.platform.block_us = 1200 * SECOND_US
         for _ in range(300):
             world.node()
         await asyncio.sleep(35)
         world.platform.heard.clear()
         world.platform.announce()
         await asyncio.sleep(25)
-        tenths = Counter(at_us // 100_000 for at_us, _ in world.platform.heard)
-        assert max(tenths.values()) < 2 * tenths.total() / 250
+        seconds = Counter(at_us // SECOND_US for at_us, _ in world.platform.heard)
+        assert max(seconds.values()) < 2 * seconds.total() / 25
         renewals = Counter(at_us // SECOND_US for at_us in world.heard_at_us(wire.Renew))
         assert renewals.total() >= 300
         assert max(renewals.values()) < 60

@@ -310,9 +310,9 @@ async def test_a_crash_with_rows_in_memory_says_so():
 async def test_a_log_that_lost_its_end_repeats_no_row_and_no_number(boot):
     with World() as world:
         node = await world.ready_node()
-        await node.serve(2)
+        await node.serve(20)
         old_log = bytearray(node.folder.files["cuts-0000000000"])
-        await node.serve(3.5)
+        await node.serve(35)
         node.crash()
         sent = world.platform.values()
         node.folder.files["cuts-0000000000"] = old_log
@@ -374,7 +374,7 @@ async def test_a_batch_that_rots_on_disk_is_not_sent():
         log[1000] ^= 1
         world.set("up")
         assert not await node.stream.flush(60)
-        assert (node.stream.stats().dropped, node.received.gaps) == (1000, 1)
+        assert (node.stream.stats().dropped, node.received.gaps) == (10_000, 1)
 
 
 def test_a_newer_format_is_told_from_damage():
@@ -398,6 +398,7 @@ def spoil(data: bytearray, where: float, how: str, junk: bytes) -> None:
 
 
 async def crashed_node(world: World):
+    world.platform.interval_us = 1_000_000  # So that its log has several records.
     node = await world.ready_node()
     await node.serve(2)
     world.set("dead")

@@ -153,7 +153,8 @@ async def test_acknowledgements_resume_within_five_seconds(fault, seed):
 async def test_a_server_keeps_its_shards_while_its_only_peer_is_slow_to_tell_the_time():
     world = await started(3)
     world.install.machines["s3"].server.process.kill()
-    world.node(CLUSTER)
+    for turn in range(10):  # So that a batch comes each second.
+        world.node(CLUSTER).stream._pacer._phase = turn / 10
     await asyncio.sleep(8)
     server = world.install.owner(CLUSTER).server
     shard = server.core.placement.shards[CLUSTER]

@@ -124,5 +124,5 @@ async def test_in_long_blocks_the_check_of_the_clock_costs_almost_no_pings():
         world.platform.block_us = 1200 * SECOND_US
         node = await world.ready_node()
         await node.serve(600)
-        assert len(world.heard_at_us(Send)) > 590
-        assert len(world.heard_at_us(Ping)) < 130
+        assert len(world.heard_at_us(Send)) > 59
+        assert len(set(world.heard_at_us(Ping)) - set(world.heard_at_us(Send))) < 8

@@ -35,13 +35,13 @@ def a_lease_never_ends(patch):
 
 
 def a_stale_grant_is_believed(patch):
-    on_grant = session._Session._on_grant
+    on_grant = session.Session._on_grant
 
     def forgetful(self, grant, now_us):
         self._link.grant = None
         on_grant(self, grant, now_us)
 
-    patch(session._Session, "_on_grant", forgetful)
+    patch(session.Session, "_on_grant", forgetful)
 
 
 def a_node_guesses_within_its_clock_error(patch):

@@ -13,6 +13,7 @@ from verification.scenarios.findings import BUSIEST, Finding, none_of, seconds
 from verification.scenarios.load import Load
 from verification.scenarios.reader import Key
 from verification.scenarios.stage import NAME, Stage
+from verification.scenarios.waits import Span, Waits
 
 _CUT = network.between([FAR], SERVERS)
 
@@ -45,9 +46,6 @@ def late_metrics(stage: Stage) -> None:
     expired = [diary.node for diary in far.fleet.diaries if any(diary.with_status(Status.EXPIRED))]
     others = [key for key in stage.reader.seals if key[0] != BUSIEST and first <= key[1] <= last + 1]
     others = [key for key in others if stage.reader.seals[key].end_us < caught_up_us]
-    stalls_us = [
-        b - a for diary in near.fleet.diaries for a, b in diary.stalls if cut_us < b and a < caught_up_us
-    ]
     stage.findings += [
         Finding("cut off for", (healed_us - cut_us) / SECOND_US, "s", at_least=cut_s),
         none_of("its blocks that sealed meanwhile", early),
@@ -58,7 +56,7 @@ def late_metrics(stage: Stage) -> None:
             "from the heal to its last waiting seal", (stage.reader.seen_us[BUSIEST, last] - healed_us) / 1e6
         ),
         seconds("other clusters: slowest seal, after the block's end", _slowest_seal_s(stage, others), 5),
-        seconds("other clusters: longest wait for an answer", max([2 * SECOND_US, *stalls_us]) / SECOND_US),
+        Waits(near.fleet.diaries).longest("other clusters", Span(cut_us, caught_up_us)),
     ]
 
 

@@ -19,6 +19,7 @@ from verification.harness import network
 from verification.harness.network import FAR, NODES, SERVERS
 from verification.scenarios.findings import Finding, none_of, seconds
 from verification.scenarios.stage import NAME, Stage
+from verification.scenarios.waits import Span, Waits
 
 SAMPLE_S = 0.25
 
@@ -130,7 +131,6 @@ def stampede(stage: Stage) -> None:
     new = [diary for diary in growing.fleet.diaries if diary.opened_us > joined_us]
     waits_us = _waits_to_confirm_us(new)
     everyone = [*load.fleet.diaries, *growing.fleet.diaries]
-    stalls_us = [to_us - max(us, reset_us) for d in everyone for us, to_us in d.stalls]
     stage.findings += [
         Finding("stale spools", spools, at_least=joiners),
         Finding("measurements in them, all counted in their own block", left.unanswered, at_least=1),
@@ -138,7 +138,7 @@ def stampede(stage: Stage) -> None:
         Finding("joiners that were confirmed", len(waits_us), at_least=joiners),
         seconds("slowest joiner, from `connect` to confirmed", max(waits_us) / SECOND_US, 2),
         seconds("the same with no reset", max(_waits_to_confirm_us(alone.fleet.diaries)) / SECOND_US, 2),
-        seconds("after the reset: longest wait for an answer", max([2 * SECOND_US, *stalls_us]) / SECOND_US),
+        Waits(everyone).longest("after the reset", Span(reset_us, wall_us())),
         Finding(
             "peak rate of packets from nodes, at a boundary over mid-block", spike, "x", None, 1.25, True
         ),

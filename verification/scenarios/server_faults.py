@@ -32,7 +32,8 @@ _ONE_WAY_CUTS: dict[str, Callable[[str], list[str]]] = {
 
 
 def start(stage: Stage) -> None:
-    stage.begin(stage.size.pick(ci=2, full=5))
+    """At full size a block is longer than the nodes' interval, so that they speak as in production."""
+    stage.begin(stage.size.pick(ci=2, full=20))
     stage.load()
     stage.warm_up()
 

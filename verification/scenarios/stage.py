@@ -8,8 +8,9 @@ import contextlib
 import os
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -22,14 +23,15 @@ from switchback.errors import SwitchbackError, UnavailableError
 from switchback.fleet import layout
 from switchback.fleet.report import rows
 from switchback.fleet.spec import FleetSpec
-from switchback.fleet.witness import STALL_US, wall_us
+from switchback.fleet.witness import wall_us
 from switchback.schedule.experiment import Experiment, Metric
 from verification.harness import network
 from verification.scenarios import judge
-from verification.scenarios.findings import Finding, Size, none_of, seconds
+from verification.scenarios.findings import Finding, Size, none_of
 from verification.scenarios.load import Load
 from verification.scenarios.reader import Reader
 from verification.scenarios.servers import Servers
+from verification.scenarios.waits import Span, Waits
 
 T = TypeVar("T")
 NAME = "eviction"
@@ -109,7 +111,7 @@ class Stage:
         print(f"{(wall_us() - self._began_us) / SECOND_US:7.1f} s  {text}", file=sys.stderr, flush=True)
 
     def phase(self, text: str, *, measure: bool = True, limit_s: float | None = None) -> int:
-        """Note that a fault begins or ends now. The longest wait for an answer in each phase is reported."""
+        """Note that a fault begins or ends now. Each phase's longest wait for an answer is reported."""
         self.say(text)
         self._phases.append(_Phase(wall_us(), text if measure else None, limit_s))
         return wall_us()
@@ -165,7 +167,7 @@ class Stage:
         diaries = [diary for load in self.loads for diary in load.fleet.diaries]
         changed = [name for name, arms in published.items() if not self.arms[name].startswith(arms)]
         self.findings += [
-            *self._waits(),
+            *self._waits(Waits(diaries)),
             *judge.labels(record, diaries, self.arms, self.experiment),
             *judge.answers(self.loads, self.reader),
             *judge.seals(record, self.reader, self.arms, may_miss),
@@ -193,14 +195,10 @@ class Stage:
             if load.report.done():
                 load.report.result()
 
-    def _waits(self) -> list[Finding]:
-        stalls = [stall for load in self.loads for diary in load.fleet.diaries for stall in diary.stalls]
-        found = []
-        for phase, following in zip(self._phases, self._phases[1:], strict=False):
-            waits_us = [
-                min(to_us, following.began_us) - max(from_us, phase.began_us) for from_us, to_us in stalls
-            ]
-            if phase.name:
-                longest_s = max([STALL_US, *waits_us]) / SECOND_US
-                found.append(seconds(f"{phase.name}: longest wait for an answer", longest_s, phase.limit_s))
-        return found
+    def _waits(self, waits: Waits) -> Iterator[Finding]:
+        for phase, following in pairwise(self._phases):
+            during = Span(phase.began_us, following.began_us)
+            if phase.name and phase.limit_s:
+                yield from waits.of_a_fault(phase.name, during, phase.limit_s)
+            elif phase.name:
+                yield waits.longest(phase.name, during)

@@ -229,7 +229,8 @@ class Node:
         link.born_us, link.acked_seq = other.stream._link.born_us, other.stream._link.acked_seq
         link.grant, link.introduced = other.stream._link.grant, True
         if fix := other.stream._link.fix:
-            link.fix = fix
+            link.fix_keeper.fix = fix
+            spool.see_fix(fix)
         self.stream._learn(other.stream._knowledge._replace(applied=None))
         uncut = Table()
         for each in other.stream.recorder._pages():

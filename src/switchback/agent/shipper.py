@@ -87,7 +87,7 @@ class Shipper:
             )
             if self._receipts and outcomes:
                 self._receipts.settle()
-            self._stream.link.poke()
+            self._stream.link.poke(hurry=spool.debt_seq == spool.progress.next_seq - 1)
         for index, call in enumerate(calls):
             call.answer.set_result(outcomes[index] if outcomes else None)
 

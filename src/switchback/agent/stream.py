@@ -16,6 +16,7 @@ from switchback.errors import InputError
 from switchback.node.halt_file import halted
 from switchback.node.link import tls
 from switchback.node.link.config import Surroundings
+from switchback.node.link.link import Link
 from switchback.node.spool.batching import split
 from switchback.node.spool.folder import Folder
 from switchback.node.spool.orphans import boot_id
@@ -74,7 +75,7 @@ class AgentStream:
         self.halted_here = False
         self._granted: tuple[ExperimentGrant, ...] | None = None
         self._committed_seq = 0
-        self.link = surroundings.link(spool, self, spool.origin.born_us)
+        self.link = Link(surroundings, spool, self, spool.origin.born_us)
 
     @property
     def ready(self) -> bool:

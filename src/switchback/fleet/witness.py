@@ -1,4 +1,4 @@
-"""Watches a process's nodes through the public SDK: when their stamps change, and when answers stop.
+"""Watches a process's nodes through the public SDK: their stamps, their cuts and their answers.
 
 Times are by `FleetSpec.true_us`, which no node sees if its own clock is skewed. A thread looks every few
 milliseconds, so each event comes as two instants that hold it between them, however late the thread ran.
@@ -18,8 +18,7 @@ from switchback.wire.stamp import Stamp, Status
 COUNT_EVERY_US = 500_000
 OVERDUE_COUNT_EVERY_US = 50_000
 """Counting costs more than looking, so it is frequent only while an answer is overdue."""
-STALL_US = 2 * SECOND_US
-"""A healthy node is answered once a second. Waits up to this long are not noted."""
+OVERDUE_US = 2 * SECOND_US
 _READING_US = 200
 
 wall_us = SystemClock().wall_us
@@ -34,6 +33,21 @@ class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How far the node's lower bound on fleet time was behind the true clock. It flips that late."""
 
 
+class Counts(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Of a node's measurements. Dropped ones count as cut and answered."""
+
+    after_us: int
+    """The counts before these still held at this instant or later, but for `recorded`."""
+    by_us: int
+    recorded: int
+    cut: int
+    answered: int
+
+    @property
+    def state(self) -> tuple[bool, int, int]:
+        return self.recorded > self.cut, self.cut, self.answered
+
+
 class Diary(msgspec.Struct):
     cluster: str
     node: str
@@ -41,8 +55,8 @@ class Diary(msgspec.Struct):
     opened_us: int
     changes: list[Change] = []
     """The last one has no stamps, and is the end of the watch."""
-    stalls: list[tuple[int, int]] = []
-    """Spans in which none of its measurements was answered."""
+    counts: list[Counts] = []
+    """One for each change of `Counts.state`, and one for the end of the watch."""
 
     def with_status(self, status: Status) -> Iterator[Change]:
         return (change for change in self.changes if any(stamp.status is status for stamp in change.stamps))
@@ -54,8 +68,8 @@ class _Watch:
     looked_us: int
     stamps: tuple[Stamp, ...] = ()
     counted_us: int = 0
-    answered: int = 0
     waiting_since_us: int = 0
+    """When it was last found to have an answer for every batch."""
     settled_us: int = 0
     """All that it recorded before this has been answered."""
     marker: tuple[int, int] = (0, 0)
@@ -101,7 +115,7 @@ class Witness:
                         watch.stamps = stamps
                     watch.looked_us = now_us
                 for node, watch in watches:
-                    overdue = now_us - watch.waiting_since_us > STALL_US - COUNT_EVERY_US
+                    overdue = now_us - watch.waiting_since_us > OVERDUE_US
                     if now_us - watch.counted_us >= (OVERDUE_COUNT_EVERY_US if overdue else COUNT_EVERY_US):
                         self._count(node, watch)
 
@@ -113,12 +127,14 @@ class Witness:
 
     def _count(self, node: switchback.Node, watch: _Watch, last: bool = False) -> None:
         before_us, stats = self._true_us(), node.stats()
-        answered = stats.acknowledged + stats.late
-        if answered > watch.answered or answered + stats.dropped == stats.recorded or last:
-            if self._true_us() - watch.waiting_since_us > STALL_US and (answered > watch.answered or last):
-                watch.diary.stalls.append((watch.waiting_since_us, self._true_us()))
-            watch.answered, watch.waiting_since_us = answered, watch.counted_us
-        if answered + stats.dropped >= watch.marker[1]:
+        answered, noted = stats.acknowledged + stats.late + stats.dropped, watch.diary.counts
+        cut = stats.recorded - stats.uncut
+        counts = Counts(watch.counted_us, self._true_us(), stats.recorded, cut, answered)
+        if last or not noted or noted[-1].state != counts.state:
+            noted.append(counts)
+        if answered >= cut:
+            watch.waiting_since_us = before_us
+        if answered >= watch.marker[1]:
             watch.settled_us = max(watch.settled_us, watch.marker[0])
             watch.marker = before_us, stats.recorded
         watch.counted_us = before_us

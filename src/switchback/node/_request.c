@@ -98,11 +98,12 @@ typedef struct {
     PyObject_HEAD
     Py_buffer memory; /* Released once sealed, which sets `memory.obj` to NULL. */
     Py_ssize_t written_bytes;
+    Py_ssize_t stop_bytes; /* Never beyond the memory. */
 } Appender;
 
 /* Copies word by word and in order, so that a row whose last word survived a kill is whole. */
 static bool append(Appender *self, const void *data, Py_ssize_t size_bytes) {
-    if (!self->memory.obj || size_bytes > self->memory.len - self->written_bytes) {
+    if (!self->memory.obj || size_bytes > self->stop_bytes - self->written_bytes) {
         return false;
     }
     volatile int64_t *to = (int64_t *)((char *)self->memory.buf + self->written_bytes);
@@ -124,6 +125,9 @@ static PyObject *appender_new(PyTypeObject *type, PyObject *args, PyObject *Py_U
         PyErr_SetString(PyExc_ValueError, "the memory is not aligned to a word");
         Py_CLEAR(self);
     }
+    if (self) {
+        self->stop_bytes = self->memory.len;
+    }
     return (PyObject *)self;
 }
 
@@ -142,6 +146,15 @@ static PyObject *appender_write(Appender *self, PyObject *words) {
     Py_RETURN_NONE;
 }
 
+static PyObject *appender_stop_at(Appender *self, PyObject *offset) {
+    Py_ssize_t at = PyLong_AsSsize_t(offset);
+    if (at == -1 && PyErr_Occurred()) {
+        return NULL;
+    }
+    self->stop_bytes = Py_MAX(0, Py_MIN(at, self->memory.len));
+    Py_RETURN_NONE;
+}
+
 static PyObject *appender_seal(Appender *self, PyObject *Py_UNUSED(nothing)) {
     Py_buffer memory = self->memory;
     self->memory.obj = NULL;
@@ -154,6 +167,7 @@ static PyObject *appender_written(Appender *self, void *Py_UNUSED(closure)) {
 }
 
 LOCK_2(appender_write, Appender, PyObject)
+LOCK_2(appender_stop_at, Appender, PyObject)
 LOCK_2(appender_seal, Appender, PyObject)
 LOCK_2(appender_written, Appender, void)
 
@@ -165,6 +179,7 @@ static PyTypeObject AppenderType = {
     .tp_dealloc = (destructor)appender_dealloc,
     .tp_methods = (PyMethodDef[]){
         {"write", (PyCFunction)LOCKED(appender_write), METH_O, NULL},
+        {"stop_at", (PyCFunction)LOCKED(appender_stop_at), METH_O, NULL},
         {"seal", (PyCFunction)LOCKED(appender_seal), METH_NOARGS, NULL},
         {0},
     },

@@ -23,6 +23,9 @@ class Appender:
     def write(self, words: bytes, /) -> None:
         """All or nothing. Raises ValueError if the memory is full or sealed."""
 
+    def stop_at(self, offset_bytes: int, /) -> None:
+        """Refuse whatever would reach beyond that offset, as if the memory ended there."""
+
     def seal(self) -> None: ...
 
 class PinBase:

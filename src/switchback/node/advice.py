@@ -4,7 +4,7 @@ import logging
 from collections.abc import Iterable
 
 from switchback.clock import SECOND_US
-from switchback.node.link.session import Link
+from switchback.node.link.link import Link
 from switchback.node.spool.recorder import Recorder
 
 FIRST_CONTACT_US = 10 * SECOND_US

@@ -62,6 +62,11 @@ def dating_of(batch: Batch, fix: Fix, grants: Iterable[ExperimentGrant]) -> Dati
     return Dating(fix, min(deadlines_us), min(margins_us)) if claims else None
 
 
+def is_exact(trip_us: int, fix: Fix) -> bool:
+    """Whether the round trip that made `fix` can check a clock. A slow one agrees with any error."""
+    return trip_us <= fix.then.high_us - fix.then.low_us + TOLERANCE_US
+
+
 def _margin_us(grant: ExperimentGrant | None, first_us: int, last_us: int) -> int:
     if grant is None:
         return 0

@@ -79,8 +79,11 @@ class Board:
 
 
 class Children:
-    def __init__(self, spool: Spool, clock: Clock, cut: Callable[[], None]) -> None:
-        """Raises OSError if an adopter could not even be told that children had rows."""
+    def __init__(self, spool: Spool, clock: Clock, cut: Callable[[bool], None]) -> None:
+        """`cut` is told whether a child is waiting for the answer.
+
+        Raises OSError if an adopter could not even be told that children had rows.
+        """
         self.slots = Slots(_map_slots(spool))
         self.board = Board()
         self.board.trusted_until_us = clock.monotonic_us() + TRUSTED_US
@@ -101,8 +104,8 @@ class Children:
             return
         self._timer = asyncio.get_running_loop().call_later(BEAT_US / SECOND_US, self.beat)
         self.board.trusted_until_us = self._clock.monotonic_us() + TRUSTED_US
-        if self.slots.crowded or self.board.awaited_cut >= self.board.next_cut:
-            self._cut()
+        if (awaited := self.board.awaited_cut >= self.board.next_cut) or self.slots.crowded:
+            self._cut(awaited)
 
     def stop(self) -> None:
         self._stopped, self.board.trusted_until_us = True, 0

@@ -77,9 +77,9 @@ class RunningStream:
 
     def _start_on_loop(self, runtime: Runtime) -> None:
         self.runtime = runtime
-        halt_file, phase = HaltFile(self._nursery.parent.parent), runtime.next_phase()
-        self._watching = asyncio.create_task(halt_file.watch(self.stream.on_halt_file, phase))
-        self.stream.start(phase)
+        halt_file = HaltFile(self._nursery.parent.parent)
+        self._watching = asyncio.create_task(halt_file.watch(self.stream.on_halt_file, runtime.phase))
+        self.stream.start()
         runtime.join_search(self._nursery, self._surroundings)
 
     def _call_soon(self, callback: Callable[[], None]) -> None:

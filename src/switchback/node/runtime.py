@@ -14,7 +14,6 @@ import ssl
 import threading
 from collections import Counter
 from collections.abc import Callable, Coroutine
-from itertools import count
 from pathlib import Path
 from random import Random
 from typing import Any, TypeVar
@@ -29,9 +28,6 @@ from switchback.node.spool.orphans import adopt_orphans
 from switchback.node.stamper import Settings
 
 T = TypeVar("T")
-
-PHASES = 10
-"""The nodes of one process share this many instants a second for their cuts, to share the cost of waking."""
 
 OnFlip = Callable[[str, str, Settings], object]
 
@@ -55,8 +51,7 @@ class _Selector(unpatched.DefaultSelector):
 class Runtime:
     def __init__(self, on_wake: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """`on_wake` runs once a byte is written to `wake_descriptor`, as a signal's handler can do."""
-        self._phase = Random().random()
-        self._nodes = count()
+        self.phase = Random().random()
         self._contexts: dict[str, ssl.SSLContext] = {}
         self._searches: dict[Path, asyncio.Task[None]] = {}
         self._searchers: Counter[Path] = Counter()
@@ -78,10 +73,6 @@ class Runtime:
     def _wake(self, on_wake: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self.loop.remove_reader(self._pipe[0])
         self._woken = self.loop.create_task(on_wake())
-
-    def next_phase(self) -> float:
-        """The part of each second at which a new node should cut."""
-        return self._phase + next(self._nodes) % PHASES / PHASES
 
     def run(self, work: Coroutine[Any, Any, T], timeout_s: float | None) -> T:
         """Wait for `work` on one of the app's threads. After a TimeoutError it goes on."""
@@ -105,7 +96,7 @@ class Runtime:
         """Look for orphans in `nursery` for as long as a node of this process uses it."""
         self._searchers[nursery] += 1
         if nursery not in self._searches:
-            self._searches[nursery] = self.loop.create_task(adopt_orphans(nursery, surroundings, self._phase))
+            self._searches[nursery] = self.loop.create_task(adopt_orphans(nursery, surroundings, self.phase))
 
     def leave_search(self, nursery: Path) -> None:
         self._searchers[nursery] -= 1

@@ -18,24 +18,24 @@ from switchback.node.flipper import Apply, Flipper, without_treatments
 from switchback.node.halt_file import halted
 from switchback.node.link.config import Surroundings
 from switchback.node.link.dialer import FIRST_BACKOFF_S
+from switchback.node.link.link import Link
+from switchback.node.pacer import Pacer
 from switchback.node.parent import Children
 from switchback.node.request import Gate, Pin
 from switchback.node.restores import NOTICE_US, RestoreNotices
 from switchback.node.spool.page import Table
-from switchback.node.spool.recorder import Recorder
+from switchback.node.spool.recorder import CUT_BYTES, Recorder
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, Choice, Knowledge, decide
 from switchback.wire.batch import Dropped
-from switchback.wire.limits import BATCH_INTERVAL_US
 from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.stamp import Status
 
 PAGE_LASTS_US = 8 * SECOND_US
+PAGE_CUTS = 5
 NEXT_PAGE_BYTES = 512 << 10
-"""The least, once a node has filled a page. An idle node keeps its smaller first one."""
-CUT_BYTES = 1 << 20
-"""A node that writes more than this in a second cuts more often, as a long cut would hold up flips."""
-SHORTEST_CUT_US = 50_000
+"""A full page's successor lasts for that time and that many cuts, and is at least this large."""
+SHORTEST_SAMPLE_US = 50_000
 
 _log = logging.getLogger("switchback")
 
@@ -51,6 +51,8 @@ class Stats(msgspec.Struct, frozen=True):
     dropped: int
     problem: str = ""
     """Why the node is not connected."""
+    uncut: int = 0
+    """Recorded, and in no batch yet."""
 
 
 class Stream:
@@ -75,34 +77,31 @@ class Stream:
         self._halted_here = False
         self._pin = Pin((), {}, self.recorder, gate._clock, gate)
         self._clock = clock
-        self._phase = surroundings.random.random()
-        self._link = surroundings.link(spool, self, spool.origin.born_us)
+        self._link = Link(surroundings, spool, self, spool.origin.born_us)
+        self._pacer = Pacer(self._link, clock, self._tick)
+        self._owes_heartbeat = False
         self._adviser = Adviser(self._link)
         self._flipper = apply and Flipper(apply, lambda: self._knowledge, self._on_applied, clock, notices)
         self._changed = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
-        self._timer: asyncio.TimerHandle | None = None
         self._closing: asyncio.Task[bool] | None = None
         self._cut_us = clock.monotonic_us()
         self._learn(Knowledge(applied={} if apply else None))
         spool.progress.read_bytes = self.recorder.page.read_bytes
         spool.cut(Table(), None, even_if_empty=False)
 
-    def start(self, phase: float | None = None) -> None:
-        """`phase` is the part of each second at which to cut. By default it is random."""
-        if phase is not None:
-            self._phase = phase
+    def start(self) -> None:
         self._tasks.append(asyncio.create_task(self._link.run()))
         if self._flipper:
             self._tasks.append(asyncio.create_task(self._flipper.run()))
-        self._schedule_cut()
+        self._pacer.start()
 
     def expect_children(self) -> None:
         """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
         if self.children or self._flipper or self._closing:
             return
         with contextlib.suppress(OSError):  # Then each child starts a stream of its own.
-            children = Children(self.spool, self._clock, self.cut)
+            children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry))
             children.board.post(self._knowledge)
             self.children = children
             self._call_soon(children.beat)
@@ -111,8 +110,7 @@ class Stream:
         """Stop at once, as a crash would."""
         if self.children:
             self.children.stop()
-        if self._timer:
-            self._timer.cancel()
+        self._pacer.stop()
         for task in self._tasks:
             task.cancel()
 
@@ -135,11 +133,13 @@ class Stream:
     def on_fix(self, fix: Fix) -> None:
         self.spool.progress.offset_us = fix.offset_us
         self._learn(self._knowledge._replace(fix=fix))
+        self._pacer.review()
 
     def on_grant(self, grant: Grant) -> None:
         if not self._closing:
             self._granted = grant.experiments
             self._learn_grant(self._clock.monotonic_us())
+            self._pacer.review()
 
     def on_halt_file(self, present: bool) -> None:
         self._halted_here = present
@@ -153,6 +153,8 @@ class Stream:
     def on_ack(self, next_seq: int) -> None:
         if self.children:
             self.children.post_answers()
+        if self._owes_heartbeat and self._link.caught_up:
+            self._tick()
         self._changed.set()
 
     def _on_applied(self, applied: Mapping[str, Choice | Status]) -> None:
@@ -179,24 +181,17 @@ class Stream:
         pin = self._pin = self._pin.under(decisions)
         return min(until_us, recheck_us) * 1000, pin
 
-    def _schedule_cut(self) -> None:
-        loop = asyncio.get_running_loop()
-        interval_s = BATCH_INTERVAL_US / SECOND_US
-        soonest_s = loop.time() + SHORTEST_CUT_US / SECOND_US
-        in_phase_s = soonest_s + (self._phase * interval_s - soonest_s) % interval_s
-        full_s = loop.time() + interval_s * CUT_BYTES / max(1, self._bytes_per(BATCH_INTERVAL_US))
-        self._timer = loop.call_at(min(in_phase_s, max(full_s, soonest_s)), self._tick)
-
     def _tick(self) -> None:
-        self._schedule_cut()
-        self.cut(heartbeat=self._link.caught_up)
+        """While it cannot send, an idle node piles up no empty batches. It makes one when it can."""
+        self._owes_heartbeat = not self._link.caught_up
+        self.cut(heartbeat=not self._owes_heartbeat)
 
     def _bytes_per(self, span_us: int) -> int:
         """At the rate since the last cut."""
-        elapsed_us = max(self._clock.monotonic_us() - self._cut_us, SHORTEST_CUT_US)
+        elapsed_us = max(self._clock.monotonic_us() - self._cut_us, SHORTEST_SAMPLE_US)
         return self.recorder.unread_bytes * span_us // elapsed_us
 
-    def cut(self, *, heartbeat: bool = False, last: bool = False) -> None:
+    def cut(self, *, heartbeat: bool = False, hurry: bool = False, last: bool = False) -> None:
         """Turn the rows so far into batches. A heartbeat is a batch even if there are none."""
         spool, recorder, progress = self.spool, self.recorder, self.spool.progress
         if progress.ended:
@@ -205,8 +200,10 @@ class Stream:
         now_us = self._clock.monotonic_us()
         fix = self._knowledge.fix
         old_page, old_number, next_page = recorder.page, progress.page, None
-        if recorder.crowded and not last:
-            next_page = spool.new_page(old_number + 1, max(self._bytes_per(PAGE_LASTS_US), NEXT_PAGE_BYTES))
+        cut_bytes = min(self._bytes_per(self._link.interval_us), CUT_BYTES)
+        if not (last or recorder.has_room(cut_bytes * 5 // 4)):
+            wanted_bytes = max(self._bytes_per(PAGE_LASTS_US), PAGE_CUTS * cut_bytes, NEXT_PAGE_BYTES)
+            next_page = spool.new_page(old_number + 1, wanted_bytes)
             progress.page += 1
         table, dropped = recorder.take(next_page, last=last)
         if self.children:
@@ -222,7 +219,7 @@ class Stream:
         if next_page or last:
             old_page.memory.close()
             spool.remove_page(old_number)
-        self._link.poke()
+        self._link.poke(hurry=hurry)
         self._adviser.review(self._pin.arms.copy(), now_us)
         self._adviser.review_losses(recorder)
         self._changed.set()
@@ -238,10 +235,11 @@ class Stream:
         for index, count in enumerate(counts):  # A loss that could be either's counts as this process's.
             counts[index], of_children = max(0, count - of_children), max(0, of_children - count)
         acknowledged, late, dropped = counts
-        recorded, unstored = self.recorder.counts()
+        recorded, unstored, uncut = self.recorder.counts()
         problem = "" if link.connected else link.dialer.problem
+        dropped += unstored
         return Stats(
-            spool.origin.stream, link.connected, recorded, acknowledged, late, dropped + unstored, problem
+            spool.origin.stream, link.connected, recorded, acknowledged, late, dropped, problem, uncut
         )
 
     async def _until(self, condition: Callable[[], bool], timeout_s: float | None) -> bool:
@@ -276,8 +274,10 @@ class Stream:
         return not any(stamp and stamp.status in unready for stamp, _, _ in decisions.values())
 
     async def flush(self, timeout_s: float | None) -> bool:
-        self.cut()
-        entries = self.spool.backlog.entries
+        link, entries = self._link, self.spool.backlog.entries
+        # A batch that has gone already may be waiting for the commit tick. An empty one asks for the commit.
+        unhurried = any(entry.count and entry.seq >= link.hurried_seq for entry in entries.values())
+        self.cut(heartbeat=unhurried and link.caught_up, hurry=True)
         last = next((entry for entry in reversed(entries.values()) if entry.count), None)
         if last and not await self._until(lambda: entries.get(last.seq) is not last, timeout_s):
             return False

@@ -25,6 +25,7 @@ from switchback.wire.stamp import Status
 from verification.scenarios.large import records, reference
 from verification.scenarios.large.plan import BLOCKS, CONTROL, LOAD_TO, TREATMENT, Plan
 from verification.scenarios.large.records import Flip, Joiner, Machine, Replay
+from verification.scenarios.waits import answer_waits
 
 ASK_TIME_EVERY_S = 1.0
 ASK_SERVERS_EVERY_S = 0.5
@@ -71,7 +72,7 @@ def _serve(plan: Plan, spec: FleetSpec, config: ClientConfig) -> Machine:
         rows=rows(fleet.tally),
         flips=[flip for diary in fleet.diaries for flip in _flips(plan, diary, clock.fixes, offset_us)],
         joiners=list(_joiners(fleet)),
-        stalls=[stall for diary in fleet.diaries for stall in diary.stalls],
+        stalls=[w for d in fleet.diaries for w in answer_waits(d) if w.to_us - w.from_us > records.STALL_US],
         cut=max(pairwise(heard_us), key=lambda span: span[1] - span[0], default=None),
         wall_error_us=gauges.wall_error_us,
         cpu_percents=gauges.cpu_percents[1:],

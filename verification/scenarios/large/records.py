@@ -8,12 +8,14 @@ from typing import Literal, TypeVar
 import msgspec
 
 from switchback.analysis.report import Results
+from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.fleet.report import FleetReport, Row
 from verification.scenarios.findings import Finding
 from verification.scenarios.outside import Evidence
 
 T = TypeVar("T")
+STALL_US = 2 * SECOND_US
 
 
 class Flip(msgspec.Struct, frozen=True, array_like=True):
@@ -50,7 +52,7 @@ class Machine(msgspec.Struct, frozen=True, kw_only=True):
     flips: list[Flip] = []
     joiners: list[Joiner] = []
     stalls: list[tuple[int, int]] = []
-    """Spans of over 2 s in which some node had no answer."""
+    """Each span of over `STALL_US` from a batch's cut to its answer."""
     cut: tuple[int, int] | None = None
     """On the busiest cluster's machines: the longest span in which no server's sampler answered."""
     wall_error_us: int = 0

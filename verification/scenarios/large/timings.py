@@ -10,11 +10,10 @@ from msgspec.structs import replace
 
 from switchback.api.blocks import SealedBlock
 from switchback.clock import SECOND_US
-from switchback.fleet.witness import STALL_US
 from verification.scenarios.findings import BUSIEST, Finding
 from verification.scenarios.large.gathered import Gathered
 from verification.scenarios.large.plan import BLOCKS, Plan
-from verification.scenarios.large.records import Flip, Machine
+from verification.scenarios.large.records import STALL_US, Flip, Machine
 
 _UNITS_US = {"ms": 1000, "s": SECOND_US}
 _QUANTILES = {"median": 0.5, "p99": 0.99, "most": 1.0}
@@ -114,7 +113,7 @@ def seals(plan: Plan, run: Gathered) -> Iterator[Finding]:
     for outage in down:
         waits_us = [each.to_us - each.from_us for each in stalls if outage.meets(*each)]
         yield timing("  down for", outage.to_us - outage.from_us)
-        yield timing("  a node's longest wait for an answer", max([STALL_US, *waits_us]), at_most=5)
+        yield timing("  longest wait from a batch's cut to its answer", max([STALL_US, *waits_us]), at_most=5)
 
 
 def _delays(phase: str, seen: Sequence[tuple[SealedBlock, int]]) -> Iterator[Finding]:

@@ -5,9 +5,7 @@ from random import Random
 from typing import NamedTuple
 
 from switchback.clock import Clock
-from switchback.node.link.dialer import Dialer, Opener
-from switchback.node.link.session import Link, Listener, Sender
-from switchback.node.spool.spool import Spool
+from switchback.node.link.dialer import Opener
 
 
 class Surroundings(NamedTuple):
@@ -17,16 +15,3 @@ class Surroundings(NamedTuple):
     open_connection: Opener
     clock: Clock
     random: Random
-
-    def link(self, spool: Spool, listener: Listener, born_us: int, sender: Sender = Sender.OWNER) -> Link:
-        return Link(
-            cluster=self.cluster,
-            token=self.token,
-            born_us=born_us,
-            spool=spool,
-            dialer=Dialer(self.addresses, self.open_connection, self.random),
-            listener=listener,
-            clock=self.clock,
-            random=self.random,
-            sender=sender,
-        )

@@ -2,13 +2,7 @@
 
 A dead server refuses at once, but a paused or cut-off one says nothing, and so does a live one in a
 stampede. So a slow call is never given up for another: a second starts beside it, and the first to connect
-is used. There is at most one call to each address. If the call that connected was itself slow, the servers
-are busy with handshakes: spare calls are dropped before they cost one, and the next call gets more patience.
-
-A node that has just lost a working connection is one of hundreds, and is on the roster already. Its calls get
-longer before a second starts, since that would only lengthen the queues. And its first call may be made
-ahead, while the owner is still being given time to answer. After a bare hang-up it scatters that call:
-it still has its grant, and a new node that would queue behind it has none.
+is used. There is at most one call to each address.
 
 If the owner alone cannot be reached, the next Hello says so, and the server that hears it relays.
 """
@@ -19,16 +13,17 @@ from collections.abc import Callable, Coroutine, Iterable
 from random import Random
 from typing import Any, Protocol
 
-STAGGER_S = 0.7
-CROWD_STAGGER_S = 3.0
-MAX_STAGGER_S = 8.0
-SCATTER_S = 1.5
-"""A dead server's shards take this long to move anyway."""
+from switchback.clock import SECOND_US
+from switchback.timing import NEWBORN_WAIT_US
+
 FIRST_BACKOFF_S = 0.1
-MAX_BACKOFF_S = 0.8
-"""This, a stagger and two handshakes must fit in `RECONNECT_GRACE_US`."""
-MAX_REDIRECTS = 2
-"""Followed at once, between two waits."""
+MAX_BACKOFF_S = 0.7
+"""Also how long a call has before another starts beside it."""
+CROWD_S = 3.0
+"""Or this long, if a server has just said whom to call. Hundreds are calling it, and would all call twice."""
+
+# After a heal, a node may wait, call a server that is still silent, and shake hands twice.
+assert 2 * MAX_BACKOFF_S * SECOND_US < NEWBORN_WAIT_US / 2
 
 _log = logging.getLogger("switchback")
 
@@ -57,100 +52,53 @@ class Dialer:
         """Why the node is not connected, for its user."""
         self.unreachable = ""
         """The owner's address, if it has just failed us and no other has."""
-        self._owner = self._connected = ""
         self._configured = list(addresses)
         random.shuffle(self._configured)
         self._order = list(self._configured)
         self._open_connection = open_connection
         self._random = random
         self._calls: dict[str, asyncio.Task[Connection]] = {}
-        self._stagger_s = STAGGER_S
-        self._redirect: str | None = None
-        self._redirects = 0
-        self._backoff_s = 0.0
-        self._scatter = False
-        self._lost = ""
-        """The last server to welcome us, until a call to a server that should be up goes wrong."""
+        self._owner = self._connected = ""
+        self._pause_s, self._backoff_s, self._patience_s = 0.0, FIRST_BACKOFF_S, MAX_BACKOFF_S
+        self._redirected = False
 
     async def connect(self) -> Connection:
         """Return a new connection, however long that takes."""
-        owner, self._redirect = self._redirect, None
-        if owner in self._calls:  # Still ringing, perhaps since before the network healed.
-            await self._wait(self._stagger_s)
-        elif owner and self._redirects < MAX_REDIRECTS:
-            self._redirects += 1
-        elif self._scatter and not self._calls:
-            await asyncio.sleep(self._random.uniform(FIRST_BACKOFF_S / 2, SCATTER_S))
-        else:
-            owner, self._redirects = None, 0
-            await (self._ring() if self._lost and self._calls else self._back_off())
-        self._scatter = False
-        while not (connection := self._collect()):
-            address = next((each for each in (owner, *self._order) if each and each not in self._calls), None)
-            if address:
-                self._move_to_back(address)
-                self._calls[address] = asyncio.create_task(self._call(address))
-            if address == owner:
-                owner = None
-            await self._ring()
-            if address and self._calls[address].done() and self._calls[address].exception():
-                self._forget(address)
-                await self._back_off()
-        if self._stagger_s > STAGGER_S:
-            self.hang_up()
-        return connection
-
-    def call_ahead(self) -> None:
-        """Ring the next server, for `connect` to use if this one stays silent."""
-        address = next((each for each in self._order if each != self._connected), None)
-        if address and not self._calls:
-            self._calls[address] = asyncio.create_task(self._call(address))
-
-    async def _ring(self) -> None:
-        await self._wait(max(self._stagger_s, CROWD_STAGGER_S if self._lost else 0))
-        if not any(call.done() for call in self._calls.values()):
-            self._lost = ""
-
-    async def _call(self, address: str) -> Connection:
-        loop = asyncio.get_running_loop()
-        began_s = loop.time()
-        connection = await self._open_connection(address)
-        took_s = loop.time() - began_s
-        self._stagger_s = min(4 * took_s, MAX_STAGGER_S) if took_s > STAGGER_S / 2 else STAGGER_S
-        return connection
-
-    async def _back_off(self) -> None:
-        await self._wait(self._backoff_s)
-        self._backoff_s = min(max(2 * self._backoff_s, FIRST_BACKOFF_S), MAX_BACKOFF_S)
-
-    async def _wait(self, longest_s: float) -> None:
-        """Wait for a jittered time, or until a call ends."""
-        wait_s = longest_s * self._random.uniform(0.5, 1)
-        if self._calls:
-            await asyncio.wait(self._calls.values(), timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
-        else:
-            await asyncio.sleep(wait_s)
-
-    def _collect(self) -> Connection | None:
-        for address, call in list(self._calls.items()):
-            if call.done():
-                self._forget(address)
-                if not call.exception():
-                    self._connected = address
+        now_s = asyncio.get_running_loop().time
+        next_call_s = now_s() + self._pause_s
+        while True:
+            for address in [address for address, call in self._calls.items() if call.done()]:
+                if not (error := (call := self._calls.pop(address)).exception()):
+                    self._connected, self._pause_s = address, self._back_off()
                     return call.result()
-        return None
+                self._failed(address, error)
+                next_call_s = min(next_call_s, now_s() + self._back_off())
+            if now_s() >= next_call_s:
+                self._call_next()
+                next_call_s = now_s() + self._patience_s * self._random.uniform(0.5, 1)
+            timer = asyncio.create_task(asyncio.sleep(next_call_s - now_s()))
+            try:
+                await asyncio.wait([timer, *self._calls.values()], return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                next_call_s = next_call_s if timer.cancel() else 0
 
-    def _forget(self, address: str) -> None:
-        if error := self._calls.pop(address).exception():
-            self.problem = f"cannot reach {address}: {error!r}"
-            _log.debug("%s", self.problem)
-            if not isinstance(error, BusyError):
-                self._stagger_s = STAGGER_S
-            if address != self._lost:
-                self._lost = ""
-            if address != self._owner or isinstance(error, BusyError):
-                self._owner = ""
-            self.unreachable = self._owner
+    def _call_next(self) -> None:
+        if self._calls:
+            self._patience_s = MAX_BACKOFF_S
+        if address := next((each for each in self._order if each not in self._calls), None):
+            self._order.sort(key=address.__eq__)
+            self._calls[address] = asyncio.create_task(self._open_connection(address))
+
+    def _back_off(self) -> float:
+        wait_s, self._backoff_s = self._backoff_s, min(2 * self._backoff_s, MAX_BACKOFF_S)
+        return wait_s * self._random.uniform(0.5, 1)
+
+    def _failed(self, address: str, error: BaseException) -> None:
+        self.problem = f"cannot reach {address}: {error!r}"
+        _log.debug("%s", self.problem)
+        if address != self._owner or isinstance(error, BusyError):
+            self._owner, self._patience_s = "", MAX_BACKOFF_S
+        self.unreachable, self._redirected = self._owner, False
 
     def fell_silent(self) -> None:
         self._owner = self.unreachable = self._connected
@@ -158,26 +106,30 @@ class Dialer:
 
     def turn_away(self) -> None:
         """After a mere hang-up the same server is called first, which saves a Redirect. Not this time."""
-        self._scatter = False
-        self._move_to_back(self._connected)
-
-    def _move_to_back(self, address: str) -> None:
-        self._order.sort(key=address.__eq__)
+        self._order.sort(key=self._connected.__eq__)
+        self._pause_s = min(self._pause_s, self._backoff_s)
 
     def redirected(self, address: str) -> None:
-        self._owner = self._redirect = address
-        if address == self._lost:
-            self._lost = ""
+        """It is followed at once, unless the last was too. A call that is still ringing keeps its place."""
         self.turn_away()
+        self._order = list(dict.fromkeys([address, *self._order]))
+        self._patience_s = MAX_BACKOFF_S if address == self.unreachable else CROWD_S
+        if address in self._calls:
+            self._pause_s = self._patience_s * self._random.uniform(0.5, 1)
+        elif not self._redirected:
+            self._pause_s = 0
+        self._owner, self._redirected = address, True
 
     def welcomed(self, servers: Iterable[str]) -> None:
-        """The servers come in the order in which they would take over."""
-        self._order = list(dict.fromkeys([*servers, *self._configured]))
-        self._order.sort(key=self._connected.__ne__)
-        self._owner = self._lost = self._connected
+        """The servers come in the order in which they would take over.
+
+        Should this one hang up, its nodes scatter their calls: they have grants, and a new node has none.
+        """
+        self._order = list(dict.fromkeys([self._connected, *servers, *self._configured]))
+        self._owner, self._redirected = self._connected, False
         self.problem = self.unreachable = ""
-        self._redirects, self._scatter = 0, True
-        self._backoff_s, self._stagger_s = FIRST_BACKOFF_S, STAGGER_S
+        self._pause_s = self._random.uniform(FIRST_BACKOFF_S, CROWD_S) / 2
+        self._backoff_s, self._patience_s = FIRST_BACKOFF_S, CROWD_S
         self.hang_up()
 
     def hang_up(self) -> None:

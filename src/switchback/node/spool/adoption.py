@@ -10,7 +10,8 @@ batch that the log lacks. Otherwise they are given up, and Close says so.
 
 from switchback.clock import SECOND_US, Fix
 from switchback.node.link.config import Surroundings
-from switchback.node.link.session import Sender
+from switchback.node.link.link import Link
+from switchback.node.link.state import Sender
 from switchback.node.spool.backlog import Backlog
 from switchback.node.spool.batching import keep_between
 from switchback.node.spool.folder import UNLIMITED_BYTES, BorrowedFolder, Folder
@@ -50,8 +51,8 @@ class Orphan:
             born_us += spool.origin.own_offset_us - own_offset_us
         self._server_seq: int | None = None
         self._courier = not (self.known_dead or spool.progress.ended)
-        self._link = surroundings.link(
-            spool, self, born_us, Sender.COURIER if self._courier else Sender.ADOPTER
+        self._link = Link(
+            surroundings, spool, self, born_us, Sender.COURIER if self._courier else Sender.ADOPTER
         )
         self._link.same_clock = self._same_boot
 

@@ -72,10 +72,12 @@ class Page:
         self.memory = memory
         self._appender = Appender(memory)
         self._appender.write(MAGIC + b"\0")
-        self.read_bytes = HEADER_BYTES
+        self.read_bytes = self._counted_bytes = HEADER_BYTES
+        self._counted_rows = 0
         self._shapes: dict[int, Shape] = {}
         self._writers: dict[Shape, Writer] = {}
         self._numbers = count(1)
+        self._has_alarm = False
 
     def writer(self, shape: Shape) -> Writer:
         """This or the writer raises ValueError once the page is full or sealed."""
@@ -87,6 +89,18 @@ class Page:
         entry, tag = definition(next(self._numbers), shape)
         self._appender.write(entry)
         return self._appender, tag
+
+    def set_alarm(self, at_bytes: int) -> None:
+        """The page acts as if it were full from there on, until the alarm is cleared."""
+        self._appender.stop_at(at_bytes)
+        self._has_alarm = True
+
+    def clear_alarm(self) -> bool:
+        """False if there was none."""
+        had_alarm, self._has_alarm = self._has_alarm, False
+        if had_alarm:
+            self._appender.stop_at(len(self.memory))
+        return had_alarm
 
     @property
     def written_bytes(self) -> int:
@@ -113,7 +127,16 @@ class Page:
             for shape, rows in _parse(self.memory[self.read_bytes : end], self._shapes):
                 table.add(shape, rows)
         if consume:
-            self.read_bytes = end
+            self.read_bytes = self._counted_bytes = end
+            self._counted_rows = 0
+
+    def count_unread(self) -> int:
+        """It looks only at the rows since it was last asked."""
+        end = self.written_bytes
+        found = _parse(self.memory[self._counted_bytes : end], self._shapes)
+        self._counted_rows += sum(len(rows) // (shape.words * WORD_BYTES) for shape, rows in found)
+        self._counted_bytes = end
+        return self._counted_rows
 
 
 def recover_page(data: bytes, read_bytes: int, table: Table) -> bool:

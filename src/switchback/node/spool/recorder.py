@@ -16,6 +16,8 @@ SPILL_BYTES = 64 << 20
 """Address space only, until it is written."""
 BURST_BYTES = 128 << 10
 """A page is replaced while it still has this much room, or a quarter of its size if that is more."""
+CUT_BYTES = 1 << 20
+"""So many rows make a batch worth sending at once, and a longer cut would hold up flips."""
 
 
 class RowSink(Protocol):
@@ -41,6 +43,7 @@ class Recorder:
         self._taken = self._dropped = self._dropped_taken = 0
         self._writing = unpatched.RLock()
         self._reading = unpatched.Lock()
+        self._set_alarm()
 
     def append(self, shape: Shape, row: bytes) -> Writer | None:
         """Store one row, or count it as dropped. Returns a writer for more rows of that shape."""
@@ -52,7 +55,9 @@ class Recorder:
                     writer = appender, tag = (self._spill or self.page).writer(shape)
                     appender.write(tag + row)
                 except ValueError:
-                    if not self._start_spill():
+                    if self.page.clear_alarm():
+                        self._on_full()
+                    elif not self._start_spill():
                         break
                 else:
                     return writer
@@ -74,11 +79,19 @@ class Recorder:
         self._on_full()
         return self._spill is not None
 
+    def has_room(self, size_bytes: int) -> bool:
+        """Whether the page can take that much more, and still has its reserve."""
+        return not self.page.spilled and self.page.written_bytes + size_bytes <= self._usable_bytes
+
     @property
-    def crowded(self) -> bool:
+    def _usable_bytes(self) -> int:
         size_bytes = len(self.page.memory)
-        reserve_bytes = max(size_bytes // 4, min(size_bytes // 2, BURST_BYTES))
-        return self.page.spilled or self.page.written_bytes > size_bytes - reserve_bytes
+        return size_bytes - max(size_bytes // 4, min(size_bytes // 2, BURST_BYTES))
+
+    def _set_alarm(self) -> None:
+        """The request whose row makes the batch large, or reaches the page's reserve, asks for the cut."""
+        with self._writing:
+            self.page.set_alarm(min(self.page.read_bytes + CUT_BYTES, self._usable_bytes))
 
     @property
     def unread_bytes(self) -> int:
@@ -97,21 +110,20 @@ class Recorder:
                 dropped, self._dropped_taken = self._dropped - self._dropped_taken, self._dropped
             for page in pages:
                 page.read_into(table)
+            if not last:
+                self._set_alarm()
             if next_page or last:
                 for spill in pages[1:]:
                     spill.memory.close()
             self._taken += table.rows
         return table, dropped
 
-    def counts(self) -> tuple[int, int]:
-        """How many measurements were recorded, and how many of those were dropped here. For any thread."""
-        table = Table()
+    def counts(self) -> tuple[int, int, int]:
+        """How many measurements were recorded, were dropped here, and await a cut. For any thread."""
         with self._reading:
-            if not self._closed:
-                for page in self._pages():
-                    page.read_into(table, consume=False)
+            uncut = 0 if self._closed else sum(page.count_unread() for page in self._pages())
             dropped = self._dropped
-            return self._taken + table.rows + dropped, dropped
+            return self._taken + uncut + dropped, dropped, uncut
 
     def disown(self, heir: Callable[[], RowSink]) -> None:
         """In a forked child: make every inherited writer fail, and send its rows to `heir` instead."""

@@ -1,0 +1,155 @@
+"""A stream's connections, one after another: the sockets and the timer around the rules in session.py."""
+
+import asyncio
+import hashlib
+import logging
+
+from switchback.clock import SECOND_US
+from switchback.errors import FormatError
+from switchback.node.link.config import Surroundings
+from switchback.node.link.dialer import Connection, Dialer
+from switchback.node.link.session import Ending, Session
+from switchback.node.link.state import LinkState, Listener, Sender
+from switchback.node.spool.spool import Spool
+from switchback.wire import messages as wire
+from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
+
+LAST_LOOK_S = 0.1
+"""A stall of our own looks like a server's silence, so the socket is read once more before it is left."""
+REFUSED_PAUSE_S = 2.0
+
+_log = logging.getLogger("switchback")
+
+
+class Link(LinkState):
+    def __init__(
+        self,
+        config: Surroundings,
+        spool: Spool,
+        listener: Listener,
+        born_us: int,
+        sender: Sender = Sender.OWNER,
+    ) -> None:
+        super().__init__(spool, listener, config.random, sender)
+        self.cluster, self._token, self._clock = config.cluster, config.token, config.clock
+        self.born_us = born_us
+        self.dialer = Dialer(config.addresses, config.open_connection, config.random)
+        self.introduced = False
+        """Whether a server may have heard of this stream."""
+        self._open: tuple[Session, Connection] | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._warned = ""
+
+    @property
+    def connected(self) -> bool:
+        opened = self._open
+        return opened is not None and opened[0].acked
+
+    @property
+    def caught_up(self) -> bool:
+        opened = self._open
+        return opened is not None and opened[0].acked and opened[0].next_seq == self.spool.progress.next_seq
+
+    def poke(self, *, hurry: bool = False) -> None:
+        """Send what has been cut. `hurry` asks the server not to wait for its commit tick."""
+        if hurry:
+            self.hurried_seq = self.spool.progress.next_seq
+        if self._timer:
+            self._timer.cancel()
+        if self._open:
+            (session, connection), now_us = self._open, self._clock.monotonic_us()
+            if messages := session.to_send(now_us):
+                connection.write(b"".join(map(encode_frame, messages)))
+            call_later = asyncio.get_running_loop().call_later
+            if now_us >= session.silent_us:
+                self._timer = call_later(LAST_LOOK_S, self._leave_silent, connection)
+            else:
+                self._timer = call_later((session.wake_us - now_us + 1) / SECOND_US, self.poke)
+
+    def _leave_silent(self, connection: Connection) -> None:
+        self.dialer.fell_silent()
+        connection.abort()
+
+    async def run(self) -> None:
+        """Return once the spool has ended and its Close is committed, or a courier can do no more."""
+        try:
+            while True:
+                try:
+                    last = await self._talk(await self.dialer.connect())
+                except (OSError, FormatError) as error:
+                    self.dialer.problem = f"the connection failed: {error}"
+                    continue
+                if isinstance(last, wire.Closed):
+                    return
+                if isinstance(last, wire.Redirect):
+                    self.dialer.redirected(last.address)
+                elif last.code != "forked":
+                    await self._refused(last)
+                elif self.sender is Sender.COURIER:
+                    while entry := self.spool.backlog.first():
+                        self.spool.discard(entry)
+                    return
+                else:
+                    self._restart()
+        finally:
+            self.dialer.hang_up()
+
+    async def _talk(self, connection: Connection) -> Ending:
+        origin, now_us = self.spool.origin, self._clock.monotonic_us()
+        session, frames = Session(self, now_us), FrameReader(FROM_SERVER)
+        who = wire.PROTOCOL, self._token, self.cluster, origin.stream, origin.node, origin.role
+        age_us, courier = max(0, now_us - self.born_us), self.sender is Sender.COURIER
+        hello = wire.Hello(*who, age_us, self.spool.unanswered_seq, self.dialer.unreachable, courier)
+        self._open, self.introduced = (session, connection), True
+        try:
+            connection.write(b"".join(map(encode_frame, [hello, *session.to_send(now_us)])))
+            self.poke()
+            while data := await connection.read():
+                session.hear(now_us := self._clock.monotonic_us())
+                for message in frames.feed(data):
+                    if isinstance(message, wire.Welcome):
+                        self.dialer.welcomed(message.servers)
+                    if last := session.receive(message, now_us):
+                        return last
+                if session.stuck:
+                    self.dialer.turn_away()
+                    raise ConnectionError("the server answers nothing but Pings")
+                self.poke()
+                if courier and session.passed_on:
+                    return wire.Closed()
+            raise ConnectionError("the server hung up, or fell silent")
+        finally:
+            self._open = None
+            if self._timer:
+                self._timer.cancel()
+            connection.abort()
+
+    def _restart(self) -> None:
+        # Clones share the state of every random source, so the clocks go into the new id too.
+        old, now_us = self.spool.origin, self._clock.monotonic_us()
+        seed = f"{old.stream} {self.random.getrandbits(128)} {now_us} {self._clock.wall_us()}"
+        stream = hashlib.sha256(seed.encode()).hexdigest()[:32]
+        news = (
+            "A clone of node %r has continued stream %s. What has no answer is dropped, and this is now %s."
+        )
+        _log.warning(news, old.node, old.stream, stream)
+        self.spool.restart(stream, now_us if self.same_clock else old.born_us)
+        if self.same_clock:
+            self.born_us = self.spool.origin.born_us
+        self.acked_seq, self.checked_seq = None, 0
+
+    async def _refused(self, refusal: wire.Refuse) -> None:
+        self.take_halts(refusal.halted, self._clock.monotonic_us())
+        self.dialer.problem = f"refused ({refusal.code}): {refusal.message!r}"
+        self.dialer.turn_away()
+        self.wary = True
+        if refusal.code == "unavailable":
+            return
+        self.acked_seq = None
+        if self._warned != self.dialer.problem:
+            self._warned = self.dialer.problem
+            _log.warning("Node %r of %s was %s", self.spool.origin.node, self.cluster, self._warned)
+        if refusal.code != "bad_batch":
+            await asyncio.sleep(REFUSED_PAUSE_S * self.random.uniform(0.5, 1.5))
+        elif refusal.seq is not None and (entry := self.spool.backlog.entries.get(refusal.seq)):
+            self.spool.discard(entry)

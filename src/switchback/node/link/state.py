@@ -1,0 +1,99 @@
+"""What a stream has learned from its servers, which outlasts any one connection. No I/O."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from random import Random
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from switchback.clock import Fix
+from switchback.errors import FormatError
+from switchback.node.dating import FixKeeper
+from switchback.node.spool.spool import Spool
+from switchback.timing import FIRST_INTERVAL_US
+from switchback.wire.limits import MAX_EXPERIMENTS
+from switchback.wire.messages import Grant
+
+
+class Sender(Enum):
+    OWNER = auto()
+    """The stream's own process."""
+    ADOPTER = auto()
+    """It knows that the stream has ended, and closes it."""
+    COURIER = auto()
+    """The stream may be alive elsewhere. It passes on batches up to the first that it lacks, and leaves."""
+
+
+class Listener(Protocol):
+    def on_fix(self, fix: Fix) -> None: ...
+
+    def on_grant(self, grant: Grant) -> None: ...
+
+    def on_ack(self, next_seq: int) -> None: ...
+
+
+@dataclass(eq=False)
+class LinkState:
+    spool: Spool
+    listener: Listener
+    random: Random
+    sender: Sender
+    fix_keeper: FixKeeper = field(default_factory=FixKeeper)
+    grant: Grant | None = None
+    granted_us: int = 0
+    interval_us: int = FIRST_INTERVAL_US
+    """The longest that the last server lets the stream be silent."""
+    same_clock: bool = True
+    """Whether the batches were dated on this monotonic clock, so that a round trip can check them."""
+    wary: bool = False
+    """A server has refused since the last round trip, perhaps because a batch missed its deadline."""
+    checked_seq: int = 0
+    """Batches before this one were cut before the round trip of the present fix began."""
+    hurried_seq: int = 0
+    """Somebody is waiting for the answer to the batches before this one."""
+    acked_seq: int | None = None
+    """What the last Ack said comes next. None if a server has refused a message since."""
+
+    @property
+    def fix(self) -> Fix | None:
+        return self.fix_keeper.fix
+
+    def take_grant(self, grant: Grant, now_us: int) -> bool:
+        """False if it is stale. A halt is final, so one that any server has told of outlasts every grant."""
+        if len(grant.experiments) > MAX_EXPERIMENTS or any(
+            experiment.block_us <= 0
+            or any(
+                min(run.first_block, run.version) < 0 or run.arms.strip(b"\0\1") for run in experiment.runs
+            )
+            for experiment in grant.experiments
+        ):  # The request path works from the grant, and must never raise.
+            raise FormatError("a grant has an impossible schedule")
+        if grant.stream != self.spool.origin.stream:
+            return False
+        if self.grant and grant.revision < self.grant.revision:
+            self.take_halts(_halted(grant), now_us)
+            return False
+        self._hold(_with_halts(grant, _halted(self.grant)) if self.grant else grant, now_us)
+        return True
+
+    def take_halts(self, names: Collection[str], now_us: int) -> None:
+        """The listener hears of them as a grant, whose leases end when the last one's did."""
+        if self.grant and (halted := _with_halts(self.grant, names)) != self.grant:
+            age_us = now_us - self.granted_us
+            aged = (replace(one, lease_us=max(0, one.lease_us - age_us)) for one in halted.experiments)
+            self._hold(replace(halted, experiments=tuple(aged)), now_us)
+
+    def _hold(self, grant: Grant, now_us: int) -> None:
+        self.grant, self.granted_us, self.spool.grants = grant, now_us, grant.experiments
+        self.listener.on_grant(grant)
+
+
+def _halted(grant: Grant) -> set[str]:
+    return {experiment.name for experiment in grant.experiments if experiment.halted}
+
+
+def _with_halts(grant: Grant, names: Collection[str]) -> Grant:
+    experiments = (replace(one, halted=True) if one.name in names else one for one in grant.experiments)
+    return replace(grant, experiments=tuple(experiments))

@@ -1,0 +1,62 @@
+"""The timer that tells a stream when to cut a batch. `timing.next_batch_us` has the rule."""
+
+import asyncio
+from collections.abc import Callable
+
+from switchback.clock import SECOND_US, Clock, drift_us
+from switchback.node.link.state import LinkState
+from switchback.timing import next_batch_us
+
+
+class Pacer:
+    """Its times are watermarks: the lower bound of fleet time, or the monotonic clock until that is known."""
+
+    def __init__(self, link: LinkState, clock: Clock, tick: Callable[[], None]) -> None:
+        self._link = link
+        self._clock = clock
+        self._tick = tick
+        self._phase = link.random.random()
+        self._timer: asyncio.TimerHandle | None = None
+        self._last_us = self._due_us = 0
+
+    def start(self) -> None:
+        self._plan_from(self._now_us())
+
+    def stop(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = None
+
+    def review(self) -> None:
+        """Call this after each fix or grant. A block that the grant no longer lists is still reported."""
+        if self._timer:
+            self._due_us = min(self._due_us, self._next_us())
+            self._set_timer(self._now_us())
+
+    def _now_us(self) -> int:
+        now_us = self._clock.monotonic_us()
+        return self._link.fix.at(now_us).low_us if self._link.fix else now_us
+
+    def _next_us(self) -> int:
+        link = self._link
+        experiments = link.grant.experiments if link.grant and link.fix else ()
+        return next_batch_us(self._last_us, self._phase, link.interval_us, experiments)
+
+    def _plan_from(self, now_us: int) -> None:
+        self._last_us = now_us
+        self._due_us = self._next_us()
+        self._set_timer(now_us)
+
+    def _set_timer(self, now_us: int) -> None:
+        self.stop()
+        wait_us = self._due_us - now_us if now_us >= self._last_us - SECOND_US else 0
+        wait_s = (wait_us + drift_us(wait_us)) / SECOND_US
+        self._timer = asyncio.get_running_loop().call_later(wait_s, self._ring)
+
+    def _ring(self) -> None:
+        now_us = self._now_us()
+        if 0 < self._due_us - now_us < SECOND_US:
+            self._set_timer(now_us)
+        else:  # It is due, or else fleet time has gone back or the clock has stood still.
+            self._plan_from(now_us)
+            self._tick()
