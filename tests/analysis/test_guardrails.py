@@ -63,6 +63,15 @@ def test_a_guardrail_that_is_a_little_worse_is_in_the_first_line():
     assert guarded(1, 1.005).headline.startswith("Ship it if you accept that it raises error by 0.")
 
 
+def test_no_early_look_says_to_ship_while_a_guardrails_harm_is_still_coming_into_view():
+    noise = np.random.default_rng(0).normal(1, 0.2, (*COUNTS.shape[:2], 1))
+    error = Series(COUNTS, COUNTS * np.where(TREATED, 1.3, 1) * noise, LOWER)
+    table = replace(TABLE, series=TABLE.series | {"error": error})
+    looks = [analyze(table.first(pairs)) for pairs in range(6, 41)]
+    assert {look.verdict for look in looks} == {"undecided", "harmful"}
+    assert any("the guardrail error may be harmed" in look.headline for look in looks)
+
+
 def test_errors_where_control_has_none_are_harmful():
     assert guarded(0, 0.001).verdict == "harmful" and guarded(0, 0).verdict == "better"
 

@@ -35,7 +35,7 @@ def analyze(table: Table) -> Results:
     guardrails = [as_guardrail(row, primary) for row in rows]
 
     running = table.stage == "running" and not table.halted
-    conclusion = conclude(primary, guardrails, running)
+    conclusion = conclude(primary, guardrails, running, look.final)
     needed = _needed_pairs(measure, primary)
     if conclusion.verdict == "undecided" and _never_recorded(measure):
         conclusion = replace(conclusion, cause=f"no valid value of {table.primary} has been recorded")

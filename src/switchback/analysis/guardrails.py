@@ -1,7 +1,8 @@
 """What the guardrails make of the primary metric's verdict.
 
 A guardrail is harmed when its whole interval is worse than its margin. It is blind when it has no numbers, or
-they cannot be trusted, and then nothing may ship. One that is merely undecided stands in nobody's way.
+they cannot be trusted, and then nothing may ship. One that is merely undecided stands in nobody's way, unless
+it leans towards harm at an early look, whose intervals are too wide to prove that yet.
 """
 
 import math
@@ -14,6 +15,8 @@ from switchback.analysis.report import Conclusion, Interval, MetricResult, Verdi
 from switchback.analysis.table import DEFAULT_HARM_SHARE
 
 SHIPPABLE = ("better", "no_difference")
+LEANING = 1 / 6
+"""Of the width of an early look's interval. That is a little over one standard error, and more at first."""
 
 
 def as_guardrail(row: MetricResult, primary: MetricResult) -> MetricResult:
@@ -30,7 +33,7 @@ def as_guardrail(row: MetricResult, primary: MetricResult) -> MetricResult:
     return row
 
 
-def conclude(primary: MetricResult, guardrails: list[MetricResult], running: bool) -> Conclusion:
+def conclude(primary: MetricResult, guardrails: list[MetricResult], running: bool, final: bool) -> Conclusion:
     # That the other statistics of a worse metric are worse too is no second finding.
     guardrails = [row for row in guardrails if row.metric != primary.metric or primary.verdict != "worse"]
     if harmed := [row for row in guardrails if row.verdict == "harmful"]:
@@ -41,7 +44,7 @@ def conclude(primary: MetricResult, guardrails: list[MetricResult], running: boo
         return Conclusion("harmful", f"it {change_of(harmed[0])}", tuple(reasons), (step,))
 
     first = Conclusion(primary.verdict, cause_of(primary), primary.reasons, primary.next_steps)
-    doubts = [doubt for row in guardrails if (doubt := _doubt(row, primary, running))]
+    doubts = [doubt for row in guardrails if (doubt := _doubt(row, primary, running, final))]
     if doubts and primary.verdict in SHIPPABLE:
         first = min(doubts, key=lambda doubt: doubt.verdict != "withheld")
     reasons = [reason for each in (first, *doubts) for reason in each.reasons]
@@ -50,7 +53,7 @@ def conclude(primary: MetricResult, guardrails: list[MetricResult], running: boo
     return replace(first, reasons=tuple(reasons), next_steps=tuple(steps))
 
 
-def _doubt(row: MetricResult, primary: MetricResult, running: bool) -> Conclusion | None:
+def _doubt(row: MetricResult, primary: MetricResult, running: bool, final: bool) -> Conclusion | None:
     """What this guardrail makes of a verdict for shipping, if it stands in the way of one."""
     name = f"the guardrail {row.name}"
     reasons = (f"On {name}: {' '.join(row.reasons)}",)
@@ -65,6 +68,13 @@ def _doubt(row: MetricResult, primary: MetricResult, running: bool) -> Conclusio
     if primary.verdict in SHIPPABLE and min(most, max(least, _harm(row.short_blocks, row)[0])) > _margin(row):
         reason = f"The guardrail {row.name} is harmed in the short run, and that may last."
         return Conclusion("undecided", f"{name} may be harmed", (reason, *reasons), row.next_steps)
+    if (
+        primary.verdict in SHIPPABLE
+        and not final
+        and (least + most) / 2 - LEANING * (most - least) > _margin(row)
+    ):
+        reason = f"Treatment seems to {change_of(row, ('lower', 'raise'))}, which is too early to be sure of."
+        return Conclusion("undecided", f"{name} may be harmed", (reason,), row.next_steps)
     return None
 
 

@@ -20,7 +20,7 @@ GAP_REACH = 3
 MISSED_ERROR = 0.4
 """Two-sided, for an 80% chance of a verdict."""
 
-_SETTLES = "If you know that the change has no memory, say so with `settles_within`."
+_SETTLES = "If you know that the change has no memory, say so with `settles_within` (or --settles-within)."
 _WAIT = "Let the experiment run."
 
 
