@@ -5,9 +5,7 @@ clusters share, an effect in the minutes that the washout drops, and carry-over 
 
 Carry-over is measured by how far each block is from having settled: its arm, smoothed over the past, less the
 arm itself. The smoothing has several time constants, whose mixtures fit most ways of settling. If there are
-holds, the short blocks get a term of their own, so that the settled effect comes from the holds. A "sign" of
-carry-over is the slope of the middle time constant alone. It cannot tell where an effect ends, but it has far
-less noise, and so shows sooner that the effect moves at all.
+holds, the short blocks get a term of their own, so that the settled effect comes from the holds.
 """
 
 import math
@@ -117,16 +115,14 @@ class Launch:
         return self._fit_apart.sum_of_slopes(self._to_settled) if self._differ else None
 
     @cached_property
-    def slow_by_traffic(self) -> tuple[Estimate, Estimate, Estimate] | None:
-        """The same with each cluster counted by its traffic, its gap from `slow_apart`, and its sign."""
-        fit, shares = self._fit_apart, self._contrast.shares
-        pooled, by_traffic = (fit.weights(self._to_settled, each) for each in (None, shares))
+    def slow_by_traffic(self) -> tuple[Estimate, Estimate] | None:
+        """The same with each cluster counted by its traffic, and how far that is from `slow_apart`."""
+        fit = self._fit_apart
+        pooled, by_traffic = (fit.weights(self._to_settled, each) for each in (None, self._contrast.shares))
         if pooled is None or by_traffic is None:
             return None
-        slow, gap, sign = map(
-            fit.estimate, (by_traffic, by_traffic - pooled, fit.weights(self._sharpest(fit), shares))
-        )
-        return (slow, gap, sign) if slow and gap and sign else None
+        slow, gap = fit.estimate(by_traffic), fit.estimate(by_traffic - pooled)
+        return (slow, gap) if slow and gap else None
 
     @cached_property
     def slow_in_fleet(self) -> Estimate | None:
@@ -138,20 +134,17 @@ class Launch:
     @cached_property
     def sign_of_carry_over(self) -> Estimate | None:
         own = self._fit_apart.sum_of_slopes(self._sharpest(self._fit_apart)) if self._differ else None
-        return _pooled_by_precision(own, self.sign_in_fleet)
+        return _pooled_by_precision(own, self._fit_fleet.sum_of_slopes(self._sharpest(self._fit_fleet)))
 
     @cached_property
-    def sign_in_fleet(self) -> Estimate | None:
-        return self._fit_fleet.sum_of_slopes(self._sharpest(self._fit_fleet))
-
-    @cached_property
-    def fleet_gap(self) -> Estimate | None:
+    def sign_of_slow_sharing(self) -> Estimate | None:
         """How much more the fleet as one carries over than its clusters do apart."""
-        own, whole = self._fit_apart.sum_of_slopes(self._sharpest(self._fit_fleet)), self.sign_in_fleet
+        multiples = self._sharpest(self._fit_fleet)
+        own, whole = (fit.sum_of_slopes(multiples) for fit in (self._fit_apart, self._fit_fleet))
         return own and whole and whole.plus(own.times(-1))
 
     def _sharpest(self, fit: Regression) -> Floats:
-        """The multiples of the slopes that give a sign."""
+        """One time constant cannot tell where an effect ends, but it best shows that it moves at all."""
         middle = len(self._decays) // 2
         return np.asarray(fit.alone(middle)[: len(self._unsettled)] * self._to_settled[middle])
 

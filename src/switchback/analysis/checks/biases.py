@@ -37,8 +37,6 @@ class SecondOpinion(NamedTuple):
     slow: Estimate
     gap: Estimate
     """Zero if that assumption holds."""
-    sign: Estimate
-    """The sharpest test of whether, seen this way, the effect moves at all."""
     cause: str
     """What a gap would mean, as a clause."""
     contradicts_user: bool = False
@@ -99,15 +97,16 @@ class Biases:
         wrong = "`settles_within` is wrong"
         if self.declared:
             slow, sign = launch.slow, launch.sign_of_carry_over
-            return [SecondOpinion(slow, sign, sign, wrong, True)] if slow and sign else []
+            return [SecondOpinion(slow, sign, wrong, True)] if slow and sign else []
         if launch.settles_us < DEFAULT_HOLD_US and launch.slow and (longer := Launch(self._measure).slow):
             gap = Estimate(longer.value - launch.slow.value, max(longer.se, launch.slow.se), longer.df)
-            opinions.append(SecondOpinion(longer, gap, gap, wrong, True))
+            opinions.append(SecondOpinion(longer, gap, wrong, True))
         if not launch.slow_apart:
             return opinions
-        if (whole := launch.slow_in_fleet) and (sign := launch.sign_in_fleet) and launch.fleet_gap:
-            cause = "something that the clusters share is slow to respond"
-            opinions.append(SecondOpinion(whole, launch.fleet_gap, sign, cause))
+        if (whole := launch.slow_in_fleet) and (sign := launch.sign_of_slow_sharing):
+            opinions.append(
+                SecondOpinion(whole, sign, "something that the clusters share is slow to respond")
+            )
         if by_traffic := launch.slow_by_traffic:
             opinions.append(
                 SecondOpinion(*by_traffic, "the busiest clusters settle differently from the rest")

@@ -15,8 +15,8 @@ EVIDENCE_ERROR = 0.2
 """Two-sided, so a launch on the wrong side passes at most one time in ten, however noisy the fleet. This
 comes on top of the answer's own interval, which is what keeps false verdicts rare."""
 OBJECTION_ERROR = 0.05
-SIGN_REACH = 3
-"""A sign is measured with one time constant, so slower carry-over may be this many times as large."""
+GAP_REACH = 3
+"""A gap is measured with one time constant, so slower carry-over may be this many times as large."""
 MISSED_ERROR = 0.4
 """Two-sided, for an 80% chance of a verdict."""
 
@@ -44,16 +44,16 @@ def confirm(
         why = f"Once a full launch has settled, it could be anywhere {reach}."
         return doubt(why, _what_would_settle(biases, settled, _room(settled, verdict, row)))
 
-    # Second opinions are too noisy to confirm a small effect. But one that sees the effect moving against the
-    # verdict must confirm it too. Waiting is cheap, so while the experiment runs, a mere reversal is enough.
+    # Second opinions are too noisy to confirm a small effect. But once the data objects to an assumption, the
+    # evidence must do without it. Waiting is cheap, so while the experiment runs, a mere reversal is enough.
     for each in biases.second_opinions:
         other = biases.settled(short, scale, each.slow) or settled
         room = _room(other, verdict, row)
         waits = room <= 0 and table.stage == "running" and not each.contradicts_user
-        matters = _room(settled.plus(each.sign.times(SIGN_REACH * scale)), verdict, row) <= 0
-        objects = matters and abs(each.sign.value) > each.sign.half_width(OBJECTION_ERROR)
+        matters = _room(settled.plus(each.gap.times(GAP_REACH * scale)), verdict, row) <= 0
+        objects = matters and abs(each.gap.value) > each.gap.half_width(OBJECTION_ERROR)
         if waits or (objects and room <= other.half_width(EVIDENCE_ERROR)):
-            why = f"The effect seems to go on moving. If {each.cause}, it ends at {shown(other)}."
+            why = f"The data suggests that {each.cause}, which would make it {shown(other)}."
             return doubt(
                 why, _WAIT if table.stage == "running" else "Run a longer experiment, with the defaults."
             )
