@@ -16,10 +16,10 @@ import msgspec
 import numpy as np
 
 from switchback.clock import SECOND_US, Fix, SystemClock
-from switchback.node.link.config import Surroundings
+from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Opener
 from switchback.node.link.link import Link
-from switchback.node.stamper import Knowledge, decide
+from switchback.node.stamper import GrantState, decide
 from switchback.wire.batch import Batch, Group, pack_payload
 from switchback.wire.messages import Ack, Grant
 from switchback.wire.stamp import Stamp
@@ -164,11 +164,11 @@ class Node:
         self.ready = asyncio.Event()
         self._cluster, self._shared = cluster, shared
         self._spool = MemorySpool(name, shared.counts)
-        surroundings = Surroundings(cluster, shared.token, shared.addresses, opener, clock, shared.random)
-        self.link = Link(surroundings, self._spool, self, clock.monotonic_us())
+        link_config = LinkConfig(cluster, shared.token, shared.addresses, opener, clock, shared.random)
+        self.link = Link(link_config, self._spool, self, clock.monotonic_us())
         self.sending = asyncio.create_task(self.link.run())
         shared.counts.streams += 1
-        self._knowledge = Knowledge()
+        self._knowledge = GrantState()
         self._stamps: tuple[Stamp, ...] = ()
         self._stamped_until_us = 0
         self._spans: list[tuple[int, int, tuple[Stamp, ...]]] = []

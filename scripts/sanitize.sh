@@ -7,9 +7,14 @@ trap 'rm -rf "$copy"' EXIT
 cp -r src/switchback "$copy"
 include=$("$python" -c 'import sysconfig; print(sysconfig.get_path("include"))')
 for source in "$copy"/switchback/*/*.c; do
+    case $source in
+        */_appender.c) continue ;;
+        */_request.c) part=${source%/*}/_appender.c ;;
+        *) part= ;;
+    esac
     rm -f "${source%.c}".*so
     gcc -shared -fPIC -g -O1 -fsanitize=address,undefined,float-cast-overflow -fno-sanitize-recover=all \
-        -isystem "$include" "$source" -o "${source%.c}.so"
+        -isystem "$include" "$source" ${part:+"$part"} -o "${source%.c}.so"
 done
 # CPython does not free everything at exit, so leaks are left to a test of their own.
 LD_PRELOAD=$(gcc -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc PYTHONPATH=$copy \

@@ -17,8 +17,8 @@ from hypothesis import strategies as st
 
 from switchback.clock import SystemClock
 from switchback.ledger.columns import runs_of, times_of, values_of
-from switchback.node._request import Appender, PinBase, Request
-from switchback.node.request import Gate, Pin
+from switchback.node._request import Appender, Request, StampSetBase
+from switchback.node.request import RequestSource, StampSet
 from switchback.node.spool.batching import to_columns
 from switchback.node.spool.page import Page, anonymous_memory
 from switchback.node.spool.recorder import Recorder
@@ -32,7 +32,7 @@ int64 = st.integers(-(1 << 63), (1 << 63) - 1)
 small = st.integers(-2, 5)
 
 
-class Bare(Gate):
+class Bare(RequestSource):
     """A gate and a recorder, without a stream."""
 
     def __init__(self, clock=None) -> None:
@@ -40,8 +40,8 @@ class Bare(Gate):
         self.recorder = Recorder(Page(anonymous_memory(1 << 16)), lambda: None)
         self.learn(TREATED)
 
-    def learn(self, stamps) -> Pin:
-        pin = Pin(stamps, {"e": {"policy": "lfu"}}, self.recorder, self._clock)
+    def learn(self, stamps) -> StampSet:
+        pin = StampSet(stamps, {"e": {"policy": "lfu"}}, self.recorder, self._clock)
         self._follow(lambda: (FOREVER_NS, pin))
         return pin
 
@@ -193,13 +193,13 @@ def misuse(gate: Bare) -> None:
         Request,
         lambda: Appender(b"read only"),
         lambda: Appender(anonymous_memory(8)).write(b"odd"),
-        lambda: PinBase({}, "text", {}, 0),
+        lambda: StampSetBase({}, "text", {}, 0),
     ):
         with pytest.raises(TypeError):
             call()
     with pytest.raises(RuntimeError):
-        Gate(SystemClock()).begin()
-    for answer in ((0, None), (0, PinBase.__new__(PinBase)), ()):
+        RequestSource(SystemClock()).begin()
+    for answer in ((0, None), (0, StampSetBase.__new__(StampSetBase)), ()):
         gate._follow(lambda answer=answer: answer)
         with pytest.raises(TypeError):
             gate.begin()

@@ -15,7 +15,7 @@ import switchback
 from switchback.config import load_config
 from switchback.deploy.certificates import new_authority
 from switchback.errors import InputError
-from switchback.node.spool.orphans import nursery_path
+from switchback.node.spool.orphans import cluster_spools_path
 from tests.node.processes import run
 from tests.node.servers import TREATMENT
 from tests.waiting import until
@@ -133,7 +133,7 @@ def test_an_unusable_spool_folder_stops_nothing(platform, spools, caplog, fault)
     if fault == "a file":
         spools.write_text("")
     else:
-        shared = nursery_path(None, load_config().authority, "cache-01").parent
+        shared = cluster_spools_path(None, load_config().authority, "cache-01").parent
         shared.mkdir(parents=True)
         shared.chmod(0o777)
     with switchback.connect("cache-01") as node:

@@ -8,7 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from switchback.clock import SECOND_US, Fix, Interval, drift_us
-from switchback.node.stamper import Knowledge, decide
+from switchback.node.stamper import GrantState, decide
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -24,7 +24,7 @@ GRANT = ExperimentGrant("e", BLOCK_US, BLOCK_US, SECOND_US, SECOND_US, False, (R
 
 def stamp_at(low_us: int, high_us: int, granted_us: int = 0, **changes) -> Stamp | None:
     grant = msgspec.structs.replace(GRANT, **changes)
-    return decide(Knowledge((grant,), granted_us, Fix(0, Interval(low_us, high_us))), 0)[0]["e"].stamp
+    return decide(GrantState((grant,), granted_us, Fix(0, Interval(low_us, high_us))), 0)[0]["e"].stamp
 
 
 def state(node) -> tuple[str, Status | None]:
@@ -66,7 +66,7 @@ def test_a_grant_expires_by_either_clock():
 @given(*[st.integers(0, 60_000)] * 3, st.integers(0, 12_000), st.integers(1, 60_000))
 def test_a_decision_holds_until_the_instant_that_it_names(low_us, at_us, expires_us, error_us, lease_us):
     grant = msgspec.structs.replace(GRANT, expires_us=expires_us, lease_us=lease_us)
-    knowledge = Knowledge((grant,), 0, Fix(0, Interval(low_us, low_us + error_us)))
+    knowledge = GrantState((grant,), 0, Fix(0, Interval(low_us, low_us + error_us)))
     decisions, until_us = decide(knowledge, at_us)
     assert until_us > at_us
     assert decide(knowledge, until_us - 1)[0] == decide(knowledge, (at_us + until_us) // 2)[0] == decisions

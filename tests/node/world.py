@@ -4,8 +4,8 @@ import asyncio
 from collections import deque
 from random import Random
 
-from switchback.node.link.config import Surroundings
-from switchback.node.request import Gate
+from switchback.node.link.config import LinkConfig
+from switchback.node.request import RequestSource
 from switchback.node.spool.adoption import Orphan
 from switchback.node.spool.folder import MemoryFolder
 from switchback.node.spool.proof import Proof
@@ -55,7 +55,7 @@ class Pipe:
         self._inbox.put_nowait(b"")
 
 
-class SimulatedNode(Gate):
+class SimulatedNode(RequestSource):
     def __init__(self, world: "World", clock, folder, spool_bytes, apply, float32) -> None:
         super().__init__(clock)
         self.clock, self.folder = clock, folder
@@ -64,7 +64,7 @@ class SimulatedNode(Gate):
         origin = Origin(self.id, "node", "app", "boot-1", now_us, clock.wall_us() - now_us, float32)
         spool = Spool(folder, origin, spool_bytes)
         self.stream = Stream(
-            world.surroundings(clock), spool, self, asyncio.get_running_loop().call_soon, apply
+            world.link_config(clock), spool, self, asyncio.get_running_loop().call_soon, apply
         )
         self.stream.start()
         self._world = world
@@ -92,7 +92,7 @@ class SimulatedNode(Gate):
 
     async def adopt(self, boot: str = "boot-1") -> None:
         proof = Proof.DIED if boot == "boot-1" else Proof.REBOOTED
-        orphan = Orphan(self._world.surroundings(self.clock), self.folder, self.id, boot, proof)
+        orphan = Orphan(self._world.link_config(self.clock), self.folder, self.id, boot, proof)
         assert await asyncio.wait_for(orphan.finish(), 600)
         self.folder.destroy()
 
@@ -133,8 +133,8 @@ class World:
         self._pipes.append(Pipe(self, address))
         return self._pipes[-1]
 
-    def surroundings(self, clock: SimulatedClock) -> Surroundings:
-        return Surroundings("cache-01", "token", ADDRESSES, self._open, clock, Random(self.random.random()))
+    def link_config(self, clock: SimulatedClock) -> LinkConfig:
+        return LinkConfig("cache-01", "token", ADDRESSES, self._open, clock, Random(self.random.random()))
 
     def node(self, *, clock=None, folder=None, spool_bytes=DEFAULT_SPOOL_BYTES, apply=None, float32=()):
         folder = folder or MemoryFolder()

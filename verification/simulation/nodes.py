@@ -7,8 +7,8 @@ from random import Random
 from typing import Any
 
 from switchback.clock import SECOND_US, Fix
-from switchback.node.link.config import Surroundings
-from switchback.node.request import Gate, Request
+from switchback.node.link.config import LinkConfig
+from switchback.node.request import Request, RequestSource
 from switchback.node.spool.adoption import Orphan
 from switchback.node.spool.folder import MemoryFolder
 from switchback.node.spool.page import Table
@@ -184,7 +184,7 @@ class Node:
         self.finished = False
         """Its stream has been closed, by itself or by an adopter."""
         self._fleet = fleet
-        self._gate = Gate(self.clock)
+        self._source = RequestSource(self.clock)
         now_us = self.clock.monotonic_us()
         role: Any = "cache" if cache else "app"
         origin = Origin(self.client.stream, name, role, "boot-1", now_us, self.clock.wall_us() - now_us)
@@ -193,9 +193,9 @@ class Node:
         self.spool: Spool = spool
         self._rate = rate
         self.stream = _Stream(
-            self._surroundings(),
+            self._link_config(),
             self.spool,
-            self._gate,
+            self._source,
             self.process.soon,
             self._apply if cache else None,
         )
@@ -231,7 +231,7 @@ class Node:
         if fix := other.stream._link.fix:
             link.fix_keeper.fix = fix
             spool.see_fix(fix)
-        self.stream._learn(other.stream._knowledge._replace(applied=None))
+        self.stream._learn(other.stream._grant_state._replace(applied=None))
         uncut = Table()
         for each in other.stream.recorder._pages():
             each.read_into(uncut, consume=False)
@@ -259,9 +259,9 @@ class Node:
             return await self.install.network.connect(process, address)
 
         async def finish() -> None:
-            surroundings = self._surroundings()._replace(open_connection=connect, clock=clock)
+            link_config = self._link_config()._replace(open_connection=connect, clock=clock)
             orphan = _Orphan(
-                surroundings, folder, self.client.stream, "other" if elsewhere else "boot-1", Proof.NONE
+                link_config, folder, self.client.stream, "other" if elsewhere else "boot-1", Proof.NONE
             )
             orphan.client = self.client
             await orphan.finish()
@@ -280,14 +280,14 @@ class Node:
         drift_ppm = random.choice([-NODE_DRIFT_PPM, 0, NODE_DRIFT_PPM])
         return SimulatedClock(random.randint(-error_us, error_us), drift_ppm, random.randrange(1 << 40))
 
-    def _surroundings(self) -> Surroundings:
+    def _link_config(self) -> LinkConfig:
         process = self.process
 
         async def connect(address: str) -> Witness:
             return Witness(await self.install.network.connect(process, address), self)
 
         random = Random(self.random.getrandbits(64))
-        return Surroundings(self.client.cluster, TOKEN, self.install.addresses, connect, self.clock, random)
+        return LinkConfig(self.client.cluster, TOKEN, self.install.addresses, connect, self.clock, random)
 
     async def _apply(self, experiment: str, arm: str, settings: dict[str, Any]) -> None:
         assert self.in_force is not None
@@ -302,7 +302,7 @@ class Node:
         while self.serving:
             request, n = self._begin()
             if (peer := self.peer()).in_force is not None and peer.serving and peer.process.running:
-                request.merge(peer._gate.begin().token)
+                request.merge(peer._source.begin().token)
             if random.random() < 0.1:
                 loop.call_later(random.uniform(0, 3), self._finish, request, n)
             else:
@@ -316,7 +316,7 @@ class Node:
             self._finish(request, n, **{f"pad{i}": self.random.random() for i in range(padding)})
 
     def _begin(self) -> tuple[Request, int]:
-        request, requests = self._gate.begin(), self.install.evidence.requests
+        request, requests = self._source.begin(), self.install.evidence.requests
         arms = {name: request.arm(name) for name in EXPERIMENTS}
         settings = {stamp.experiment: request.settings(stamp.experiment) for stamp in request.stamps}
         in_force = None if self.in_force is None else dict(self.in_force)
@@ -364,7 +364,7 @@ class Node:
         async def finish() -> None:
             boot = "boot-2" if self.client.rebooted else "boot-1"
             proof = Proof.REBOOTED if self.client.rebooted else Proof.DIED
-            orphan = _Orphan(self._surroundings(), folder, self.client.stream, boot, proof)
+            orphan = _Orphan(self._link_config(), folder, self.client.stream, boot, proof)
             self.spool, orphan.client = orphan.spool, self.client
             restart = orphan.spool.restart
 

@@ -115,7 +115,7 @@ class Monitor:
         observers, confirmed = self._observers(), self._confirmed()
         return {
             grant.name: grant.name in confirmed
-            for grant in self._stream.knowledge.experiments
+            for grant in self._stream.grant_state.experiments
             for run in grant.runs
             if not grant.halted
             and any((grant.name, run.version) not in observer.unaffected for observer in observers)

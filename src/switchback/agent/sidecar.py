@@ -31,11 +31,11 @@ from switchback.agent.monitor import Monitor
 from switchback.agent.options import Options
 from switchback.agent.shipper import Shipper
 from switchback.agent.state_dir import StateDir
-from switchback.agent.stream import AgentStream, open_stream, surroundings_of
+from switchback.agent.stream import AgentStream, link_config_of, open_stream
 from switchback.errors import InputError, SwitchbackError, UnavailableError
 from switchback.node.halt_file import HaltFile
 from switchback.node.spool.folder import DiskFolder
-from switchback.node.spool.orphans import adopt_orphans, boot_id, new_folder, nursery_path
+from switchback.node.spool.orphans import adopt_orphans, boot_id, cluster_spools_path, new_folder
 from switchback.service.listener import MAX_CONNECTIONS, bind, serving
 from switchback.service.logs import add_task_fields
 from switchback.wire.addresses import address_of
@@ -77,8 +77,8 @@ async def _run_named(
     options: Options, watchdog: Watchdog, membership: Membership, spools: Path | None = None
 ) -> None:
     """All that goes on under one name: the agent's own, or that of a server in the deployment it follows."""
-    nursery = nursery_path(options.state_dir, options.config.authority, options.cluster)
-    state_dir = StateDir(nursery / f"agent-{hashlib.sha256(options.name.encode()).hexdigest()[:16]}")
+    spools = cluster_spools_path(options.state_dir, options.config.authority, options.cluster)
+    state_dir = StateDir(spools / f"agent-{hashlib.sha256(options.name.encode()).hexdigest()[:16]}")
     target, watch = options.target, None
     while not membership.stop.is_set():
         with contextlib.ExitStack() as holding:
@@ -116,13 +116,13 @@ async def _serve(
     shared_spools: Path | None,
 ) -> None:
     """Until it is stopped, or its folder is deleted. A deployment's servers share one spool folder."""
-    surroundings, target = surroundings_of(options.config, options.cluster), options.target
+    link_config, target = link_config_of(options.config, options.cluster), options.target
     receipts = Receipts(state_dir.path / "receipts.sqlite", boot_id()) if options.listen else None
     spools, stream_id = shared_spools or state_dir.path / "spools", os.urandom(16).hex()
     folder = new_folder(spools, stream_id)
     if not isinstance(folder, DiskFolder):
         raise InputError(f"The agent cannot write in {spools}. Make room, or give another --state-dir.")
-    stream = open_stream(surroundings, folder, stream_id, options.name, "agent" if target else "app")
+    stream = open_stream(link_config, folder, stream_id, options.name, "agent" if target else "app")
 
     async def drive(address: str, server: ValkeyTarget, its_membership: Membership) -> None:
         add_task_fields(cache=address)
@@ -140,13 +140,13 @@ async def _serve(
         if membership.absent_us:
             observer.note_absence(*membership.absent_us)
         driver = Reconciler(
-            actuator, observer, stream, state_dir, watch, membership, options.poll_us, surroundings.clock
+            actuator, observer, stream, state_dir, watch, membership, options.poll_us, link_config.clock
         )
     shipper = Shipper(stream, folder.path, observer, receipts)
 
     async with contextlib.AsyncExitStack() as listening:
         if options.listen or options.monitor:
-            port = Port(stream, shipper, Signer(state_dir.key()), surroundings.clock)
+            port = Port(stream, shipper, Signer(state_dir.key()), link_config.clock)
             monitor = Monitor(stream, lambda: driver.observers if driver else [])
             try:
                 await _listen(listening, options, port, monitor)
@@ -160,7 +160,7 @@ async def _serve(
             driving = tasks.create_task(driver.run()) if driver else None
             chores = [tasks.create_task(HaltFile(options.state_dir).watch(stream.on_halt_file))]
             if not shared_spools:
-                chores += map(tasks.create_task, (adopt_orphans(spools, surroundings), _watch(stream)))
+                chores += map(tasks.create_task, (adopt_orphans(spools, link_config), _watch(stream)))
             fault = await _until_stopped(membership.stop, state_dir)
             if driver and driving:
                 driver.stop()

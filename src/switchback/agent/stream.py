@@ -15,14 +15,14 @@ from switchback.config import ClientConfig
 from switchback.errors import InputError
 from switchback.node.halt_file import halted
 from switchback.node.link import tls
-from switchback.node.link.config import Surroundings
+from switchback.node.link.config import LinkConfig
 from switchback.node.link.link import Link
 from switchback.node.spool.batching import split
 from switchback.node.spool.folder import Folder
 from switchback.node.spool.orphans import boot_id
 from switchback.node.spool.records import Origin, SpooledBatch
 from switchback.node.spool.spool import BATCH_BYTES, Spool
-from switchback.node.stamper import Knowledge
+from switchback.node.stamper import GrantState
 from switchback.wire.batch import Rows, decode_batch, encode_batch
 from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.vouch import CacheState
@@ -63,10 +63,10 @@ class AgentSpool(Spool):
 
 
 class AgentStream:
-    def __init__(self, surroundings: Surroundings, spool: AgentSpool) -> None:
-        self._clock = surroundings.clock
+    def __init__(self, link_config: LinkConfig, spool: AgentSpool) -> None:
+        self._clock = link_config.clock
         self.spool = spool
-        self.knowledge = Knowledge()
+        self.grant_state = GrantState()
         self.news = asyncio.Event()
         """Set when a grant or the first fix arrives, and when a new debt is committed."""
         self.cut_wanted = asyncio.Event()
@@ -75,35 +75,35 @@ class AgentStream:
         self.halted_here = False
         self._granted: tuple[ExperimentGrant, ...] | None = None
         self._committed_seq = 0
-        self.link = Link(surroundings, spool, self, spool.origin.born_us)
+        self.link = Link(link_config, spool, self, spool.origin.born_us)
 
     @property
     def ready(self) -> bool:
-        return bool(self.link.grant and self.knowledge.fix)
+        return bool(self.link.grant and self.grant_state.fix)
 
     def now(self) -> Interval | None:
-        fix = self.knowledge.fix
+        fix = self.grant_state.fix
         return fix.at(self._clock.monotonic_us()) if fix else None
 
     def has_committed(self, debt: bytes) -> bool:
         return self.spool.debt == debt and self._committed_seq > self.spool.debt_seq
 
     def on_fix(self, fix: Fix) -> None:
-        if self.knowledge.fix is None:
+        if self.grant_state.fix is None:
             self.news.set()
         self.spool.progress.offset_us = fix.offset_us
-        self.knowledge = self.knowledge._replace(fix=fix)
+        self.grant_state = self.grant_state._replace(fix=fix)
 
     def on_grant(self, grant: Grant) -> None:
         if self._granted is None:
             self.first_state = grant.cache
         self._granted = grant.experiments
-        self.knowledge = self.knowledge._replace(granted_us=self._clock.monotonic_us())
+        self.grant_state = self.grant_state._replace(granted_us=self._clock.monotonic_us())
         self.on_halt_file(self.halted_here)
 
     def on_halt_file(self, present: bool) -> None:
         self.halted_here, granted = present, self._granted or ()
-        self.knowledge = self.knowledge._replace(experiments=halted(granted) if present else granted)
+        self.grant_state = self.grant_state._replace(experiments=halted(granted) if present else granted)
         self.news.set()
 
     def on_ack(self, next_seq: int) -> None:
@@ -129,18 +129,18 @@ class AgentStream:
         return finished
 
 
-def surroundings_of(config: ClientConfig, cluster: str) -> Surroundings:
+def link_config_of(config: ClientConfig, cluster: str) -> LinkConfig:
     if not config.ingest or not config.node_token:
         raise InputError("An agent needs `ingest` and `node_token` in its client configuration.")
     opener = partial(tls.open_tls, config.tls())
-    return Surroundings(cluster, config.node_token, config.ingest, opener, SystemClock(), Random())
+    return LinkConfig(cluster, config.node_token, config.ingest, opener, SystemClock(), Random())
 
 
 def open_stream(
-    surroundings: Surroundings, folder: Folder, stream: str, name: str, role: Literal["app", "agent"]
+    link_config: LinkConfig, folder: Folder, stream: str, name: str, role: Literal["app", "agent"]
 ) -> AgentStream:
-    now_us = surroundings.clock.monotonic_us()
-    origin = Origin(stream, name, role, boot_id(), now_us, surroundings.clock.wall_us() - now_us)
+    now_us = link_config.clock.monotonic_us()
+    origin = Origin(stream, name, role, boot_id(), now_us, link_config.clock.wall_us() - now_us)
     spool = AgentSpool(folder, origin)
     spool.log([])
-    return AgentStream(surroundings, spool)
+    return AgentStream(link_config, spool)

@@ -6,46 +6,22 @@
  * The GIL is the only lock. Any call into Python may let another thread run, and so may dropping a reference.
  * So `append` makes no such call between its check and its copy, and whatever is used across one is owned.
  */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <structmember.h>
+#include "_appender.h"
 
 #include <errno.h>
 #include <math.h>
 #include <pthread.h>
-#include <stdbool.h>
-#include <stdint.h>
+#include <structmember.h>
 #include <time.h>
 
-typedef union {
-    int64_t integer;
-    double real;
-} Word;
-
-#define WORD_BYTES ((Py_ssize_t)sizeof(Word))
 #define MAX_ARMS 128    /* Names in a pin, known or not. */
 #define STACK_WORDS 128 /* A longer row is built on the heap. */
 
 static PyObject *control, *stamps_name, *settings_name, *merged_name, *slowly_name, *overruling_name;
 
-/* Where Python runs without the GIL, one critical section around every call takes its place. Like the GIL, it is
- * let go only when the thread blocks. LOCKED(f) is the function to register, and LOCK_N defines it for N arguments. */
 #ifdef Py_GIL_DISABLED
-static PyObject *lock_holder;
-#define LOCKED(function) function##_locked
-#define LOCK(function, parameters, arguments)       \
-    static PyObject *LOCKED(function) parameters { \
-        PyObject *result;                          \
-        Py_BEGIN_CRITICAL_SECTION(lock_holder);    \
-        result = function arguments;               \
-        Py_END_CRITICAL_SECTION();                 \
-        return result;                             \
-    }
-#else
-#define LOCKED(function) function
-#define LOCK(function, parameters, arguments)
+PyObject *lock_holder;
 #endif
-#define LOCK_2(function, Self, Other) LOCK(function, (Self *self, Other *other), (self, other))
 #define LOCK_4(function) \
     LOCK(function, (Request *self, PyObject *const *args, Py_ssize_t count, PyObject *names), (self, args, count, names))
 
@@ -92,118 +68,7 @@ static PyObject *call_after_fork(PyObject *Py_UNUSED(module), PyObject *callback
     Py_RETURN_NONE;
 }
 
-/* Appender */
-
-typedef struct {
-    PyObject_HEAD
-    Py_buffer memory; /* Released once sealed, which sets `memory.obj` to NULL. */
-    Py_ssize_t written_bytes;
-    Py_ssize_t stop_bytes; /* Never beyond the memory. */
-} Appender;
-
-/* Copies word by word and in order, so that a row whose last word survived a kill is whole. */
-static bool append(Appender *self, const void *data, Py_ssize_t size_bytes) {
-    if (!self->memory.obj || size_bytes > self->stop_bytes - self->written_bytes) {
-        return false;
-    }
-    volatile int64_t *to = (int64_t *)((char *)self->memory.buf + self->written_bytes);
-    for (Py_ssize_t at = 0; at < size_bytes; at += WORD_BYTES) {
-        int64_t word;
-        memcpy(&word, (const char *)data + at, sizeof word);
-        *to++ = word;
-    }
-    self->written_bytes += size_bytes;
-    return true;
-}
-
-static PyObject *appender_new(PyTypeObject *type, PyObject *args, PyObject *Py_UNUSED(keywords)) {
-    Appender *self = (Appender *)type->tp_alloc(type, 0);
-    if (self && !PyArg_ParseTuple(args, "w*", &self->memory)) {
-        Py_CLEAR(self);
-    }
-    if (self && (uintptr_t)self->memory.buf % sizeof(Word)) {
-        PyErr_SetString(PyExc_ValueError, "the memory is not aligned to a word");
-        Py_CLEAR(self);
-    }
-    if (self) {
-        self->stop_bytes = self->memory.len;
-    }
-    return (PyObject *)self;
-}
-
-static void appender_dealloc(Appender *self) {
-    PyBuffer_Release(&self->memory);
-    Py_TYPE(self)->tp_free(self);
-}
-
-static PyObject *appender_write(Appender *self, PyObject *words) {
-    if (!PyBytes_Check(words) || PyBytes_GET_SIZE(words) % WORD_BYTES) {
-        return PyErr_Format(PyExc_TypeError, "expected bytes, in whole words");
-    }
-    if (!append(self, PyBytes_AS_STRING(words), PyBytes_GET_SIZE(words))) {
-        return PyErr_Format(PyExc_ValueError, "the page is full or sealed");
-    }
-    Py_RETURN_NONE;
-}
-
-static PyObject *appender_stop_at(Appender *self, PyObject *offset) {
-    Py_ssize_t at = PyLong_AsSsize_t(offset);
-    if (at == -1 && PyErr_Occurred()) {
-        return NULL;
-    }
-    self->stop_bytes = Py_MAX(0, Py_MIN(at, self->memory.len));
-    Py_RETURN_NONE;
-}
-
-static PyObject *appender_seal(Appender *self, PyObject *Py_UNUSED(nothing)) {
-    Py_buffer memory = self->memory;
-    self->memory.obj = NULL;
-    PyBuffer_Release(&memory);
-    Py_RETURN_NONE;
-}
-
-static PyObject *appender_written(Appender *self, void *Py_UNUSED(closure)) {
-    return PyLong_FromSsize_t(self->written_bytes);
-}
-
-LOCK_2(appender_write, Appender, PyObject)
-LOCK_2(appender_stop_at, Appender, PyObject)
-LOCK_2(appender_seal, Appender, PyObject)
-LOCK_2(appender_written, Appender, void)
-
-static PyTypeObject AppenderType = {
-    PyVarObject_HEAD_INIT(NULL, 0)
-    .tp_name = "switchback.node._request.Appender",
-    .tp_basicsize = sizeof(Appender),
-    .tp_new = appender_new,
-    .tp_dealloc = (destructor)appender_dealloc,
-    .tp_methods = (PyMethodDef[]){
-        {"write", (PyCFunction)LOCKED(appender_write), METH_O, NULL},
-        {"stop_at", (PyCFunction)LOCKED(appender_stop_at), METH_O, NULL},
-        {"seal", (PyCFunction)LOCKED(appender_seal), METH_NOARGS, NULL},
-        {0},
-    },
-    .tp_getset = (PyGetSetDef[]){
-        {.name = "written_bytes", .get = (getter)LOCKED(appender_written)},
-        {0},
-    },
-};
-
-static PyObject *compare_and_swap(PyObject *Py_UNUSED(module), PyObject *args) {
-    Py_buffer memory;
-    Py_ssize_t at;
-    long long expected, next;
-    if (!PyArg_ParseTuple(args, "w*nLL", &memory, &at, &expected, &next)) {
-        return NULL;
-    }
-    bool inside = at >= 0 && at <= memory.len - WORD_BYTES && ((uintptr_t)memory.buf + (uintptr_t)at) % sizeof(Word) == 0;
-    bool swapped = inside && __atomic_compare_exchange_n((long long *)((char *)memory.buf + at), &expected, next, false,
-                                                         __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
-    PyBuffer_Release(&memory);
-    return inside ? PyBool_FromLong(swapped) : PyErr_Format(PyExc_ValueError, "no aligned word is at %zd", at);
-}
-
-/* PinBase. Its fields are set when it is made and never change, so whoever owns a pin may borrow them. */
+/* StampSetBase. Its fields are set when it is made and never change, so whoever owns a pin may borrow them. */
 
 typedef struct {
     PyObject_HEAD
@@ -211,9 +76,9 @@ typedef struct {
     PyObject *token;
     PyObject *writers;
     PyObject *clock;
-} Pin;
+} StampSet;
 
-static int pin_init(Pin *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
+static int pin_init(StampSet *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
     PyObject *arms, *token, *writers, *clock;
     if (!PyArg_ParseTuple(args, "O!SO!O", &PyDict_Type, &arms, &token, &PyDict_Type, &writers, &clock)) {
         return -1;
@@ -229,7 +94,7 @@ static int pin_init(Pin *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
     return 0;
 }
 
-static int pin_traverse(Pin *self, visitproc visit, void *arg) {
+static int pin_traverse(StampSet *self, visitproc visit, void *arg) {
     Py_VISIT(self->arms);
     Py_VISIT(self->token);
     Py_VISIT(self->writers);
@@ -237,7 +102,7 @@ static int pin_traverse(Pin *self, visitproc visit, void *arg) {
     return 0;
 }
 
-static void pin_dealloc(Pin *self) {
+static void pin_dealloc(StampSet *self) {
     PyObject_GC_UnTrack(self);
     Py_XDECREF(self->arms);
     Py_XDECREF(self->token);
@@ -246,24 +111,24 @@ static void pin_dealloc(Pin *self) {
     Py_TYPE(self)->tp_free(self);
 }
 
-static PyTypeObject PinType = {
+static PyTypeObject StampSetType = {
     PyVarObject_HEAD_INIT(NULL, 0)
-    .tp_name = "switchback.node._request.PinBase",
-    .tp_basicsize = sizeof(Pin),
+    .tp_name = "switchback.node._request.StampSetBase",
+    .tp_basicsize = sizeof(StampSet),
     .tp_flags = Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
     .tp_new = PyType_GenericNew,
     .tp_init = (initproc)pin_init,
     .tp_traverse = (traverseproc)pin_traverse,
     .tp_dealloc = (destructor)pin_dealloc,
     .tp_members = (PyMemberDef[]){
-        {"writers", T_OBJECT_EX, offsetof(Pin, writers), READONLY, NULL},
-        {"clock", T_OBJECT_EX, offsetof(Pin, clock), READONLY, NULL},
+        {"writers", T_OBJECT_EX, offsetof(StampSet, writers), READONLY, NULL},
+        {"clock", T_OBJECT_EX, offsetof(StampSet, clock), READONLY, NULL},
         {0},
     },
 };
 
 static bool check_pin(PyObject *pin) {
-    if (PyObject_TypeCheck(pin, &PinType) && ((Pin *)pin)->arms) {
+    if (PyObject_TypeCheck(pin, &StampSetType) && ((StampSet *)pin)->arms) {
         return true;
     }
     PyErr_SetString(PyExc_TypeError, "expected an initialized pin");
@@ -274,7 +139,7 @@ static bool check_pin(PyObject *pin) {
 
 typedef struct {
     PyObject_HEAD
-    Pin *pin; /* Never NULL, but `merge` on another thread may replace it. */
+    StampSet *pin; /* Never NULL, but `merge` on another thread may replace it. */
     bool recorded;
 } Request;
 
@@ -366,12 +231,12 @@ static PyObject *request_merge(Request *self, PyObject *const *args, Py_ssize_t 
         Py_XDECREF(merged);
         return NULL;
     }
-    Py_SETREF(self->pin, (Pin *)merged);
+    Py_SETREF(self->pin, (StampSet *)merged);
     Py_RETURN_NONE;
 }
 
 /* What is not a number becomes NaN, which the ledger counts as invalid. Only an interrupt gets out. */
-static bool read_number(Pin *pin, PyObject *name, PyObject *value, double *number) {
+static bool read_number(StampSet *pin, PyObject *name, PyObject *value, double *number) {
     bool whole = PyLong_CheckExact(value) || PyBool_Check(value);
     *number = whole ? PyLong_AsDouble(value) : PyFloat_AsDouble(value);
     if (*number == -1.0 && PyErr_Occurred()) {
@@ -390,7 +255,7 @@ static bool read_number(Pin *pin, PyObject *name, PyObject *value, double *numbe
 }
 
 /* `row` has room for the tag, a value for each of `names`, and the time. */
-static PyObject *store(Pin *pin, PyObject *names, PyObject *const *values, Word *row) {
+static PyObject *store(StampSet *pin, PyObject *names, PyObject *const *values, Word *row) {
     Py_ssize_t count = PyTuple_GET_SIZE(names);
     for (Py_ssize_t index = 0; index < count; index++) {
         if (!read_number(pin, PyTuple_GET_ITEM(names, index), values[index], &row[1 + index].real)) {
@@ -431,7 +296,7 @@ static PyObject *request_record(Request *self, PyObject *const *args, Py_ssize_t
     if (!names) {
         return NULL;
     }
-    Pin *pin = (Pin *)Py_NewRef(self->pin);
+    StampSet *pin = (StampSet *)Py_NewRef(self->pin);
     size_t words = (size_t)PyTuple_GET_SIZE(names) + 2;
     Word short_row[STACK_WORDS];
     Word *row = words <= STACK_WORDS ? short_row : PyMem_Malloc(words * sizeof(Word));
@@ -500,44 +365,44 @@ static PyTypeObject RequestType = {
     },
 };
 
-/* GateBase */
+/* RequestSourceBase */
 
 typedef struct {
     PyObject_HEAD
     PyObject *clock;
     PyObject *repin;
-    Pin *pin; /* The last that `repin` gave, or NULL. */
+    StampSet *pin; /* The last that `repin` gave, or NULL. */
     int64_t until_ns;
-} Gate;
+} RequestSource;
 
-static int gate_traverse(Gate *self, visitproc visit, void *arg) {
+static int source_traverse(RequestSource *self, visitproc visit, void *arg) {
     Py_VISIT(self->clock);
     Py_VISIT(self->repin);
     Py_VISIT(self->pin);
     return 0;
 }
 
-static int gate_clear(Gate *self) {
+static int source_clear(RequestSource *self) {
     Py_CLEAR(self->clock);
     Py_CLEAR(self->repin);
     Py_CLEAR(self->pin);
     return 0;
 }
 
-static void gate_dealloc(Gate *self) {
+static void source_dealloc(RequestSource *self) {
     PyObject_GC_UnTrack(self);
-    gate_clear(self);
+    source_clear(self);
     Py_TYPE(self)->tp_free(self);
 }
 
-static PyObject *gate_follow(Gate *self, PyObject *repin) {
+static PyObject *source_follow(RequestSource *self, PyObject *repin) {
     self->until_ns = INT64_MIN;
     Py_XSETREF(self->repin, Py_NewRef(repin));
     Py_RETURN_NONE;
 }
 
 /* A thread that was preempted while it worked out a pin must not keep it, if there is newer knowledge now. */
-static Pin *new_pin(Gate *self) {
+static StampSet *new_pin(RequestSource *self) {
     PyObject *repin = Py_NewRef(self->repin), *pin = NULL;
     PyObject *answer = PyObject_CallNoArgs(repin);
     long long until_ns;
@@ -545,25 +410,25 @@ static Pin *new_pin(Gate *self) {
         Py_INCREF(pin);
         if (self->repin == repin) {
             self->until_ns = until_ns;
-            Py_XSETREF(self->pin, (Pin *)Py_NewRef(pin));
+            Py_XSETREF(self->pin, (StampSet *)Py_NewRef(pin));
         }
     } else {
         pin = NULL;
     }
     Py_XDECREF(answer);
     Py_DECREF(repin);
-    return (Pin *)pin;
+    return (StampSet *)pin;
 }
 
-static PyObject *gate_begin(Gate *self, PyObject *Py_UNUSED(nothing)) {
+static PyObject *source_begin(RequestSource *self, PyObject *Py_UNUSED(nothing)) {
     int64_t now_ns;
     if (!self->clock || !self->repin) {
-        return PyErr_Format(PyExc_RuntimeError, "this gate has no stream yet");
+        return PyErr_Format(PyExc_RuntimeError, "this source has no stream yet");
     }
     if (!notice_fork() || !read_ns(self->clock, &now_ns)) {
         return NULL;
     }
-    Pin *pin = self->pin && now_ns < self->until_ns ? (Pin *)Py_NewRef(self->pin) : new_pin(self);
+    StampSet *pin = self->pin && now_ns < self->until_ns ? (StampSet *)Py_NewRef(self->pin) : new_pin(self);
     Request *request = pin ? PyObject_GC_New(Request, &RequestType) : NULL;
     if (!request) {
         Py_XDECREF(pin);
@@ -575,26 +440,26 @@ static PyObject *gate_begin(Gate *self, PyObject *Py_UNUSED(nothing)) {
     return (PyObject *)request;
 }
 
-LOCK_2(gate_begin, Gate, PyObject)
-LOCK_2(gate_follow, Gate, PyObject)
+LOCK_2(source_begin, RequestSource, PyObject)
+LOCK_2(source_follow, RequestSource, PyObject)
 
-static PyTypeObject GateType = {
+static PyTypeObject SourceType = {
     PyVarObject_HEAD_INIT(NULL, 0)
-    .tp_name = "switchback.node._request.GateBase",
-    .tp_basicsize = sizeof(Gate),
+    .tp_name = "switchback.node._request.RequestSourceBase",
+    .tp_basicsize = sizeof(RequestSource),
     .tp_flags = Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
     .tp_new = PyType_GenericNew,
-    .tp_traverse = (traverseproc)gate_traverse,
-    .tp_clear = (inquiry)gate_clear,
-    .tp_dealloc = (destructor)gate_dealloc,
+    .tp_traverse = (traverseproc)source_traverse,
+    .tp_clear = (inquiry)source_clear,
+    .tp_dealloc = (destructor)source_dealloc,
     .tp_methods = (PyMethodDef[]){
-        {"begin", (PyCFunction)LOCKED(gate_begin), METH_NOARGS, "Start a request, and pin its stamps."},
-        {"_follow", (PyCFunction)LOCKED(gate_follow), METH_O, NULL},
+        {"begin", (PyCFunction)LOCKED(source_begin), METH_NOARGS, "Start a request, and pin its stamps."},
+        {"_follow", (PyCFunction)LOCKED(source_follow), METH_O, NULL},
         {0},
     },
     .tp_members = (PyMemberDef[]){
-        {"_clock", T_OBJECT_EX, offsetof(Gate, clock), 0, NULL},
-        {"_repin", T_OBJECT_EX, offsetof(Gate, repin), READONLY, NULL},
+        {"_clock", T_OBJECT_EX, offsetof(RequestSource, clock), 0, NULL},
+        {"_repin", T_OBJECT_EX, offsetof(RequestSource, repin), READONLY, NULL},
         {0},
     },
 };
@@ -614,8 +479,8 @@ PyMODINIT_FUNC PyInit__request(void) {
         !(merged_name = PyUnicode_InternFromString("merged")) ||
         !(overruling_name = PyUnicode_InternFromString("overruling")) ||
         !(slowly_name = PyUnicode_InternFromString("record_slowly")) ||
-        PyModule_AddType(module, &AppenderType) || PyModule_AddType(module, &PinType) ||
-        PyModule_AddType(module, &RequestType) || PyModule_AddType(module, &GateType)) {
+        PyModule_AddType(module, &AppenderType) || PyModule_AddType(module, &StampSetType) ||
+        PyModule_AddType(module, &RequestType) || PyModule_AddType(module, &SourceType)) {
         Py_CLEAR(module);
     }
 #ifdef Py_GIL_DISABLED

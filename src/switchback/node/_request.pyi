@@ -28,8 +28,8 @@ class Appender:
 
     def seal(self) -> None: ...
 
-class PinBase:
-    """A subclass gives all that is rare: see `request.Pin`."""
+class StampSetBase:
+    """A subclass gives all that is rare: see `request.StampSet`."""
 
     def __init__(
         self,
@@ -79,11 +79,11 @@ class Request:
     def record(self, /, **values: float) -> None:
         """End the request with its metrics. Only the first call counts."""
 
-class GateBase:
+class RequestSourceBase:
     _clock: _Clock
     @property
-    def _repin(self) -> Callable[[], tuple[int, PinBase]]: ...
-    def _follow(self, repin: Callable[[], tuple[int, PinBase]], /) -> None:
+    def _repin(self) -> Callable[[], tuple[int, StampSetBase]]: ...
+    def _follow(self, repin: Callable[[], tuple[int, StampSetBase]], /) -> None:
         """Take pins from `repin` from now on. Each comes after the nanosecond before which it holds."""
 
     def begin(self) -> Request:

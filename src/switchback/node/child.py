@@ -11,11 +11,11 @@ from collections.abc import Callable
 from switchback.clock import SECOND_US, Clock
 from switchback.node import unpatched
 from switchback.node.parent import Board
-from switchback.node.request import Gate, Pin
+from switchback.node.request import RequestSource, StampSet
 from switchback.node.spool.page import Shape, Writer, definition
 from switchback.node.spool.recorder import RowSink
 from switchback.node.spool.slots import ROOM_BYTES, Slots, new_owner
-from switchback.node.stamper import Knowledge, decide
+from switchback.node.stamper import GrantState, decide
 
 REREAD_US = 100_000
 LONG_LIFE_US = 10 * SECOND_US
@@ -27,7 +27,12 @@ ANSWER_POLL_S = 0.01
 
 class Child:
     def __init__(
-        self, slots: Slots, board: Board, gate: Gate, clock: Clock, own_recorder: Callable[[], RowSink]
+        self,
+        slots: Slots,
+        board: Board,
+        source: RequestSource,
+        clock: Clock,
+        own_recorder: Callable[[], RowSink],
     ) -> None:
         """`own_recorder` starts the child's own stream if it has none."""
         self.slots, self.board = slots, board
@@ -37,7 +42,7 @@ class Child:
         """Once true, requests and rows go to the child's own stream."""
         self._clock = clock
         self._own_recorder = own_recorder
-        self._pin = Pin((), {}, self, gate._clock, gate)
+        self._pin = StampSet((), {}, self, source._clock, source)
         self._first_use_us: int | None = None
         self._lock = unpatched.RLock()
         self._writing = False
@@ -53,7 +58,7 @@ class Child:
         """In this child's own child: send the rows of inherited requests to `heir`."""
         self._lock, self.left, self._own_recorder = unpatched.RLock(), True, heir
 
-    def repin(self) -> tuple[int, Pin] | None:
+    def repin(self) -> tuple[int, StampSet] | None:
         """None once the parent has closed, died or stalled."""
         now_us = self._clock.monotonic_us()
         self._first_use_us = self._first_use_us or now_us
@@ -63,10 +68,10 @@ class Child:
             return None
         if now_us - self._first_use_us > LONG_LIFE_US:
             self._own_recorder()
-        knowledge = self.board.read() or self.board.read()
-        decisions, until_us = decide(knowledge or Knowledge(), now_us)
+        grant_state = self.board.read() or self.board.read()
+        decisions, until_us = decide(grant_state or GrantState(), now_us)
         pin = self._pin = self._pin.under(decisions)
-        return min(until_us, trusted_until_us, now_us + REREAD_US if knowledge else now_us) * 1000, pin
+        return min(until_us, trusted_until_us, now_us + REREAD_US if grant_state else now_us) * 1000, pin
 
     def append(self, shape: Shape, row: bytes) -> Writer | None:
         with self._lock:

@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from switchback.clock import SECOND_US, Clock
 from switchback.node.restores import LOCK_RETRY_US, RestoreNotices
-from switchback.node.stamper import Choice, Knowledge, Settings, due
+from switchback.node.stamper import Choice, GrantState, Settings, due
 from switchback.wire.stamp import Arm, Status
 
 FIRST_RETRY_US = 50_000
@@ -34,7 +34,7 @@ class Flipper:
     def __init__(
         self,
         apply: Apply,
-        knowledge: Callable[[], Knowledge],
+        grant_state: Callable[[], GrantState],
         publish: Callable[[Mapping[str, Choice | Status]], None],
         clock: Clock,
         notices: RestoreNotices | None = None,
@@ -45,7 +45,7 @@ class Flipper:
         self._alone: set[str] = set()
         """Experiments whose lease has ended here, and perhaps nowhere else."""
         self._apply = apply
-        self._knowledge = knowledge
+        self._grant_state = grant_state
         self._publish = publish
         self._clock = clock
         self._applied: dict[str, Choice | Status] = {}
@@ -103,7 +103,7 @@ class Flipper:
 
         Endings come first, as the next experiment may drive the same setting. Retries come last.
         """
-        decisions, until_us = due(self._knowledge(), now_us)
+        decisions, until_us = due(self._grant_state(), now_us)
         running = {name: decision for name, decision in decisions.items() if decision.stamp}
         self._alone = {
             name for name, (stamp, _, _) in running.items() if stamp and stamp.status is Status.EXPIRED

@@ -20,7 +20,7 @@ from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.page import Table
 from switchback.node.spool.slots import MAX_SLOTS, SLOT_BYTES, SLOTS_NAME, Slots
 from switchback.node.spool.spool import Spool
-from switchback.node.stamper import FOREVER_US, Knowledge
+from switchback.node.stamper import FOREVER_US, GrantState
 from switchback.wire.messages import ExperimentGrant
 
 BEAT_US = 200_000
@@ -64,18 +64,18 @@ class Board:
         self.words = memoryview(self._memory)[:_HEAD_AT].cast("q")
         self.next_cut, self.lossy_cut = 1, -1
 
-    def post(self, knowledge: Knowledge) -> None:
-        body = msgspec.msgpack.encode((knowledge.experiments, knowledge.granted_us, knowledge.fix))
+    def post(self, grant_state: GrantState) -> None:
+        body = msgspec.msgpack.encode((grant_state.experiments, grant_state.granted_us, grant_state.fix))
         data = _HEAD.pack(len(body), crc32(body, 1)) + body
         if _HEAD_AT + len(data) > BOARD_BYTES:
             data = bytes(_HEAD.size)
         self._memory[_HEAD_AT : _HEAD_AT + len(data)] = data
 
-    def read(self) -> Knowledge | None:
+    def read(self) -> GrantState | None:
         """None while the parent is in the middle of posting."""
         size_bytes, checksum = _HEAD.unpack_from(self._memory, _HEAD_AT)
         body = self._memory[_HEAD_AT + _HEAD.size : _HEAD_AT + _HEAD.size + size_bytes]
-        return Knowledge(*_decoder.decode(body)) if crc32(body, 1) == checksum else None
+        return GrantState(*_decoder.decode(body)) if crc32(body, 1) == checksum else None
 
 
 class Children:

@@ -1,8 +1,8 @@
 """The request path. Nothing here does I/O, waits for it, or raises.
 
-Everything that requests under the same stamps have in common is worked out once, in a `Pin`. `begin` reads
-the clock and checks that the pin still holds; `record` reads the clock and appends one row. Those calls are
-in _request.c, which comes back here for anything rare.
+Everything that requests under the same stamps have in common is worked out once, in a `StampSet`. `begin`
+reads the clock and pins that set if it still holds; `record` reads the clock and appends one row. Those
+calls are in _request.c, which comes back here for anything rare.
 """
 
 import copy
@@ -13,14 +13,14 @@ import msgspec
 
 from switchback.clock import MONOTONIC_CLOCK_ID, Clock, SystemClock
 from switchback.errors import FormatError
-from switchback.node._request import GateBase, PinBase, Request
+from switchback.node._request import Request, RequestSourceBase, StampSetBase
 from switchback.node.spool.page import Shape
 from switchback.node.spool.recorder import RowSink
 from switchback.node.stamper import Decision, Settings
 from switchback.wire.frames import decode
 from switchback.wire.stamp import Stamp, Status, mixed_unless, stamp_for
 
-__all__ = ["Gate", "Pin", "Request"]
+__all__ = ["Request", "RequestSource", "StampSet"]
 
 MAX_CACHED = 1024
 """Writers, and results of merges, for one pin."""
@@ -29,8 +29,8 @@ MAX_TOKEN_BYTES = 64 << 10
 _token_decoder = msgspec.msgpack.Decoder(tuple[Stamp, ...])
 
 
-class Pin(PinBase):
-    __slots__ = ("arms", "gate", "merges", "nested", "recorder", "settings", "stamps")
+class StampSet(StampSetBase):
+    __slots__ = ("arms", "merges", "nested", "recorder", "settings", "source", "stamps")
 
     def __init__(
         self,
@@ -38,7 +38,7 @@ class Pin(PinBase):
         settings: dict[str, Settings],
         recorder: RowSink,
         clock: int | Callable[[], int],
-        gate: GateBase | None = None,
+        source: RequestSourceBase | None = None,
     ) -> None:
         self.arms = {stamp.experiment: sys.intern(stamp.arm.label) for stamp in stamps}
         """`Request.arm` and `settings` add the other names that they are asked for, as control."""
@@ -49,16 +49,16 @@ class Pin(PinBase):
             isinstance(value, dict | list) for each in settings.values() for value in each.values()
         )
         self.recorder = recorder
-        self.gate = gate
-        self.merges: dict[tuple[Stamp, ...], Pin] = {}
+        self.source = source
+        self.merges: dict[tuple[Stamp, ...], StampSet] = {}
 
-    def under(self, decisions: Mapping[str, Decision]) -> "Pin":
+    def under(self, decisions: Mapping[str, Decision]) -> "StampSet":
         """The pin for these decisions, which is this one if nothing has changed."""
         stamps = tuple(decision.stamp for decision in decisions.values() if decision.stamp)
         settings = {name: decision.choice.settings for name, decision in decisions.items()}
         if stamps == self.stamps and settings == self.settings:
             return self
-        return Pin(stamps, settings, self.recorder, self.clock, self.gate)
+        return StampSet(stamps, settings, self.recorder, self.clock, self.source)
 
     @property
     def experiments(self) -> tuple[str, ...]:
@@ -71,9 +71,9 @@ class Pin(PinBase):
 
     def overruling(self, experiment: str) -> Request | None:
         """For a request that has ended: a new one to ask instead, if the experiment has stopped here."""
-        if not self.gate:
+        if not self.source:
             return None
-        request = self.gate.begin()
+        request = self.source.begin()
         stamp = stamp_for(experiment, request.stamps)
         return request if not stamp or stamp.status in (Status.HALTED, Status.EXPIRED) else None
 
@@ -81,7 +81,7 @@ class Pin(PinBase):
         if len(self.recorder.non_numbers) < MAX_CACHED:
             self.recorder.non_numbers.add(metric)
 
-    def merged(self, token: object) -> "Pin":
+    def merged(self, token: object) -> "StampSet":
         stamps = mixed_unless(_read_token(token), self.stamps)
         if stamps == self.stamps:
             return self
@@ -89,7 +89,9 @@ class Pin(PinBase):
         if pin is None:
             if len(self.merges) >= MAX_CACHED:
                 self.merges.clear()
-            pin = self.merges[stamps] = Pin(stamps, self.settings, self.recorder, self.clock, self.gate)
+            pin = self.merges[stamps] = StampSet(
+                stamps, self.settings, self.recorder, self.clock, self.source
+            )
         return pin
 
     def record_slowly(self, names: tuple[str, ...], row: bytes) -> None:
@@ -111,7 +113,7 @@ def _read_token(token: object) -> tuple[Stamp, ...]:
         return ()
 
 
-class Gate(GateBase):
+class RequestSource(RequestSourceBase):
     """Where requests begin."""
 
     def __init__(self, clock: Clock) -> None:

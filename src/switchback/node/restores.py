@@ -26,8 +26,8 @@ _log = logging.getLogger("switchback")
 
 
 class RestoreNotices:
-    def __init__(self, nursery: Path) -> None:
-        self._path = nursery.parent / f".restores-{nursery.name}"
+    def __init__(self, spools: Path) -> None:
+        self._path = spools.parent / f".restores-{spools.name}"
         self._mapped: mmap.mmap | bytes = b""
         self._inode: int | None = None
 

@@ -13,10 +13,10 @@ from typing import Any, Literal, NamedTuple
 from switchback.clock import Clock
 from switchback.config import ClientConfig
 from switchback.node.halt_file import HaltFile
-from switchback.node.link.config import Surroundings
+from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Connection
 from switchback.node.process import process
-from switchback.node.request import Gate
+from switchback.node.request import RequestSource
 from switchback.node.restores import RestoreNotices
 from switchback.node.runtime import CallbackThread, OnFlip, Runtime
 from switchback.node.spool.folder import DiskFolder
@@ -33,7 +33,7 @@ class NodeOptions(NamedTuple):
     config: ClientConfig
     name: str | None
     role: Literal["app", "cache"]
-    nursery: Path
+    spools: Path
     spool_bytes: int
     float32: tuple[str, ...]
     on_flip: OnFlip | None
@@ -43,8 +43,8 @@ class NodeOptions(NamedTuple):
 class RunningStream:
     """A node's stream in one process. It takes measurements at once, and sends them once it has a thread."""
 
-    def __init__(self, options: NodeOptions, gate: Gate) -> None:
-        cluster, config, name, role, self._nursery, spool_bytes, float32, on_flip, clock = options
+    def __init__(self, options: NodeOptions, source: RequestSource) -> None:
+        cluster, config, name, role, self._spools, spool_bytes, float32, on_flip, clock = options
         self.runtime: Runtime | None = None
         self.problem = ""
         """Why it has no thread."""
@@ -53,12 +53,12 @@ class RunningStream:
         name = name or f"{socket.gethostname()[:100]}:{os.getpid()}"
         origin = Origin(stream, name, role, boot_id(), now_us, clock.wall_us() - now_us, float32)
         opener = partial(self._open_connection, config)
-        self._surroundings = Surroundings(cluster, config.node_token, config.ingest, opener, clock, Random())
-        spool = Spool(new_folder(self._nursery, stream), origin, spool_bytes)
+        self._link_config = LinkConfig(cluster, config.node_token, config.ingest, opener, clock, Random())
+        spool = Spool(new_folder(self._spools, stream), origin, spool_bytes)
         self._callbacks = CallbackThread(on_flip) if on_flip else None
         apply = self._callbacks.apply if self._callbacks else None
-        notices = RestoreNotices(self._nursery) if on_flip and isinstance(spool.folder, DiskFolder) else None
-        self.stream = Stream(self._surroundings, spool, gate, self._call_soon, apply, notices)
+        notices = RestoreNotices(self._spools) if on_flip and isinstance(spool.folder, DiskFolder) else None
+        self.stream = Stream(self._link_config, spool, source, self._call_soon, apply, notices)
 
     def start(self) -> None:
         try:
@@ -77,10 +77,10 @@ class RunningStream:
 
     def _start_on_loop(self, runtime: Runtime) -> None:
         self.runtime = runtime
-        halt_file = HaltFile(self._nursery.parent.parent)
+        halt_file = HaltFile(self._spools.parent.parent)
         self._watching = asyncio.create_task(halt_file.watch(self.stream.on_halt_file, runtime.phase))
         self.stream.start()
-        runtime.join_search(self._nursery, self._surroundings)
+        runtime.join_search(self._spools, self._link_config)
 
     def _call_soon(self, callback: Callable[[], None]) -> None:
         if self.runtime:
@@ -94,7 +94,7 @@ class RunningStream:
         """At exit it also delivers what killed processes have left, as the disk may be about to go."""
         closing = asyncio.create_task(self.stream.close(timeout_s))
         if at_exit:
-            adopting = asyncio.create_task(finish_orphans(self._nursery, self._surroundings))
+            adopting = asyncio.create_task(finish_orphans(self._spools, self._link_config))
             await asyncio.wait([adopting], timeout=timeout_s)
             adopting.cancel()
         self._leave()
@@ -114,4 +114,4 @@ class RunningStream:
         if self.open and self.runtime:
             self.open = False
             self._watching.cancel()
-            self.runtime.leave_search(self._nursery)
+            self.runtime.leave_search(self._spools)

@@ -22,7 +22,7 @@ from switchback.config import ClientConfig
 from switchback.node import _process, unpatched
 from switchback.node.green_log import GreenLog
 from switchback.node.link import tls
-from switchback.node.link.config import Surroundings
+from switchback.node.link.config import LinkConfig
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.orphans import adopt_orphans
 from switchback.node.stamper import Settings
@@ -92,16 +92,16 @@ class Runtime:
             self._contexts[config.authority] = config.tls()
         return await tls.open_tls(self._contexts[config.authority], address)
 
-    def join_search(self, nursery: Path, surroundings: Surroundings) -> None:
-        """Look for orphans in `nursery` for as long as a node of this process uses it."""
-        self._searchers[nursery] += 1
-        if nursery not in self._searches:
-            self._searches[nursery] = self.loop.create_task(adopt_orphans(nursery, surroundings, self.phase))
+    def join_search(self, spools: Path, link_config: LinkConfig) -> None:
+        """Look for orphans in `spools` for as long as a node of this process uses it."""
+        self._searchers[spools] += 1
+        if spools not in self._searches:
+            self._searches[spools] = self.loop.create_task(adopt_orphans(spools, link_config, self.phase))
 
-    def leave_search(self, nursery: Path) -> None:
-        self._searchers[nursery] -= 1
-        if not self._searchers[nursery]:
-            self._searches.pop(nursery).cancel()
+    def leave_search(self, spools: Path) -> None:
+        self._searchers[spools] -= 1
+        if not self._searchers[spools]:
+            self._searches.pop(spools).cancel()
 
     def disown(self) -> None:
         """In a forked child: let go of what would keep a dead parent looking alive."""

@@ -13,13 +13,13 @@ import msgspec
 from switchback.clock import SECOND_US, Clock, Interval, SystemClock
 from switchback.config import ClientConfig, load_config
 from switchback.errors import InputError
-from switchback.node._request import PinBase
+from switchback.node._request import StampSetBase
 from switchback.node.child import Child
 from switchback.node.process import EXIT_TIMEOUT_S, is_forked_worker, process
-from switchback.node.request import Gate
+from switchback.node.request import RequestSource
 from switchback.node.running import NodeOptions, RunningStream
 from switchback.node.runtime import OnFlip
-from switchback.node.spool.orphans import nursery_path
+from switchback.node.spool.orphans import cluster_spools_path
 from switchback.node.spool.recorder import RowSink
 from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES
 from switchback.node.stream import Stats
@@ -63,16 +63,16 @@ def connect(
     if not config.ingest or not config.node_token:
         raise InputError("A node needs `ingest` and `node_token` in its client configuration.")
     float32 = tuple(metric for metric, kind in metric_types.items() if kind == "float32")
-    nursery = nursery_path(spool_dir, config.authority, cluster)
+    spools = cluster_spools_path(spool_dir, config.authority, cluster)
     clock = clock or SystemClock()
     first = not process.has_runtime
-    node = Node(NodeOptions(cluster, config, name, role, nursery, spool_bytes, float32, on_flip, clock))
+    node = Node(NodeOptions(cluster, config, name, role, spools, spool_bytes, float32, on_flip, clock))
     if first and is_forked_worker():  # It may serve only a few requests, and has no parent's node to ask.
         node._run(lambda running: running.stream.wait_first_answer(FIRST_GRANT_WAIT_S), FIRST_GRANT_WAIT_S)
     return node
 
 
-class Node(Gate):
+class Node(RequestSource):
     """Safe to share between threads, tasks and forked children. Timeouts are in seconds."""
 
     def __init__(self, options: NodeOptions) -> None:
@@ -126,11 +126,11 @@ class Node(Gate):
     def _row_sink(self) -> RowSink:
         return self._child or self._own_recorder()
 
-    def _follow(self, repin: Callable[[], tuple[int, PinBase]], /) -> None:
+    def _follow(self, repin: Callable[[], tuple[int, StampSetBase]], /) -> None:
         child = self._child
         super()._follow(partial(self._child_pin, child) if child and not child.left else repin)
 
-    def _child_pin(self, child: Child) -> tuple[int, PinBase]:
+    def _child_pin(self, child: Child) -> tuple[int, StampSetBase]:
         if self._running and self._running.stream.informed:
             child.left = True
         if answer := child.repin():
@@ -138,7 +138,7 @@ class Node(Gate):
         self._follow(self._first_pin)
         return self._first_pin()
 
-    def _first_pin(self) -> tuple[int, PinBase]:
+    def _first_pin(self) -> tuple[int, StampSetBase]:
         """For requests that begin before the stream has learned anything."""
         running = self._running
         if running and running.runtime:

@@ -29,7 +29,7 @@ class Decision(NamedTuple):
     control: Choice
 
 
-class Knowledge(NamedTuple):
+class GrantState(NamedTuple):
     experiments: tuple[ExperimentGrant, ...] = ()
     granted_us: int = 0
     """When the grant arrived, on the monotonic clock."""
@@ -38,32 +38,34 @@ class Knowledge(NamedTuple):
     """What the flip callback last did for each experiment. None if the node has no callback."""
 
 
-def due(knowledge: Knowledge, monotonic_us: int) -> tuple[dict[str, Decision], int]:
+def due(grant_state: GrantState, monotonic_us: int) -> tuple[dict[str, Decision], int]:
     """What the schedule asks for, whether applied or not, and the instant before which that stays so."""
     decisions: dict[str, Decision] = {}
     until_us = FOREVER_US
-    if knowledge.fix is None:
+    if grant_state.fix is None:
         return decisions, until_us
-    now = knowledge.fix.at(monotonic_us)
-    for grant in knowledge.experiments:
+    now = grant_state.fix.at(monotonic_us)
+    for grant in grant_state.experiments:
         if not grant.runs:
             continue
-        lease_left_us = knowledge.granted_us + grant.lease_us - drift_us(grant.lease_us) - monotonic_us
+        lease_left_us = grant_state.granted_us + grant.lease_us - drift_us(grant.lease_us) - monotonic_us
         left_us = min(grant.expires_us - now.high_us, lease_left_us)
         decisions[grant.name] = _decide(grant, now, expired=left_us <= 0)
         wait_us = min(to_next_edge_us(grant, instant_us) for instant_us in (*now, now.middle_us))
         if left_us > 0:
             wait_us = min(wait_us, left_us)
-        until_us = min(until_us, monotonic_us + max(1, wait_us - drift_us(wait_us, knowledge.fix.drift_ppm)))
+        until_us = min(
+            until_us, monotonic_us + max(1, wait_us - drift_us(wait_us, grant_state.fix.drift_ppm))
+        )
     return decisions, until_us
 
 
-def decide(knowledge: Knowledge, monotonic_us: int) -> tuple[dict[str, Decision], int]:
+def decide(grant_state: GrantState, monotonic_us: int) -> tuple[dict[str, Decision], int]:
     """Like `due`, but what a request gets: an arm that is not applied yet is not confirmed."""
-    decisions, until_us = due(knowledge, monotonic_us)
-    if knowledge.applied is not None:
+    decisions, until_us = due(grant_state, monotonic_us)
+    if grant_state.applied is not None:
         for name, (stamp, choice, control) in decisions.items():
-            applied = knowledge.applied.get(name)
+            applied = grant_state.applied.get(name)
             if stamp and stamp.status is Status.CONFIRMED and applied != choice:
                 status = applied if isinstance(applied, Status) else Status.APPLYING
                 unapplied = Stamp(name, stamp.version, stamp.block, Arm.CONTROL, status)

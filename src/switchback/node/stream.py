@@ -13,20 +13,20 @@ from functools import partial
 import msgspec
 
 from switchback.clock import SECOND_US, Fix, Interval
-from switchback.node.advice import Adviser
 from switchback.node.flipper import Apply, Flipper, without_treatments
 from switchback.node.halt_file import halted
-from switchback.node.link.config import Surroundings
+from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import FIRST_BACKOFF_S
 from switchback.node.link.link import Link
 from switchback.node.pacer import Pacer
 from switchback.node.parent import Children
-from switchback.node.request import Gate, Pin
+from switchback.node.request import RequestSource, StampSet
 from switchback.node.restores import NOTICE_US, RestoreNotices
 from switchback.node.spool.page import Table
 from switchback.node.spool.recorder import CUT_BYTES, Recorder
 from switchback.node.spool.spool import Spool
-from switchback.node.stamper import FOREVER_US, Choice, Knowledge, decide
+from switchback.node.stamper import FOREVER_US, Choice, GrantState, decide
+from switchback.node.warnings import Warnings
 from switchback.wire.batch import Dropped
 from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.stamp import Status
@@ -58,35 +58,35 @@ class Stats(msgspec.Struct, frozen=True):
 class Stream:
     def __init__(
         self,
-        surroundings: Surroundings,
+        link_config: LinkConfig,
         spool: Spool,
-        gate: Gate,
+        source: RequestSource,
         call_soon: Callable[[Callable[[], None]], object],
         apply: Apply | None = None,
         notices: RestoreNotices | None = None,
     ) -> None:
-        """Requests can begin at `gate` from now on. `call_soon` reaches the loop from a request's thread."""
-        clock = surroundings.clock
+        """Requests can begin at `source` from now on. `call_soon` reaches the loop from their threads."""
+        clock = link_config.clock
         self.spool = spool
         self.recorder = Recorder(spool.new_page(0), lambda: call_soon(self.cut))
         self.children: Children | None = None
-        self._gate = gate
+        self._source = source
         self._call_soon = call_soon
         self._notices = notices
         self._granted: tuple[ExperimentGrant, ...] = ()
         self._halted_here = False
-        self._pin = Pin((), {}, self.recorder, gate._clock, gate)
+        self._pin = StampSet((), {}, self.recorder, source._clock, source)
         self._clock = clock
-        self._link = Link(surroundings, spool, self, spool.origin.born_us)
+        self._link = Link(link_config, spool, self, spool.origin.born_us)
         self._pacer = Pacer(self._link, clock, self._tick)
         self._owes_heartbeat = False
-        self._adviser = Adviser(self._link)
-        self._flipper = apply and Flipper(apply, lambda: self._knowledge, self._on_applied, clock, notices)
+        self._warnings = Warnings(self._link)
+        self._flipper = apply and Flipper(apply, lambda: self._grant_state, self._on_applied, clock, notices)
         self._changed = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
         self._closing: asyncio.Task[bool] | None = None
         self._cut_us = clock.monotonic_us()
-        self._learn(Knowledge(applied={} if apply else None))
+        self._learn(GrantState(applied={} if apply else None))
         spool.progress.read_bytes = self.recorder.page.read_bytes
         spool.cut(Table(), None, even_if_empty=False)
 
@@ -102,7 +102,7 @@ class Stream:
             return
         with contextlib.suppress(OSError):  # Then each child starts a stream of its own.
             children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry))
-            children.board.post(self._knowledge)
+            children.board.post(self._grant_state)
             self.children = children
             self._call_soon(children.beat)
 
@@ -122,7 +122,7 @@ class Stream:
 
     async def _vanish(self) -> bool:
         self.stop()
-        self._learn(self._knowledge._replace(experiments=()))
+        self._learn(self._grant_state._replace(experiments=()))
         self.spool.progress.ended = True
         self.recorder.take(last=True)
         self.recorder.page.memory.close()
@@ -132,7 +132,7 @@ class Stream:
 
     def on_fix(self, fix: Fix) -> None:
         self.spool.progress.offset_us = fix.offset_us
-        self._learn(self._knowledge._replace(fix=fix))
+        self._learn(self._grant_state._replace(fix=fix))
         self._pacer.review()
 
     def on_grant(self, grant: Grant) -> None:
@@ -144,11 +144,11 @@ class Stream:
     def on_halt_file(self, present: bool) -> None:
         self._halted_here = present
         if not self._closing:
-            self._learn_grant(self._knowledge.granted_us)
+            self._learn_grant(self._grant_state.granted_us)
 
     def _learn_grant(self, granted_us: int) -> None:
         experiments = halted(self._granted) if self._halted_here else self._granted
-        self._learn(self._knowledge._replace(experiments=experiments, granted_us=granted_us))
+        self._learn(self._grant_state._replace(experiments=experiments, granted_us=granted_us))
 
     def on_ack(self, next_seq: int) -> None:
         if self.children:
@@ -158,26 +158,26 @@ class Stream:
         self._changed.set()
 
     def _on_applied(self, applied: Mapping[str, Choice | Status]) -> None:
-        self._learn(self._knowledge._replace(applied=applied))
+        self._learn(self._grant_state._replace(applied=applied))
 
-    def _learn(self, knowledge: Knowledge) -> None:
-        self._knowledge = knowledge
-        self.repin = partial(self._repin, knowledge, self._flipper.mark if self._flipper else b"")
-        self._gate._follow(self.repin)
+    def _learn(self, grant_state: GrantState) -> None:
+        self._grant_state = grant_state
+        self.repin = partial(self._repin, grant_state, self._flipper.mark if self._flipper else b"")
+        self._source._follow(self.repin)
         if self.children:
-            self.children.board.post(knowledge)
+            self.children.board.post(grant_state)
         self._changed.set()
         if self._flipper:
             self._flipper.poke()
 
-    def _repin(self, knowledge: Knowledge, mark: bytes) -> tuple[int, Pin]:
+    def _repin(self, grant_state: GrantState, mark: bytes) -> tuple[int, StampSet]:
         now_us, recheck_us = self._clock.monotonic_us(), FOREVER_US
-        if self._notices and self._flipper and knowledge.applied:
+        if self._notices and self._flipper and grant_state.applied:
             recheck_us = now_us + NOTICE_US
             if self._notices.mark != mark:
-                knowledge = knowledge._replace(applied=without_treatments(knowledge.applied))
+                grant_state = grant_state._replace(applied=without_treatments(grant_state.applied))
                 self._call_soon(self._flipper.poke)
-        decisions, until_us = decide(knowledge, now_us)
+        decisions, until_us = decide(grant_state, now_us)
         pin = self._pin = self._pin.under(decisions)
         return min(until_us, recheck_us) * 1000, pin
 
@@ -195,10 +195,10 @@ class Stream:
         """Turn the rows so far into batches. A heartbeat is a batch even if there are none."""
         spool, recorder, progress = self.spool, self.recorder, self.spool.progress
         if progress.ended:
-            self._adviser.review_losses(recorder)
+            self._warnings.review_losses(recorder)
             return
         now_us = self._clock.monotonic_us()
-        fix = self._knowledge.fix
+        fix = self._grant_state.fix
         old_page, old_number, next_page = recorder.page, progress.page, None
         cut_bytes = min(self._bytes_per(self._link.interval_us), CUT_BYTES)
         if not (last or recorder.has_room(cut_bytes * 5 // 4)):
@@ -220,12 +220,12 @@ class Stream:
             old_page.memory.close()
             spool.remove_page(old_number)
         self._link.poke(hurry=hurry)
-        self._adviser.review(self._pin.arms.copy(), now_us)
-        self._adviser.review_losses(recorder)
+        self._warnings.review(self._pin.arms.copy(), now_us)
+        self._warnings.review_losses(recorder)
         self._changed.set()
 
     def now(self) -> Interval | None:
-        fix = self._knowledge.fix
+        fix = self._grant_state.fix
         return fix.at(self._clock.monotonic_us()) if fix else None
 
     def stats(self) -> Stats:
@@ -264,12 +264,12 @@ class Stream:
     @property
     def informed(self) -> bool:
         """Whether it knows what to give a request. For any thread."""
-        return bool(self._closing or (self._knowledge.granted_us and self._knowledge.fix))
+        return bool(self._closing or (self._grant_state.granted_us and self._grant_state.fix))
 
     def _ready(self) -> bool:
-        if self._closing or not (self._link.grant and self._knowledge.fix):
+        if self._closing or not (self._link.grant and self._grant_state.fix):
             return False
-        decisions, _ = decide(self._knowledge, self._clock.monotonic_us())
+        decisions, _ = decide(self._grant_state, self._clock.monotonic_us())
         unready = (Status.APPLYING, Status.APPLY_FAILED, Status.EXPIRED)
         return not any(stamp and stamp.status in unready for stamp, _, _ in decisions.values())
 
@@ -292,11 +292,11 @@ class Stream:
         return await asyncio.shield(self._closing)
 
     async def _close(self, timeout_s: float | None) -> bool:
-        self._adviser.review(self._pin.arms.copy(), self._clock.monotonic_us())
-        self._learn(self._knowledge._replace(experiments=()))
+        self._warnings.review(self._pin.arms.copy(), self._clock.monotonic_us())
+        self._learn(self._grant_state._replace(experiments=()))
         if self._flipper:
             self._flipper.end()
-        self.cut(heartbeat=self._knowledge.fix is not None, last=True)
+        self.cut(heartbeat=self._grant_state.fix is not None, last=True)
         sending = self._tasks[0]
         unheard_of = not (self._link.introduced or self.spool.backlog.entries)
         if unheard_of:
@@ -305,7 +305,7 @@ class Stream:
         finished = unheard_of or (sending.done() and not sending.exception())
         self.stop()
         await asyncio.wait(self._tasks)
-        self._adviser.review_losses(self.recorder)
+        self._warnings.review_losses(self.recorder)
         if finished:
             self.spool.folder.destroy()
         else:

@@ -15,7 +15,7 @@ from switchback.agent.stream import AgentStream
 from switchback.clock import Clock
 from switchback.errors import UnavailableError
 from switchback.node.integrations.flags import find_flag
-from switchback.node.stamper import Knowledge, Settings, due
+from switchback.node.stamper import GrantState, Settings, due
 from switchback.service.bodies import read_body
 from switchback.service.openapi import Operation, described
 from switchback.wire.stamp import Stamp
@@ -51,9 +51,9 @@ class Recorded(msgspec.Struct):
 class _Moment:
     """The flags under one set of stamps."""
 
-    def __init__(self, knowledge: Knowledge, monotonic_us: int) -> None:
-        decisions, self.until_us = due(knowledge, monotonic_us)
-        self.knowledge = knowledge
+    def __init__(self, grant_state: GrantState, monotonic_us: int) -> None:
+        decisions, self.until_us = due(grant_state, monotonic_us)
+        self.grant_state = grant_state
         self.stamps: tuple[Stamp, ...] = tuple(each.stamp for each in decisions.values() if each.stamp)
         self.settings: dict[str, Settings] = {name: each.choice.settings for name, each in decisions.items()}
 
@@ -72,7 +72,7 @@ class Port:
         self._shipper = shipper
         self._signer = signer
         self._clock = clock
-        self._moment = _Moment(Knowledge(), 0)
+        self._moment = _Moment(GrantState(), 0)
 
     def routes(self) -> list[web.RouteDef]:
         async def evaluate_all(request: web.Request) -> web.Response:
@@ -105,13 +105,13 @@ class Port:
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             code = "INVALID_CONTEXT" if isinstance(error, msgspec.ValidationError) else "PARSE_ERROR"
             return failure(400, f'{error}. Send {{"context": {{}}}}.', code, key)
-        knowledge, now_us = self._stream.knowledge, self._clock.monotonic_us()
-        if not (self._stream.ready and knowledge.fix):
+        grant_state, now_us = self._stream.grant_state, self._clock.monotonic_us()
+        if not (self._stream.ready and grant_state.fix):
             return failure(503, _NOT_READY, key=key)
-        if self._moment.knowledge is not knowledge or now_us >= self._moment.until_us:
-            self._moment = _Moment(knowledge, now_us)
+        if self._moment.grant_state is not grant_state or now_us >= self._moment.until_us:
+            self._moment = _Moment(grant_state, now_us)
         moment = self._moment
-        signed = self._signer.sign(SignedStamps(moment.stamps, knowledge.fix.at(now_us).middle_us))
+        signed = self._signer.sign(SignedStamps(moment.stamps, grant_state.fix.at(now_us).middle_us))
         if key is None:
             flags = [flag for each in moment.keys() if (flag := moment.answer(each, signed))]  # noqa: SIM118
             return answer(200, Flags(flags, {"stamp": signed}))

@@ -106,7 +106,7 @@ class Follower:
         if not (began and (ended := self._stream.now())):
             return
         observer = self.observer
-        observer.unaffected = unaffected_by(self._actuator, self._stream.knowledge)
+        observer.unaffected = unaffected_by(self._actuator, self._stream.grant_state)
         observer.state = CacheState(
             ended.low_us, "unconfirmed" if problem else None, problem[:MAX_DETAIL_CHARACTERS]
         )

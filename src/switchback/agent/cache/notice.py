@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from switchback.agent.cache.observer import Observations
-from switchback.agent.stream import open_stream, surroundings_of
+from switchback.agent.stream import link_config_of, open_stream
 from switchback.config import ClientConfig
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.node.spool.folder import MemoryFolder
@@ -25,8 +25,8 @@ class CacheName(msgspec.Struct, frozen=True):
 
 async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> None:
     """`state` is given the present time."""
-    surroundings = surroundings_of(cache.config, cache.cluster)
-    stream = open_stream(surroundings, MemoryFolder(), os.urandom(16).hex(), cache.name, "app")
+    link_config = link_config_of(cache.config, cache.cluster)
+    stream = open_stream(link_config, MemoryFolder(), os.urandom(16).hex(), cache.name, "app")
     sending = asyncio.create_task(stream.link.run())
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(TIMEOUT_S):

@@ -16,7 +16,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from switchback.agent.cache.actuator import Actuator, Lookups, Reading, driven
-from switchback.node.stamper import Decision, Knowledge, Settings
+from switchback.node.stamper import Decision, GrantState, Settings
 from switchback.wire.batch import Dropped, Rows
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -48,11 +48,11 @@ def asked(actuator: Actuator, decision: Decision) -> Settings:
     return driven(actuator, {**decision.control.settings, **decision.choice.settings})
 
 
-def unaffected_by(actuator: Actuator, knowledge: Knowledge) -> tuple[tuple[str, int], ...]:
+def unaffected_by(actuator: Actuator, grant_state: GrantState) -> tuple[tuple[str, int], ...]:
     """The experiments and versions that set nothing which it drives."""
     return tuple(
         (grant.name, run.version)
-        for grant in knowledge.experiments
+        for grant in grant_state.experiments
         for run in grant.runs
         if not any(driven(actuator, settings) for settings in run.settings)
     )[:MAX_GROUPS]

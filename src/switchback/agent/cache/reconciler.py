@@ -112,12 +112,12 @@ class Reconciler:
         except ActuatorError as error:
             reading = error
         ended_us = self._clock.monotonic_us()
-        knowledge = self._stream.knowledge
-        decisions, until_us = due(knowledge, ended_us)
+        grant_state = self._stream.grant_state
+        decisions, until_us = due(grant_state, ended_us)
         self._note_unaffected()
         if self._stream.halted_here:
             self._troubles["A halt file on its agent's machine keeps the cache on control."] = "unconfirmed"
-        fix, wanted = knowledge.fix, {} if self._stopping or self._membership.left else decisions
+        fix, wanted = grant_state.fix, {} if self._stopping or self._membership.left else decisions
         bounds_us = fix and (fix.at(began_us).low_us, fix.at(ended_us).high_us)
         if isinstance(reading, ActuatorError):
             if bounds_us:
@@ -158,7 +158,7 @@ class Reconciler:
                 self._stream.cut_wanted.set()
 
     def _note_unaffected(self) -> None:
-        self._observer.unaffected = unaffected = unaffected_by(self._actuator, self._stream.knowledge)
+        self._observer.unaffected = unaffected = unaffected_by(self._actuator, self._stream.grant_state)
         known = ", ".join(self._actuator.settings)
         for name, _ in unaffected:
             text = f"{name} sets nothing that this agent drives ({known}). If it should, add --setting."
@@ -248,7 +248,7 @@ class Reconciler:
         if self._stream.has_committed(self._debt.encode()):
             self._recorded = self._debt
         now = self._stream.now()
-        for grant in self._stream.knowledge.experiments:
+        for grant in self._stream.grant_state.experiments:
             if not (now and self._inherited and (decision := decisions.get(grant.name))):
                 continue
             values, control = self._driven_values(decision), driven(self._actuator, decision.control.settings)

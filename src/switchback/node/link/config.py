@@ -8,7 +8,7 @@ from switchback.clock import Clock
 from switchback.node.link.dialer import Opener
 
 
-class Surroundings(NamedTuple):
+class LinkConfig(NamedTuple):
     cluster: str
     token: str
     addresses: Sequence[str]

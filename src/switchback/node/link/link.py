@@ -6,7 +6,7 @@ import logging
 
 from switchback.clock import SECOND_US
 from switchback.errors import FormatError
-from switchback.node.link.config import Surroundings
+from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Connection, Dialer
 from switchback.node.link.session import Ending, Session
 from switchback.node.link.state import LinkState, Listener, Sender
@@ -24,7 +24,7 @@ _log = logging.getLogger("switchback")
 class Link(LinkState):
     def __init__(
         self,
-        config: Surroundings,
+        config: LinkConfig,
         spool: Spool,
         listener: Listener,
         born_us: int,

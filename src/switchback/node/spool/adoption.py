@@ -9,7 +9,7 @@ batch that the log lacks. Otherwise they are given up, and Close says so.
 """
 
 from switchback.clock import SECOND_US, Fix
-from switchback.node.link.config import Surroundings
+from switchback.node.link.config import LinkConfig
 from switchback.node.link.link import Link
 from switchback.node.link.state import Sender
 from switchback.node.spool.backlog import Backlog
@@ -27,11 +27,9 @@ FIRST_ROW_US = SECOND_US
 
 
 class Orphan:
-    def __init__(
-        self, surroundings: Surroundings, folder: Folder, stream: str, boot: str, proof: Proof
-    ) -> None:
+    def __init__(self, link_config: LinkConfig, folder: Folder, stream: str, boot: str, proof: Proof) -> None:
         """Read the log. Raises OSError, or FormatError if it is not for this release to send."""
-        self._clock = clock = surroundings.clock
+        self._clock = clock = link_config.clock
         now_us = clock.monotonic_us()
         own_offset_us = clock.wall_us() - now_us
         unknown = Origin(stream, "unknown", "app", "", now_us, own_offset_us)
@@ -52,7 +50,7 @@ class Orphan:
         self._server_seq: int | None = None
         self._courier = not (self.known_dead or spool.progress.ended)
         self._link = Link(
-            surroundings, spool, self, born_us, Sender.COURIER if self._courier else Sender.ADOPTER
+            link_config, spool, self, born_us, Sender.COURIER if self._courier else Sender.ADOPTER
         )
         self._link.same_clock = self._same_boot
 

@@ -13,7 +13,7 @@ from itertools import count
 from pathlib import Path
 
 from switchback.clock import boot_id
-from switchback.node.link.config import Surroundings
+from switchback.node.link.config import LinkConfig
 from switchback.node.spool.adoption import Orphan
 from switchback.node.spool.folder import DiskFolder, Folder, MemoryFolder, bytes_under, make_private
 from switchback.node.spool.proof import MARKER, Proof, is_local, leave_marker, proof_of_death
@@ -24,9 +24,9 @@ __all__ = [
     "SPOOL_VARIABLE",
     "adopt_orphans",
     "boot_id",
+    "cluster_spools_path",
     "finish_orphans",
     "new_folder",
-    "nursery_path",
     "spool_root",
 ]
 
@@ -50,16 +50,16 @@ def spool_root(spool_dir: str | os.PathLike[str] | None) -> Path:
     return Path(spool_dir or os.environ.get(SPOOL_VARIABLE) or "/var/tmp").absolute()
 
 
-def nursery_path(spool_dir: str | os.PathLike[str] | None, authority: str, cluster: str) -> Path:
+def cluster_spools_path(spool_dir: str | os.PathLike[str] | None, authority: str, cluster: str) -> Path:
     """Installs and users are kept apart, so that nobody sends a spool to the wrong servers."""
     install = hashlib.sha256("".join(authority.split()).encode()).hexdigest()[:16]
     return spool_root(spool_dir) / f"switchback-{os.geteuid()}-{install}" / cluster
 
 
-def new_folder(nursery: Path, stream: str) -> Folder:
-    path, folder = nursery / f"{os.getpid()}-{stream}", None
+def new_folder(spools: Path, stream: str) -> Folder:
+    path, folder = spools / f"{os.getpid()}-{stream}", None
     try:
-        for each in (nursery.parent, nursery, path):
+        for each in (spools.parent, spools, path):
             make_private(each)
         folder = DiskFolder(path)
         folder.usage.add(BLOCK_BYTES)
@@ -72,19 +72,19 @@ def new_folder(nursery: Path, stream: str) -> Folder:
     return folder
 
 
-async def adopt_orphans(nursery: Path, surroundings: Surroundings, phase: float = 0) -> None:
+async def adopt_orphans(spools: Path, link_config: LinkConfig, phase: float = 0) -> None:
     """Search and adopt until cancelled. `phase` is the part of a second at which the thread wakes anyway."""
     loop = asyncio.get_running_loop()
-    search = _Search(nursery, surroundings)
+    search = _Search(spools, link_config)
     try:
         for number in count():
             crowded = search.look(thorough=number % THOROUGH_EVERY == 0)
-            await _recount(nursery.parent)
+            await _recount(spools.parent)
             if not crowded:
                 # A moment early, or else the cut's timer would come first and leave this one to wake again.
                 pause_s = SEARCH_INTERVAL_S - (loop.time() - phase + _EARLY_S) % 1
             else:
-                pause_s = SEARCH_INTERVAL_S / 5 * surroundings.random.uniform(0.5, 1)
+                pause_s = SEARCH_INTERVAL_S / 5 * link_config.random.uniform(0.5, 1)
             await asyncio.sleep(pause_s)
     except asyncio.CancelledError:
         for task in search.adoptions:
@@ -92,32 +92,32 @@ async def adopt_orphans(nursery: Path, surroundings: Surroundings, phase: float 
         raise
 
 
-async def finish_orphans(nursery: Path, surroundings: Surroundings) -> None:
+async def finish_orphans(spools: Path, link_config: LinkConfig) -> None:
     """Return once this process has done what it can for every orphan that is there now."""
-    search, tried = _Search(nursery, surroundings), set[str]()
+    search, tried = _Search(spools, link_config), set[str]()
     while True:
         crowded = search.look(thorough=True, without=tried)
         tried |= {folder.path.name for folder in search.adoptions.values()}
-        await asyncio.gather(*(task for task in asyncio.all_tasks() if task.get_name() == str(nursery)))
+        await asyncio.gather(*(task for task in asyncio.all_tasks() if task.get_name() == str(spools)))
         if not crowded:
             return
 
 
 class _Search:
-    def __init__(self, nursery: Path, surroundings: Surroundings) -> None:
+    def __init__(self, spools: Path, link_config: LinkConfig) -> None:
         self.adoptions: dict[asyncio.Task[None], DiskFolder] = {}
-        self._nursery = nursery
-        self._surroundings = surroundings
+        self._spools = spools
+        self._link_config = link_config
         self._left: dict[str, float] = {}
         """Spools with which nothing more can be done unless they change, and when they last did."""
 
     def look(self, thorough: bool, without: Set[str] = frozenset()) -> bool:
         """True if it could take no more."""
-        by_process = _spools_by_process(self._nursery, without)
+        by_process = _spools_by_process(self._spools, without)
         self._left = {name: self._left[name] for names in by_process for name in names if name in self._left}
         for names in by_process:
             # A process's streams die together, so one lock usually tells for all of them.
-            self._surroundings.random.shuffle(names)
+            self._link_config.random.shuffle(names)
             if self._adopt(names.pop()) or thorough:
                 for name in names:
                     self._adopt(name)
@@ -125,12 +125,12 @@ class _Search:
 
     def _adopt(self, name: str) -> bool:
         """False if the lock was not to be had."""
-        if len(self.adoptions) >= MAX_ADOPTIONS or not (folder := _claim(self._nursery / name)):
+        if len(self.adoptions) >= MAX_ADOPTIONS or not (folder := _claim(self._spools / name)):
             return False
         if not self._worth_reading(folder):
             folder.release()
             return True
-        task = asyncio.create_task(self._finish(folder), name=str(self._nursery))
+        task = asyncio.create_task(self._finish(folder), name=str(self._spools))
         self.adoptions[task] = folder
         task.add_done_callback(lambda _: self.adoptions.pop(task).release())
         return True
@@ -149,7 +149,7 @@ class _Search:
         name = folder.path.name
         try:
             changed_s = folder.changed_s()
-            orphan = Orphan(self._surroundings, folder, name[-32:], boot_id(), proof_of_death(folder))
+            orphan = Orphan(self._link_config, folder, name[-32:], boot_id(), proof_of_death(folder))
             delivered = await orphan.finish()
             abandoned = time.time() - folder.changed_s() >= ABANDONED_S
             if (delivered and (orphan.known_dead or is_local(folder))) or abandoned:
@@ -164,13 +164,13 @@ class _Search:
             _log.warning("Cannot deliver the spool %s just now: %r", folder.path, error)
 
 
-def _spools_by_process(nursery: Path, without: Set[str]) -> list[list[str]]:
+def _spools_by_process(spools: Path, without: Set[str]) -> list[list[str]]:
     """Those that this process holds are left out."""
     found = defaultdict(list)
-    held = {folder.path.name for folder in DiskFolder.held.copy() if folder.path.parent == nursery}
+    held = {folder.path.name for folder in DiskFolder.held.copy() if folder.path.parent == spools}
     with contextlib.suppress(OSError):
-        if names := set(os.listdir(nursery)) - held - without:
-            make_private(nursery.parent)
+        if names := set(os.listdir(spools)) - held - without:
+            make_private(spools.parent)
         for name in sorted(names):
             if match := _SPOOL_NAME.fullmatch(name):
                 found[match[1]].append(name)

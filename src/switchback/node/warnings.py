@@ -13,7 +13,7 @@ MAX_NAMES = 1024
 _log = logging.getLogger("switchback")
 
 
-class Adviser:
+class Warnings:
     """Says each thing once."""
 
     def __init__(self, link: Link) -> None:

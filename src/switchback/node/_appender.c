@@ -1,0 +1,89 @@
+/* Writing to mapped memory, which outlives a process that is killed at any instant. _request.pyi documents it. */
+#include "_appender.h"
+
+static PyObject *appender_new(PyTypeObject *type, PyObject *args, PyObject *Py_UNUSED(keywords)) {
+    Appender *self = (Appender *)type->tp_alloc(type, 0);
+    if (self && !PyArg_ParseTuple(args, "w*", &self->memory)) {
+        Py_CLEAR(self);
+    }
+    if (self && (uintptr_t)self->memory.buf % sizeof(Word)) {
+        PyErr_SetString(PyExc_ValueError, "the memory is not aligned to a word");
+        Py_CLEAR(self);
+    }
+    if (self) {
+        self->stop_bytes = self->memory.len;
+    }
+    return (PyObject *)self;
+}
+
+static void appender_dealloc(Appender *self) {
+    PyBuffer_Release(&self->memory);
+    Py_TYPE(self)->tp_free(self);
+}
+
+static PyObject *appender_write(Appender *self, PyObject *words) {
+    if (!PyBytes_Check(words) || PyBytes_GET_SIZE(words) % WORD_BYTES) {
+        return PyErr_Format(PyExc_TypeError, "expected bytes, in whole words");
+    }
+    if (!append(self, PyBytes_AS_STRING(words), PyBytes_GET_SIZE(words))) {
+        return PyErr_Format(PyExc_ValueError, "the page is full or sealed");
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *appender_stop_at(Appender *self, PyObject *offset) {
+    Py_ssize_t at = PyLong_AsSsize_t(offset);
+    if (at == -1 && PyErr_Occurred()) {
+        return NULL;
+    }
+    self->stop_bytes = Py_MAX(0, Py_MIN(at, self->memory.len));
+    Py_RETURN_NONE;
+}
+
+static PyObject *appender_seal(Appender *self, PyObject *Py_UNUSED(nothing)) {
+    Py_buffer memory = self->memory;
+    self->memory.obj = NULL;
+    PyBuffer_Release(&memory);
+    Py_RETURN_NONE;
+}
+
+static PyObject *appender_written(Appender *self, void *Py_UNUSED(closure)) {
+    return PyLong_FromSsize_t(self->written_bytes);
+}
+
+LOCK_2(appender_write, Appender, PyObject)
+LOCK_2(appender_stop_at, Appender, PyObject)
+LOCK_2(appender_seal, Appender, PyObject)
+LOCK_2(appender_written, Appender, void)
+
+PyTypeObject AppenderType = {
+    PyVarObject_HEAD_INIT(NULL, 0)
+    .tp_name = "switchback.node._request.Appender",
+    .tp_basicsize = sizeof(Appender),
+    .tp_new = appender_new,
+    .tp_dealloc = (destructor)appender_dealloc,
+    .tp_methods = (PyMethodDef[]){
+        {"write", (PyCFunction)LOCKED(appender_write), METH_O, NULL},
+        {"stop_at", (PyCFunction)LOCKED(appender_stop_at), METH_O, NULL},
+        {"seal", (PyCFunction)LOCKED(appender_seal), METH_NOARGS, NULL},
+        {0},
+    },
+    .tp_getset = (PyGetSetDef[]){
+        {.name = "written_bytes", .get = (getter)LOCKED(appender_written)},
+        {0},
+    },
+};
+
+PyObject *compare_and_swap(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer memory;
+    Py_ssize_t at;
+    long long expected, next;
+    if (!PyArg_ParseTuple(args, "w*nLL", &memory, &at, &expected, &next)) {
+        return NULL;
+    }
+    bool inside = at >= 0 && at <= memory.len - WORD_BYTES && ((uintptr_t)memory.buf + (uintptr_t)at) % sizeof(Word) == 0;
+    bool swapped = inside && __atomic_compare_exchange_n((long long *)((char *)memory.buf + at), &expected, next, false,
+                                                         __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
+    PyBuffer_Release(&memory);
+    return inside ? PyBool_FromLong(swapped) : PyErr_Format(PyExc_ValueError, "no aligned word is at %zd", at);
+}

@@ -1,0 +1,57 @@
+/* What _request.c and _appender.c, which make one module, both need. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include <stdbool.h>
+#include <stdint.h>
+
+typedef union {
+    int64_t integer;
+    double real;
+} Word;
+
+#define WORD_BYTES ((Py_ssize_t)sizeof(Word))
+
+/* Where Python runs without the GIL, one critical section around every call takes its place. Like the GIL, it is
+ * let go only when the thread blocks. LOCKED(f) is the function to register, and LOCK_N defines it for N arguments. */
+#ifdef Py_GIL_DISABLED
+extern PyObject *lock_holder;
+#define LOCKED(function) function##_locked
+#define LOCK(function, parameters, arguments)       \
+    static PyObject *LOCKED(function) parameters { \
+        PyObject *result;                          \
+        Py_BEGIN_CRITICAL_SECTION(lock_holder);    \
+        result = function arguments;               \
+        Py_END_CRITICAL_SECTION();                 \
+        return result;                             \
+    }
+#else
+#define LOCKED(function) function
+#define LOCK(function, parameters, arguments)
+#endif
+#define LOCK_2(function, Self, Other) LOCK(function, (Self *self, Other *other), (self, other))
+
+typedef struct {
+    PyObject_HEAD
+    Py_buffer memory; /* Released once sealed, which sets `memory.obj` to NULL. */
+    Py_ssize_t written_bytes;
+    Py_ssize_t stop_bytes; /* Never beyond the memory. */
+} Appender;
+
+/* Copies word by word and in order, so that a row whose last word survived a kill is whole. */
+static inline bool append(Appender *self, const void *data, Py_ssize_t size_bytes) {
+    if (!self->memory.obj || size_bytes > self->stop_bytes - self->written_bytes) {
+        return false;
+    }
+    volatile int64_t *to = (int64_t *)((char *)self->memory.buf + self->written_bytes);
+    for (Py_ssize_t at = 0; at < size_bytes; at += WORD_BYTES) {
+        int64_t word;
+        memcpy(&word, (const char *)data + at, sizeof word);
+        *to++ = word;
+    }
+    self->written_bytes += size_bytes;
+    return true;
+}
+
+extern PyTypeObject AppenderType;
+PyObject *compare_and_swap(PyObject *module, PyObject *args);
