@@ -16,7 +16,8 @@ from switchback.ledger.caches import MAX_CACHES, OTHERS, Caches
 from switchback.ledger.records import Join, Leave, Open, Sealed, Step, Withdraw
 from switchback.ledger.seal import Doubt
 from switchback.log.chain import LogWriter
-from switchback.log.retention import RETENTION, Policy, RetentionPeriod
+from switchback.log.policy import Policy, RetentionPeriod
+from switchback.log.retention import RETENTION
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.grants import Schedule
 from switchback.segments.expiry import Expiry

@@ -47,7 +47,7 @@ class MemoryStore:
         self.hidden = set()
         self.gets = 0
 
-    async def put(self, kind, segments, period=0):
+    async def put(self, kind, segments, group=None):
         refs = [Ref(kind, 0, len(segment), blake3(segment).digest()) for segment in segments]
         self.segments.update(zip(refs, segments, strict=True))
         return refs

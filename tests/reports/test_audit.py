@@ -121,7 +121,7 @@ async def test_any_unreadable_segment_or_report_fails_the_audit(store, a):
 
 @pytest.fixture
 async def pool(meta, store, tmp_path):
-    pool = ScanPool(store, meta, Retention(meta, store, lambda: None), tmp_path / "packs")
+    pool = ScanPool(store, meta, Retention(meta, store, lambda: None, int), tmp_path / "packs")
     yield pool
     await pool.close()
     assert not workers()
@@ -147,7 +147,7 @@ async def test_scans_share_a_few_child_processes(pool, store, a):
 async def test_a_scan_reads_good_copies_itself_and_asks_for_the_rest(pool, store, a, tmp_path, monkeypatch):
     folder, asked = tmp_path / "packs", set()
 
-    async def put(kind, segments, period=0):
+    async def put(kind, segments, group=None):
         refs = [Ref(f"{kind}-{os.urandom(16).hex()}", 3, len(s), blake3(s).digest()) for s in segments]
         for ref, segment in zip(refs, segments, strict=True):
             (folder / ref.pack).write_bytes(b"abc" + segment)

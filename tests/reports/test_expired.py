@@ -3,6 +3,7 @@
 import json
 import shutil
 import time
+from datetime import UTC, datetime, timedelta
 
 import duckdb
 import pytest
@@ -11,10 +12,23 @@ import switchback
 from switchback.cli.client import Client
 from switchback.errors import InputError
 from switchback.schedule.experiment import Experiment, Metric
+from switchback.schedule.files import parse_experiment
 from tests.reports.test_commands import until
 from tests.reports.test_export import documented_check
 
 BLOCKS = 60
+FILE = """
+name = "{name}"
+clusters = {clusters}
+start = {start}
+block = "1s"
+duration = "4s"
+seed = 1
+primary = "x"
+{keep_raw}
+[metrics]
+x = {{ better = "lower", precision = "1%" }}
+"""
 
 
 def run(name, cluster, blocks, spool):
@@ -51,7 +65,12 @@ def test_raw_measurements_expire_and_seals_stay(three_servers, cli, tmp_path):
         stores = [server["storage"] for server in report("status")["servers"]]
         return all(store and (store["short_packs"], store["lost_bytes"]) == (0, 0) for store in stores)
 
-    assert report("retention") == {"keep_us": None, "expired_before_us": None, "problem": ""}
+    assert report("retention") == {
+        "keep_us": None,
+        "expired_before_us": None,
+        "problem": "",
+        "limits_keep_raw": False,
+    }
     assert "--force" in cli("retention", "30m", check=False).stderr
     assert "must be from 5s" in cli("retention", "0", "--force", check=False).stderr
     with pytest.raises(InputError, match="admin"):
@@ -94,3 +113,43 @@ def test_raw_measurements_expire_and_seals_stay(three_servers, cli, tmp_path):
     run("new", "a", 2, tmp_path / "spool")  # The idle shard was taken over from what was pinned.
     until(lambda: len(report("blocks", "new")) == 2)
     assert "All 2 seals match" in cli("audit", "new").stdout
+
+
+def test_each_experiment_has_its_own_retention_and_the_longest_wins(one_server, cli, tmp_path):
+    def report(*arguments):
+        return json.loads(cli(*arguments, "--json").stdout)
+
+    def run_together(**experiments):
+        start = datetime.now(UTC) + timedelta(seconds=2 + 2 * len(experiments))
+        for name, (clusters, keep_raw) in experiments.items():
+            text = FILE.format(name=name, clusters=clusters, start=start.isoformat(), keep_raw=keep_raw)
+            Client().post("/v1/experiments", {"experiment": parse_experiment(text.encode(), name).experiment})
+        while time.time() < start.timestamp() + 4:
+            for node in nodes:
+                node.begin().record(x=0.1)
+            time.sleep(0.01)
+        for name, (clusters, _) in experiments.items():
+            until(lambda name=name, clusters=clusters: len(report("blocks", name)) == 4 * len(clusters))
+
+    def expired(name):
+        audit = report("audit", name)
+        export = report("export", name, tmp_path / f"{name}-{time.time()}")
+        assert audit["problems"] == [] and bool(export["measurements"]) == bool(audit["blocks"])
+        return {each["cluster"]: each["blocks"] for each in audit["expired"]}
+
+    nodes = [switchback.connect(cluster, spool_dir=tmp_path / "spool") for cluster in "abc"]
+    assert all(node.wait_ready(60) for node in nodes)
+    run_together(earlier=(["a"], ""))
+    run_together(
+        brief=(["a", "b", "c"], 'keep_raw = "5s"'), long=(["b"], 'keep_raw = "1h"'), plain=(["c"], "")
+    )
+    until(lambda: expired("brief") == {"a": 4})
+    assert not list(one_server.data("s1").rglob("raw-*-k5-*"))
+    assert [expired(name) for name in ("earlier", "long", "plain")] == [{}, {}, {}]
+
+    cli("retention", "5s", "--force")
+    until(lambda: (expired("earlier"), expired("plain")) == ({"a": 4}, {"c": 4}))
+    assert expired("long") == {}
+    cli("retention", "5s", "--force", "--all")
+    until(lambda: expired("long") == {"b": 4})
+    assert all(node.close(60) for node in nodes)

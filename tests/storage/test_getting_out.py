@@ -6,7 +6,9 @@ import pytest
 
 from switchback.clock import SECOND_US, Interval
 from switchback.log import retention
-from switchback.log.retention import Policy, Retention, RetentionPeriod
+from switchback.log.chain import read_heads, read_tail
+from switchback.log.policy import Policy, RetentionPeriod
+from switchback.log.retention import Retention
 from tests.server.clients import CLUSTER, RawClient, seals, started
 from tests.storage.test_retention import KEEP_US, keep_house, keeper_of, policy_of, replay, retaining
 from verification.simulation.clocks import true_us
@@ -15,8 +17,9 @@ from verification.simulation.loop import simulated
 HOUR_US = 3600 * SECOND_US
 
 
-def raw_bytes(machine):
-    return sum(len(data) for name, data in machine.disk.cache.items() if name.startswith("raw"))
+async def packs_of(machine, cluster):
+    head = (await read_heads(machine.server.meta))[cluster]
+    return {ref.pack for ref, _ in await read_tail(machine.server, head)}
 
 
 async def mark_gone(world, stream):
@@ -110,7 +113,7 @@ async def test_on_a_full_disk_a_node_on_the_roster_gets_its_grant_and_no_acknowl
 
 
 @simulated
-async def test_a_block_that_waits_for_a_dead_node_holds_back_nothing(monkeypatch):
+async def test_a_block_that_waits_for_a_dead_node_holds_back_only_its_own_cluster(monkeypatch):
     monkeypatch.setattr("switchback.log.chain.CHAPTER_SEGMENTS", 6)
     world = await retaining()
     world.node("other"), world.node(CLUSTER)
@@ -125,11 +128,12 @@ async def test_a_block_that_waits_for_a_dead_node_holds_back_nothing(monkeypatch
     experiment = world.experiment("e", [CLUSTER], blocks=2, missing_after_us=72 * HOUR_US)
     assert await world.users.write("create", experiment)
     await asyncio.sleep(40)
-    early_bytes = raw_bytes(owner)
+    early = await packs_of(owner, "other")
     await asyncio.sleep(80)
     assert len(world.unsealed()) == 2
     assert policy_of(world).periods[0].began_us > true_us() - 2 * KEEP_US
-    assert raw_bytes(owner) < 1.5 * early_bytes
+    assert early and not early & set(owner.disk.cache)
+    await replay(owner, [])
 
     await mark_gone(world, dead.stream)
     await world.all_seal()
@@ -138,12 +142,13 @@ async def test_a_block_that_waits_for_a_dead_node_holds_back_nothing(monkeypatch
 
 async def clocked():
     server = (await started(1)).install.machines["s1"].server
-    now = [true_us()]
-    keeper = Retention(server.meta, server, lambda: Interval(now[0], now[0]))
+    now = [true_us(), 0]
+    keeper = Retention(server.meta, server, lambda: Interval(now[0], now[0]), lambda: now[1])
 
-    async def wait(step_us, steps):
+    async def wait(step_us, steps, leap=False):
         for _ in range(steps):
             now[0] += step_us
+            now[1] += 0 if leap else step_us
             await keeper.step()
         return await keeper.policy()
 
@@ -160,29 +165,29 @@ async def test_a_first_retention_applies_at_once_to_what_is_stored():
 
 
 @simulated
-async def test_a_clock_that_leaps_ahead_leaves_half_of_a_first_retention():
+async def test_a_clock_that_leaps_ahead_leaves_all_of_a_first_retention():
     keeper, now, wait = await clocked()
     await wait(HOUR_US, 200)
     await keeper.keep_for(160 * HOUR_US)
     before_us = now[0]
-    await wait(1000 * HOUR_US, 1)
-    assert (await wait(0, 20)).periods[0].began_us <= before_us - 70 * HOUR_US
+    await wait(1000 * HOUR_US, 1, leap=True)
+    assert (await wait(0, 20)).periods[0].began_us <= before_us - 160 * HOUR_US
 
 
 @simulated
 async def test_expiry_goes_on_after_fleet_time_is_set_back():
     keeper, _, wait = await clocked()
     await keeper.keep_for(KEEP_US)
-    stuck = (await wait(720 * HOUR_US, 1)).period
-    await wait(-720 * HOUR_US, 1)
+    stuck = (await wait(720 * HOUR_US, 1, leap=True)).period
+    await wait(-720 * HOUR_US, 1, leap=True)
     assert (await wait(SECOND_US, 2 * retention.PERIODS_KEPT)).expiry.before_period > stuck
 
 
-def test_an_period_whose_date_was_forgotten_stays_while_it_is_needed():
+def test_a_period_whose_date_was_forgotten_stays_while_it_is_needed():
     periods = (
         RetentionPeriod(0, 0, 0),
         RetentionPeriod(2, 2, 2),
         RetentionPeriod(4, 4, 4),
         *(RetentionPeriod(n, n, 3) for n in range(5, 40)),
     )
-    assert Policy(keep_us=16, periods=periods).aged(30).expiry.before_period == 2
+    assert Policy(keep_us=16, periods=periods).aged(46).expiry.before_period == 2

@@ -10,10 +10,12 @@ from switchback.clock import SECOND_US, Interval
 from switchback.errors import UnavailableError
 from switchback.log import retention
 from switchback.log.chain import HEADS, LogWriter, decode_head, read_heads, read_since
-from switchback.log.retention import RETENTION, Policy, Retention, RetentionPeriod
+from switchback.log.policy import Policy, RetentionPeriod
+from switchback.log.retention import RETENTION, Retention
 from switchback.metadata.transaction import checked
 from switchback.segments import pack
 from switchback.segments.expiry import Expiry
+from switchback.segments.store import PackGroup
 from tests.server.clients import seals, started
 from tests.storage.simulated import Install
 from verification.simulation.clocks import true_us
@@ -23,7 +25,10 @@ KEEP_US = 16 * SECOND_US
 
 
 def keeper_of(machine):
-    return Retention(machine.server.meta, machine.server, machine.server.core.time.now)
+    server = machine.server
+    return Retention(
+        server.meta, server, server.core.time.now, true_us, lambda: server.core.catalog.histories.values()
+    )
 
 
 def keep_house(machine):
@@ -153,7 +158,10 @@ async def test_a_server_that_was_away_or_rolled_back_brings_nothing_back():
     install = Install("abc")
     old = (await install.put("a"))[0].pack
     pinned = (await install.put("b"))[0].pack
-    (kept,), (young,) = await install["a"].put("kept", [b"seal"]), await install["a"].put("raw", [b"new"], 1)
+    (kept,), (young,) = (
+        await install["a"].put("kept", [b"seal"]),
+        await install["a"].put("raw", [b"new"], PackGroup(1)),
+    )
     await asyncio.sleep(20)
     before, expiry = install.disks["b"].snapshot(), Expiry(1, frozenset([pinned]))
     install.kill("c")
@@ -178,34 +186,27 @@ async def test_a_server_that_was_away_or_rolled_back_brings_nothing_back():
 
 
 @simulated
-async def test_a_clock_that_leaps_ahead_expires_little():
+async def test_a_clock_that_leaps_ahead_expires_nothing():
     world = await started(1)
-    server, now_us = world.install.machines["s1"].server, true_us()
-    keeper = Retention(server.meta, server, lambda: Interval(now_us, now_us))
+    server, now_us, monotonic_us = world.install.machines["s1"].server, true_us(), 0
+    keeper = Retention(server.meta, server, lambda: Interval(now_us, now_us), lambda: monotonic_us)
     await keeper.keep_for(KEEP_US)
     for _ in range(40):
-        now_us += SECOND_US
+        now_us, monotonic_us = now_us + SECOND_US, monotonic_us + SECOND_US
         await keeper.step()
-    assert len((await keeper.policy()).periods) == retention.PERIODS_KEPT + 1
-    now_us += 1000 * KEEP_US
-    for _ in range(20):
+    policy = await keeper.policy()
+    assert len(policy.periods) == retention.PERIODS_KEPT + 1
+    for _ in range(40):
+        now_us += 1000 * KEEP_US
         await keeper.step()
-    assert len((await keeper.policy()).periods) == retention.ALWAYS_YOUNG + 1
+    assert (await keeper.policy()).expiry == policy.expiry
 
 
 def test_a_long_block_holds_its_period_with_a_bounded_policy():
-    policy = Policy(
-        periods=(
-            RetentionPeriod(0, 0, 0),
-            RetentionPeriod(1, 1, 1),
-            RetentionPeriod(2, 2, 2),
-            RetentionPeriod(3, 3, 3),
-        )
-    )
+    policy = Policy(keep_us=16, periods=tuple(RetentionPeriod(n, n, n) for n in range(4)))
     for number in range(4, 3000):
-        policy = msgspec.structs.replace(
-            policy, periods=(*policy.periods, RetentionPeriod(number, number, 3))
-        ).aged(number - 16)
+        periods = (*policy.periods, RetentionPeriod(number, number, 3))
+        policy = msgspec.structs.replace(policy, periods=periods).aged(number)
     assert policy.expiry.before_period == 3 and len(policy.periods) <= 1024
     assert all(policy.period_at(time_us) <= time_us for time_us in range(3, 3000, 7))
 
@@ -222,7 +223,7 @@ async def test_stale_heads_decide_nothing():
     async def transact(**request):
         return stale if request == {"read": [HEADS]} else await server.meta.transact(**request)
 
-    keeper = Retention(SimpleNamespace(transact=transact), server, server.core.time.now)
+    keeper = Retention(SimpleNamespace(transact=transact), server, server.core.time.now, true_us)
     await keeper.keep_for(KEEP_US)
     with pytest.raises(UnavailableError, match="stale"):
         await keeper.step()

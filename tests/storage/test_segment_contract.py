@@ -1,6 +1,7 @@
 """What every SegmentStore promises, on real disks and on a real S3 server. Then what is special to S3."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import uuid
@@ -14,6 +15,7 @@ from switchback.segments import pack, s3
 from switchback.segments.bucket import parse_bucket
 from switchback.segments.expiry import Expiry
 from switchback.segments.s3 import S3Segments, check_bucket, key_of
+from switchback.segments.store import Lane, PackGroup
 from tests.storage.seaweed import SECRET, running
 from tests.storage.servers import Servers
 from tests.waiting import strike
@@ -105,11 +107,23 @@ async def test_a_segment_over_the_limit_is_refused(world):
         await world.stores[0].put("raw", [bytes(pack.MAX_SEGMENT_BYTES + 1)])
 
 
+async def test_a_pack_expires_once_every_retention_of_its_lane_has_passed(world):
+    store = world.stores[0]
+    stays = {Lane(): True, Lane(5, False): False, Lane(5): True, Lane(9, False): True, Lane(7, False): True}
+    refs = {lane: (await put(store, "raw", [b"x"], PackGroup(0, lane)))[0] for lane in stays}
+    for expiry in (Expiry(own={5: 1, 9: 0}), Expiry(1, own={5: 1, 9: 0})):
+        await asyncio.gather(*(each.expire(expiry) for each in world.stores))
+        for lane, ref in refs.items():
+            with contextlib.nullcontext() if stays[lane] else pytest.raises(UnavailableError):
+                await store.get(ref)
+        stays |= {Lane(): False, Lane(5): False}
+
+
 async def test_expiry_takes_old_raw_packs_and_nothing_else(world):
     first, second, _ = world.stores
-    gone = [(await put(first, "raw", [b"old"], period))[0] for period in (0, 1, 2, 9)]
+    gone = [(await put(first, "raw", [b"old"], PackGroup(period)))[0] for period in (0, 1, 2, 9)]
     spared, young, seal = [
-        (await put(second, kind, [b"stays"], period))[0]
+        (await put(second, kind, [b"stays"], PackGroup(period)))[0]
         for kind, period in [("raw", 2), ("raw", 10), ("kept", 0)]
     ]
     await asyncio.gather(*(store.expire(Expiry(10, frozenset([spared.pack]))) for store in world.stores))
@@ -120,7 +134,7 @@ async def test_expiry_takes_old_raw_packs_and_nothing_else(world):
 
 
 async def test_a_put_is_one_object_and_expiry_leaves_strangers_alone(in_s3):
-    refs = await put(in_s3.stores[0], "raw", [b"a", b"b"], 1)
+    refs = await put(in_s3.stores[0], "raw", [b"a", b"b"], PackGroup(1))
     (found,) = in_s3.objects.list().collect()
     assert found["path"] == f"raw/1/{refs[0].pack[-32:]}"
     assert bytes(in_s3.objects.get(found["path"]).bytes()) == pack.encode(refs[0].pack, 0, [b"a", b"b"])[0]

@@ -16,7 +16,7 @@ from switchback.log.parts import parts_in
 from switchback.metadata.transaction import Transaction
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.transport import Replica
-from switchback.segments.store import Peer, Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
 from switchback.server.catalog.credentials import token_hash
 from switchback.server.core import Core
 from switchback.server.fleet_time import Reading
@@ -180,7 +180,9 @@ class Server:
         other = self._install.machines[peer.name].server
         return await self._install.network.call(self.process, other.process, partial(work, other))
 
-    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
         install, key = self._install, object()
         install.oversized += (sum(ref.size for ref in parts) for s in segments if (parts := parts_in(s)))
         if kind == "raw":
@@ -192,7 +194,7 @@ class Server:
         self._reach("drafted", self._kinds)
         install.puts[key] = self.process, install.damages
         try:
-            refs = await self.store.put(kind, segments, period)
+            refs = await self.store.put(kind, segments, group)
         finally:
             _, damages = install.puts.pop(key)
         for ref in refs:

@@ -58,3 +58,4 @@ class RetentionView(msgspec.Struct, frozen=True):
     expired_before_us: int | None
     """Raw measurements that were stored earlier may be gone."""
     problem: str
+    limits_keep_raw: bool = False

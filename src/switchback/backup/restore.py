@@ -30,6 +30,7 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Step
 from switchback.ledger.shards import FIRST, start_of
 from switchback.log.chain import HEADS, SPLITS, Head, LogWriter, decode_head
+from switchback.log.lanes import chapter_lane
 from switchback.log.parts import put_whole
 from switchback.log.retention import RETENTION
 from switchback.metadata import audit_trail
@@ -39,6 +40,7 @@ from switchback.schedule.changes import end_by_restore
 from switchback.schedule.durations import format_instant
 from switchback.schedule.versions import History, decode_history
 from switchback.segments.bucket import Bucket
+from switchback.segments.store import PackGroup
 from switchback.server.catalog.catalog import CATALOG, CREDENTIALS, EXPERIMENTS, restoration_puts
 from switchback.server.catalog.restore_state import RESTORE, Restoration, restoration_in
 
@@ -212,7 +214,8 @@ async def _new_epoch(
 
     async def append(log: LogWriter, step: Step, state_before: bytes | None) -> None:
         draft = log.draft(step, [], state_before)
-        raw = await put_whole(partial(target.put, "raw", period=period), draft.raw)
+        group = PackGroup(period, chapter_lane(log.cluster, histories))
+        raw = await put_whole(partial(target.put, "raw", group=group), draft.raw)
         log.committed(log.next_head(draft, raw, []), 0, now_us)
 
     histories = list(map(ended, histories))

@@ -10,7 +10,7 @@ from switchback.backup.reach import leaves
 from switchback.backup.snapshots import expiry_of, heads_of
 from switchback.errors import FormatError
 from switchback.log.chain import Head
-from switchback.segments.store import Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
 
 T = TypeVar("T")
 Fetch = Callable[[Sequence[Ref]], Awaitable[bytes]]
@@ -45,7 +45,9 @@ class FolderSegments:
         self._folder = folder
         self._fetch = fetch
 
-    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
         raise FormatError("a backup takes no new segments")
 
     async def get(self, ref: Ref) -> bytes:

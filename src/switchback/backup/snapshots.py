@@ -2,7 +2,8 @@
 
 from switchback.api.backup import Snapshot
 from switchback.log.chain import HEADS, Head, decode_head
-from switchback.log.retention import Policy, policy_in
+from switchback.log.policy import Policy
+from switchback.log.retention import policy_in
 from switchback.metadata.store import Entry, Outcome
 from switchback.segments.expiry import Expiry
 

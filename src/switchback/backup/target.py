@@ -17,7 +17,7 @@ from switchback.segments import pack as packs
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.replicated.writer import COPIES, affinity
-from switchback.segments.store import Peer, Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
 from switchback.server.http.time import ask_time
 from switchback.server.process import open_bucket
 
@@ -80,8 +80,10 @@ class Target:
         answer = await _insist(lambda: _timed(self._transport.call(self._peers[0], "POST", "metadata", body)))
         return msgspec.msgpack.decode(answer, type=Outcome)
 
-    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
-        return await _insist(lambda: (self._bucket or self._disks).put(kind, segments, period))
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
+        return await _insist(lambda: (self._bucket or self._disks).put(kind, segments, group))
 
     async def take_packs(self, folder: BackupFolder, sizes: Mapping[str, int]) -> None:
         """Return once each is in the bucket, or is synced on three servers (or on the only one)."""

@@ -27,14 +27,14 @@ from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.merge import SealPart
-from switchback.ledger.records import Join, Open, PartClosed, PartMerged, Sealed, Step
+from switchback.ledger.records import Open, PartClosed, PartMerged, Sealed, Step
 from switchback.ledger.seal import Report
 from switchback.ledger.shards import FIRST, cluster_of, shard_name, start_of
 from switchback.log.parts import get_whole, needs_parts, parts_in
 from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
-from switchback.segments.pack import kind_of
-from switchback.segments.store import Ref, SegmentStore
+from switchback.segments.pack import kind_of, lane_of
+from switchback.segments.store import Lane, Ref, SegmentStore
 from switchback.wire.frames import decode
 
 HEADS = "shards/"
@@ -206,29 +206,19 @@ async def _read_back(store: SegmentStore, ref: Ref | None, stop: Ref | None) -> 
     return steps
 
 
-class OpenPlans(NamedTuple):
-    plans: list[BlockPlan]
-    """The blocks that have begun and are not sealed."""
-    has_caches: bool
-    """Only then can they come to be in doubt, and be folded again."""
-
-
 async def open_plans(
     store: SegmentStore, cluster: str, head: Head, tail: list[tuple[Ref, Step]]
-) -> OpenPlans:
-    """At a head whose tail is given."""
+) -> list[BlockPlan]:
+    """The blocks that have begun and are not sealed, at a head whose tail is given."""
     state = (await read_ledger(store, cluster, head.checkpoint)).state
     plans = {(plan.experiment, plan.block): plan for plan in state.unsealed()}
-    has_caches = bool(state.caches.known) or state.start != FIRST  # Only the first shard knows.
     for _, step in tail:
         for record in step.records:
             if isinstance(record, Open):
                 plans[record.plan.experiment, record.plan.block] = record.plan
             elif isinstance(record, Sealed | PartMerged):
                 plans.pop((record.experiment, record.block), None)
-            elif isinstance(record, Join):
-                has_caches |= record.role == "agent"
-    return OpenPlans(list(plans.values()), has_caches)
+    return list(plans.values())
 
 
 async def read_since(
@@ -271,6 +261,10 @@ class Draft(NamedTuple):
     ready: dict[str, int] = {}  # noqa: RUF012
     keeps_parts: bool = False
     """Those that the head already leads to."""
+
+    def is_chapter(self, index: int) -> bool:
+        """Of a segment in `raw`."""
+        return (self.has_checkpoint and index == 2) or (bool(self.new_shard) and index == len(self.raw) - 1)
 
 
 class Move(NamedTuple):
@@ -327,6 +321,10 @@ class LogWriter:
         return (
             len(self._chapter) >= CHAPTER_SEGMENTS or sum(ref.size for ref in self._chapter) >= CHAPTER_BYTES
         )
+
+    def leaves_lane(self, lane: Lane) -> bool:
+        """Whether a step in this lane would be kept for another time than the last. It needs a checkpoint."""
+        return self.head.tail is not None and lane_of(self.head.tail.pack) != lane._replace(apart=False)
 
     def draft(
         self,

@@ -92,6 +92,8 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The user's word that a flip has had all its effect after this long."""
     auto_halt: bool = True
     """Whether a metric that is twice as bad halts the experiment. Limits halt it either way."""
+    keep_raw_us: int | None = None
+    """For how long its raw measurements are kept. None leaves that to the install's retention."""
 
     @property
     def primary_metric(self) -> str:

@@ -41,6 +41,7 @@ EXAMPLES = {
     "coin": 'coin = "matched"',
     "hold": 'hold = "12h"',
     "settles_within": 'settles_within = "2m"',
+    "keep_raw": 'keep_raw = "2d"',
     "auto_halt": "auto_halt = false",
     "webhook": 'webhook = "https://alerts.example.com/switchback"',
     "arms": '[arms], then control = { policy = "allkeys-lru" } and treatment = { policy = "allkeys-lfu" }',
@@ -154,6 +155,7 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
         hold_us=_hold_us(fields),
         settles_within_us=_duration_us(fields, "settles_within") if "settles_within" in fields else None,
         auto_halt=_typed("auto_halt", fields.get("auto_halt", True), bool),
+        keep_raw_us=_duration_us(fields, "keep_raw") if "keep_raw" in fields else None,
     )
 
 

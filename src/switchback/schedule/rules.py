@@ -30,6 +30,7 @@ BLOCK_RANGE_US = (500 * UNITS_US["ms"], 30 * UNITS_US["d"])
 LEASE_RANGE_US = (UNITS_US["s"], UNITS_US["d"])
 MISSING_AFTER_RANGE_US = (UNITS_US["s"], 30 * UNITS_US["d"])
 SETTLES_WITHIN_RANGE_US = (0, 30 * UNITS_US["d"])
+KEEP_RAW_RANGE_US = (5 * UNITS_US["s"], 3650 * UNITS_US["d"])
 PRECISION_RANGE_PERCENT = (1e-9, 10.0)
 MAX_UNIT_CHARACTERS = 32
 MAX_WEBHOOK_CHARACTERS = 2000
@@ -184,6 +185,8 @@ def _check_times(experiment: Experiment) -> None:
     check_range("lease", experiment.lease_us, LEASE_RANGE_US)
     check_range("missing_after", experiment.missing_after_us, MISSING_AFTER_RANGE_US)
     check_range("settles_within", experiment.settles_within_us or 0, SETTLES_WITHIN_RANGE_US)
+    if experiment.keep_raw_us is not None:
+        check_range("keep_raw", experiment.keep_raw_us, KEEP_RAW_RANGE_US)
     if not 0 <= experiment.washout_us <= experiment.block_us - experiment.guard_us - MIN_KEPT_US:
         raise refuse(
             "washout",

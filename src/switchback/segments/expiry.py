@@ -1,6 +1,6 @@
 """Which raw packs are gone for good.
 
-A pack's name carries its retention period, so one small value says what has expired, however many packs
+A pack's name carries its period and its lane, so one small value says what has expired, however many packs
 there were. A server that was away or rolled back needs only the latest value.
 """
 
@@ -14,12 +14,21 @@ from switchback.segments.store import Ref
 
 class Expiry(msgspec.Struct, frozen=True):
     before_period: int = 0
+    """By the install's retention."""
     pinned: frozenset[str] = frozenset()
     """Older packs that a shard still needs."""
+    own: dict[int, int] = {}
+    """For each `keep_raw`, in seconds, the first period that has not expired by it."""
+
+    def __bool__(self) -> bool:
+        return bool(self.before_period) or any(self.own.values())
 
     def covers(self, pack: str) -> bool:
-        return (
-            pack.startswith("raw-") and packs.period_of(pack) < self.before_period and pack not in self.pinned
+        if not pack.startswith("raw-") or pack in self.pinned:
+            return False
+        period, lane = packs.period_of(pack), packs.lane_of(pack)
+        return (period < self.before_period or not lane.or_install) and (
+            not lane.keep_s or period < self.own.get(lane.keep_s, 0)
         )
 
     def covers_any(self, refs: Iterable[Ref]) -> bool:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from switchback.errors import FormatError
-from switchback.segments.store import Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind
 from switchback.spans import Span, Spans, union
 
 MAGIC = b"\x89SB\x01"
@@ -28,18 +28,26 @@ MAX_FRAME_BYTES = HEADER.size + MAX_SEGMENT_BYTES
 MAX_PACK_BYTES = 1 << 30
 WINDOW_BYTES = 2 << 20
 """How much is read and checked at a time, unless one frame is larger."""
-NAME_PATTERN = r"\A(?:kept|raw(?:-[1-9][0-9]{0,11})?)-[0-9a-f]{32}\Z"
+NAME_PATTERN = r"\A(?:kept|raw(?:-[1-9][0-9]{0,11}|-[0-9]{1,12}-[km][1-9][0-9]{0,11})?)-[0-9a-f]{32}\Z"
 _NAME = re.compile(NAME_PATTERN)
 
 
-def new_name(kind: SegmentKind, rng: random.Random, period: int = 0) -> str:
-    prefix = f"{kind}-{period}" if period else kind
+def new_name(kind: SegmentKind, rng: random.Random, group: PackGroup = FIRST_GROUP) -> str:
+    period, lane = group
+    prefix = f"{kind}-{period}" if period or lane.keep_s else kind
+    if lane.keep_s:
+        prefix += f"-{'m' if lane.or_install else 'k'}{lane.keep_s}"
     return f"{prefix}-{rng.getrandbits(128):032x}"
 
 
 def period_of(pack: str) -> int:
-    _, *period, _ = pack.split("-")
-    return int(period[0]) if period else 0
+    _, *group, _ = pack.split("-")
+    return int(group[0]) if group else 0
+
+
+def lane_of(pack: str) -> Lane:
+    _, *group, _ = pack.split("-")
+    return Lane(int(group[1][1:]), group[1][0] == "m") if group[1:] else Lane()
 
 
 def kind_of(pack: str) -> SegmentKind:

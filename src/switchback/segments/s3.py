@@ -22,7 +22,7 @@ from switchback.segments.bucket import Bucket
 from switchback.segments.expiry import Expiry
 from switchback.segments.replicated.disks import USUAL_BYTES_PER_S, DiskHealth
 from switchback.segments.replicated.writer import SLOWEST_BYTES_PER_S
-from switchback.segments.store import Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
 
 try:
     from obstore.exceptions import BaseError, PermissionDeniedError, UnauthenticatedError
@@ -49,9 +49,11 @@ class S3Segments:
         self._written_s = -math.inf
         self._swept = Expiry()
 
-    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
         packs.check_sizes(segments)
-        pack = packs.new_name(kind, random.SystemRandom(), period)
+        pack = packs.new_name(kind, random.SystemRandom(), group)
         data, refs = packs.encode(pack, 0, segments)
         if refs:
             packs.check_place(pack, refs[-1].offset, refs[-1].size)
@@ -82,7 +84,7 @@ class S3Segments:
 
     async def expire(self, expiry: Expiry) -> None:
         """Every server sweeps, so that none is special. They list only the folders of expired periods."""
-        if expiry == self._swept or not expiry.before_period:
+        if expiry == self._swept or not expiry:
             return
         refusal = ""
         try:
@@ -122,8 +124,7 @@ class S3Segments:
     async def _expired_keys(self, expiry: Expiry) -> AsyncIterator[list[str]]:
         """A thousand at most at a time, which is what S3 lists or deletes in one request."""
         for folder in (await self._store.list_with_delimiter_async("raw"))["common_prefixes"]:
-            period = folder.removeprefix("raw/")
-            if period.isdecimal() and int(period) < expiry.before_period:
+            if (any_pack := _pack_at(f"{folder}/{0:032x}")) and expiry.covers(any_pack):
                 async for page in self._store.list(folder, chunk_size=1000):
                     keys = (item["path"] for item in page)
                     yield [key for key in keys if (pack := _pack_at(key)) and expiry.covers(pack)]
@@ -142,9 +143,9 @@ class S3Segments:
 
 
 def key_of(pack: str) -> str:
-    """`kept/<id>` or `raw/<period>/<id>`."""
-    kind, *_, name = pack.split("-")
-    return f"raw/{packs.period_of(pack)}/{name}" if kind == "raw" else f"{kind}/{name}"
+    """`kept/<id>` or `raw/<period>/<id>`. A lane, if there is one, follows the period after a dash."""
+    kind, *group, name = pack.split("-")
+    return f"raw/{'-'.join(group) or 0}/{name}" if kind == "raw" else f"{kind}/{name}"
 
 
 def _pack_at(key: str) -> str | None:

@@ -9,6 +9,27 @@ SegmentKind = Literal["raw", "kept"]
 """Raw measurements and seals never share a pack, so that the first can be deleted without the second."""
 
 
+class Lane(NamedTuple):
+    """For how long raw segments are kept."""
+
+    keep_s: int = 0
+    """The longest `keep_raw` among their experiments. 0 if none has one."""
+    or_install: bool = True
+    """They are kept for the install's retention, if that is longer."""
+    apart: bool = False
+    """Their shard has a block that is overdue, and may hold them for long. This is not in a pack's name."""
+
+
+class PackGroup(NamedTuple):
+    """Raw segments that may share a pack, because they expire together."""
+
+    period: int = 0
+    lane: Lane = Lane()
+
+
+FIRST_GROUP = PackGroup()
+
+
 class Ref(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pack: str
     offset: int
@@ -26,10 +47,12 @@ class Peer(NamedTuple):
 
 
 class SegmentStore(Protocol):
-    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
         """Return once all are synced on two servers, or on the only one. Else raise UnavailableError.
 
-        Only raw segments have a period, and those of different periods never share a pack.
+        Only raw segments have a group, and those of different groups never share a pack.
         Kept segments find room for longer than raw ones. To put nothing asks whether that kind has room,
         and the answer "no" is DiskFullError.
         """

@@ -6,6 +6,7 @@ import functools
 import logging
 from typing import TYPE_CHECKING
 
+from switchback.clock import SystemClock
 from switchback.log.retention import Retention
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
@@ -71,7 +72,9 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         announcer = Announcer(core, meta, reader)
         here = LocalShards(core, identity(settings), segments.health)
         owners = Owners(core, here, settings.calling_tls(), settings.server_token)
-        keeper = Retention(meta, segments, core.time.now)
+        keeper = Retention(
+            meta, segments, core.time.now, SystemClock().monotonic_us, lambda: core.catalog.histories.values()
+        )
         scans = ScanPool(segments, meta, keeper, settings.data / "segments")
         cleanup.push_async_callback(scans.close)
 

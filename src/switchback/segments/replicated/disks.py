@@ -20,7 +20,7 @@ from switchback.segments.replicated.local import LocalPacks
 from switchback.segments.replicated.repair import Repair
 from switchback.segments.replicated.transport import Replica, Transport
 from switchback.segments.replicated.writer import COPIES, SLOWEST_BYTES_PER_S, Writer
-from switchback.segments.store import Peer, Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
 
 GET_PATIENCE_S = 0.1
 GET_TIMEOUT_S = 4.0
@@ -76,8 +76,10 @@ class DiskSegments:
         self._last_source = ""
         self._slow_until_s = -math.inf
 
-    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
-        return await self._writer.put(kind, segments, period)
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
+        return await self._writer.put(kind, segments, group)
 
     async def get(self, ref: Ref) -> bytes:
         others = sorted(self._others().values(), key=lambda peer: self._promise(peer, ref), reverse=True)

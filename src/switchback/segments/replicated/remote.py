@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from switchback.segments.replicated.disks import CLOSE_GRACE_S, first_good_copy, read_checked
 from switchback.segments.replicated.transport import Replica, Transport
 from switchback.segments.replicated.writer import Writer
-from switchback.segments.store import Peer, Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
 
 
 class RemoteSegments:
@@ -19,8 +19,10 @@ class RemoteSegments:
         self._writer = Writer(home, self._live, copies_needed, random.SystemRandom())
         self._last_source = home
 
-    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
-        return await self._writer.put(kind, segments, period)
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
+        return await self._writer.put(kind, segments, group)
 
     async def get(self, ref: Ref) -> bytes:
         peers = sorted(self._peers(), key=lambda peer: (not peer.live, peer.name != self._last_source))

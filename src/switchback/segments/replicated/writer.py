@@ -16,7 +16,7 @@ from blake3 import blake3
 from switchback.errors import DiskFullError, UnavailableError
 from switchback.segments import pack as packs
 from switchback.segments.replicated.transport import Replica
-from switchback.segments.store import Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind
 
 COPIES = 3
 PACK_BYTES = 256 << 20
@@ -58,18 +58,20 @@ class Writer:
         self._live = live
         self._needed = copies_needed
         self._rng = rng
-        self._ends: dict[SegmentKind, tuple[str, int]] = {}
+        self._ends: dict[tuple[SegmentKind, Lane], tuple[str, int]] = {}
         self._links: dict[str, _Link] = {}
         self._progress = asyncio.Event()
         self._tasks: dict[asyncio.Task[None], None] = {}
 
-    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
         packs.check_sizes(segments)
         if not segments:
             await self._ready(kind)
         refs: list[Ref] = []
         for part in _split(segments):
-            refs += await self._put(kind, part, period)
+            refs += await self._put(kind, part, group)
         return refs
 
     async def close(self, grace_s: float) -> None:
@@ -80,13 +82,13 @@ class Writer:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def _put(self, kind: SegmentKind, segments: Sequence[bytes], period: int) -> list[Ref]:
+    async def _put(self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup) -> list[Ref]:
         ready = await self._ready(kind)
-        pack, offset = self._ends.get(kind, ("", PACK_BYTES))
-        if offset >= PACK_BYTES or packs.period_of(pack) != period:
-            pack, offset = packs.new_name(kind, self._rng, period), 0
+        pack, offset = self._ends.get((kind, group.lane), ("", PACK_BYTES))
+        if offset >= PACK_BYTES or packs.period_of(pack) != group.period:
+            pack, offset = packs.new_name(kind, self._rng, group), 0
         frames, refs = packs.encode(pack, offset, segments)
-        self._ends[kind] = (pack, offset + len(frames))
+        self._ends[kind, group.lane] = (pack, offset + len(frames))
 
         targets = sorted(ready, key=lambda name: (name != self._name, affinity(pack, name)))[:COPIES]
         failures: asyncio.Queue[str] = asyncio.Queue(COPIES)

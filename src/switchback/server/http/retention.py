@@ -4,29 +4,31 @@ import msgspec
 from aiohttp import web
 
 from switchback.api.status import RetentionView
-from switchback.clock import SECOND_US
 from switchback.errors import InputError
-from switchback.log.retention import Policy, Retention
+from switchback.log.policy import Policy
+from switchback.log.retention import Retention
 from switchback.metadata.audit_trail import Act
-from switchback.schedule.durations import UNITS_US, format_duration
+from switchback.schedule.durations import format_duration
+from switchback.schedule.rules import KEEP_RAW_RANGE_US
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.http.base import caller
 from switchback.server.http.routes import get, post
 
-MIN_KEEP_US = 5 * SECOND_US
-MAX_KEEP_US = 3650 * UNITS_US["d"]
+MIN_KEEP_US, MAX_KEEP_US = KEEP_RAW_RANGE_US
 
 
 class Setting(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     keep_us: int | None
+    limits_keep_raw: bool = False
+    """Whether it also cuts short the experiments whose `keep_raw` is longer."""
 
 
 def routes(catalog: Catalog, retention: Retention) -> list[web.RouteDef]:
     def view(policy: Policy) -> RetentionView:
-        oldest = policy.periods[0]
-        expired_before_us = oldest.began_us if oldest.number else None
-        problem = retention.problem if policy.keep_us else ""
-        return RetentionView(policy.keep_us, expired_before_us, problem)
+        before = policy.expiry.before_period
+        dates_us = (period.began_us for period in policy.periods if 0 < period.number <= before)
+        problem = retention.problem if policy.keep_us or policy.own else ""
+        return RetentionView(policy.keep_us, max(dates_us, default=None), problem, policy.limits_own)
 
     async def show(_: web.Request) -> RetentionView:
         """How long raw measurements are kept."""
@@ -42,7 +44,9 @@ def routes(catalog: Catalog, retention: Retention) -> list[web.RouteDef]:
             )
         catalog.check_restored()
         detail = "off" if keep_us is None else f"keep for {format_duration(keep_us)}"
+        if limits_own := body.limits_keep_raw and keep_us is not None:
+            detail += ", whatever `keep_raw` says"
         act = Act(catalog.known_now().high_us, caller(request).id, "retention", "", detail)
-        return view(await retention.keep_for(keep_us, [act]))
+        return view(await retention.keep_for(keep_us, [act], limits_own))
 
     return [get("/v1/retention", show), post("/v1/retention", change)]

@@ -11,8 +11,9 @@ only frozen steps, which hold no measurements and so go to the kept packs, where
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
@@ -28,7 +29,7 @@ from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata import audit_trail
 from switchback.metadata.coalescer import SEATS
 from switchback.metadata.store import MAX_OPERATIONS, MetaStore
-from switchback.segments.store import Ref, SegmentKind, SegmentStore
+from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest import limits
@@ -192,8 +193,9 @@ class CommitLoop:
     async def _store(self, steps: list[_Taken], period: _Period) -> list[tuple[_Taken, Head]]:
         self._health.began()
         kind, drafts = steps[0].ready.kind, [step.ready.draft for step in steps if step.ready.draft]
+        lanes = [lane for step, draft in zip(steps, drafts, strict=True) for lane in step.shard.lanes(draft)]
         raw, kept = await asyncio.gather(
-            self._put(kind, [draft.raw for draft in drafts], period.number if kind == "raw" else 0),
+            self._put(kind, [draft.raw for draft in drafts], lanes, period.number),
             self._put("kept", [draft.kept for draft in drafts]),
         )
         self._health.ended(stored=raw is not None and kept is not None)
@@ -209,18 +211,26 @@ class CommitLoop:
         ]
 
     async def _put(
-        self, kind: SegmentKind, groups: list[list[bytes]], period: int = 0
+        self, kind: SegmentKind, drafts: list[list[bytes]], lanes: Iterable[Lane] = (), period: int = 0
     ) -> list[list[Ref]] | None:
-        """None if there is no room."""
+        """None if there is no room. Raw segments come with a lane each."""
+        wholes = [whole for draft in drafts for whole in draft]
+        groups = [PackGroup(period, lane) for lane in lanes] if kind == "raw" else [FIRST_GROUP] * len(wholes)
 
-        async def put(segments: Sequence[bytes]) -> list[Ref]:
-            return await self._insist(lambda: self._segments.put(kind, segments, period))
+        async def put(group: PackGroup, segments: Sequence[bytes]) -> list[Ref]:
+            return await self._insist(lambda: self._segments.put(kind, segments, group))
 
+        async def put_group(group: PackGroup) -> Iterator[Ref]:
+            alike = [whole for whole, its in zip(wholes, groups, strict=True) if its == group]
+            return iter(await put_whole(partial(put, group), alike))
+
+        distinct = list(dict.fromkeys(groups))
         try:
-            refs = iter(await put_whole(put, [whole for group in groups for whole in group]))
+            stored = dict(zip(distinct, await asyncio.gather(*map(put_group, distinct)), strict=True))
         except DiskFullError:
             return None
-        return [list(islice(refs, len(group))) for group in groups]
+        refs = (next(stored[group]) for group in groups)
+        return [list(islice(refs, len(draft))) for draft in drafts]
 
     async def _move_heads(self, heads: dict[_Taken, Head], guard: dict[str, int], period: _Period) -> None:
         """Return once each head is committed or its shard is given up.

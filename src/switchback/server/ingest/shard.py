@@ -17,10 +17,11 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark, Open, Resume, Rewind, Step, Unlist, Upgrade
 from switchback.ledger.seal import Report
 from switchback.log.chain import Draft, LogWriter
+from switchback.log.lanes import chapter_lane, step_lane
 from switchback.metadata.audit_trail import Act, marking
 from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
-from switchback.segments.store import SegmentKind, SegmentStore
+from switchback.segments.store import Lane, SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.ingest import limits
 from switchback.server.ingest.archiver import Archiver
@@ -110,6 +111,7 @@ class Shard:
         self._archiver = Archiver(self.cluster, segments, wake)
         self._left_us: dict[str, int] = {}
         """When each stream's last connection ended, in worked time."""
+        self._lane = Lane()
         self._resumed = True
         self._owner_worked_us = 0
         self._upkeep_worked_us = 0
@@ -163,6 +165,14 @@ class Shard:
         agents = {each.hello.node for each in self._senders.by_stream.values() if each.hello.role == "agent"}
         return state.caches.troubles(self.cluster, agents, [t.plan for t in state.tallies], state.at_us)
 
+    def lanes(self, draft: Draft) -> list[Lane]:
+        """For each raw segment of the last step."""
+        histories, lane = self._catalog.histories.values(), self._lane
+        return [
+            chapter_lane(self.cluster, histories, lane.apart) if draft.is_chapter(index) else lane
+            for index in range(len(draft.raw))
+        ]
+
     def plans_due(self, at_us: int) -> list[BlockPlan] | None:
         return self._catalog.plans(self.cluster, self.ledger.state.opened, at_us, limits.STEP_OPENS)
 
@@ -171,7 +181,9 @@ class Shard:
         if (plans := self.plans_due(at_us)) is None:
             return None
         ledger, state = self.ledger, self.ledger.state
-        state_before = ledger.checkpoint() if self.log.wants_checkpoint else None
+        self._lane = step_lane([*state.unsealed(), *plans], self._catalog.histories, at_us)
+        wants_checkpoint = self.log.wants_checkpoint or self.log.leaves_lane(self._lane)
+        state_before = ledger.checkpoint() if wants_checkpoint else None
         # The time before a new owner's first step was not its own, and the old owner may have counted it.
         ledger.advance(at_us, state.worked_us + (0 if self._resumed else worked_us - self._owner_worked_us))
         self._owner_worked_us = worked_us

@@ -93,6 +93,8 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
             for chunk in raw.write(rows.take()):
                 yield chunk
             yield Progress(rows.count)
+        if head != scan.heads[start]:
+            late = min(late, rows.late)
     if (rows.counted, rows.late) != (counted, late):
         raise FormatError(
             f"The log of {scan.cluster} has {rows.counted:,} counted and {rows.late:,} late measurements, "
@@ -105,7 +107,7 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
 
 async def _others_open_us(store: SegmentStore, scan: Scan) -> int:
     """The start of the cluster's first unsealed block in any other experiment."""
-    plans, _ = await open_plans(store, scan.cluster, scan.head, await read_tail(store, scan.head))
+    plans = await open_plans(store, scan.cluster, scan.head, await read_tail(store, scan.head))
     return min((p.start_us for p in plans if p.experiment != scan.history.name), default=sys.maxsize)
 
 

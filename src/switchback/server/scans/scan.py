@@ -1,5 +1,6 @@
 """What `audit` and `export` share: a request to read one cluster's logs, and what they have published."""
 
+import sys
 from collections import Counter
 from collections.abc import AsyncIterator
 from typing import Literal
@@ -10,7 +11,7 @@ from switchback.api.scans import Expired
 from switchback.ledger.seal import LateNote, Seal
 from switchback.ledger.shards import FIRST
 from switchback.log.chain import Head, read_cluster_heads, read_reports
-from switchback.log.expiry import whole_since_us
+from switchback.log.expiry import whole_part
 from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
 from switchback.segments.expiry import Expiry
@@ -50,8 +51,18 @@ async def with_other_shards(meta: MetaStore, scan: Scan) -> Scan:
 
 
 async def unexpired(store: SegmentStore, scan: Scan) -> tuple[Scan, Expired | None]:
-    """The part of the scan whose raw measurements are all there, and the blocks before it."""
-    since_us = max([await whole_since_us(store, h, scan.since_us, scan.expiry) for h in scan.heads.values()])
+    """The part of the scan whose raw measurements are all there, and the blocks before it.
+
+    If a later stretch of a log has expired, its head stops before that. What came later is left out.
+    """
+    if not (scan.expiry and scan.digests):
+        return scan, None
+    last = await anext(published_seals(store, scan), None)
+    until_us, since_us, heads = last.sealed_us if last else sys.maxsize, scan.since_us, {}
+    for start, head in scan.heads.items():
+        heads[start], whole_us = await whole_part(store, head, scan.since_us, until_us, scan.expiry)
+        since_us = max(since_us, whole_us)
+    scan = msgspec.structs.replace(scan, head=heads.pop(FIRST), others=heads)
     if since_us == scan.since_us:
         return scan, None
     first = scan.history.experiment.block_at(since_us - 1) + 1

@@ -15,7 +15,7 @@ import msgspec
 from switchback.api.scans import Failed, Progress
 from switchback.errors import FormatError, SwitchbackError, UnavailableError
 from switchback.segments import pack as packs
-from switchback.segments.store import Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
 from switchback.server.scans.audit import audit
 from switchback.server.scans.export import export
 from switchback.server.scans.pool import Answer, Ask, frame
@@ -52,7 +52,9 @@ class _Store:
         self._wanted: list[tuple[Ref, list[Answer]]] = []
         """Each with a place for its answer."""
 
-    async def put(self, kind: SegmentKind, segments: Sequence[bytes], period: int = 0) -> list[Ref]:
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
         raise UnavailableError("a scan only reads")
 
     async def get(self, ref: Ref) -> bytes:
