@@ -24,6 +24,7 @@ import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from fractions import Fraction
 from pathlib import Path
@@ -31,6 +32,7 @@ from random import Random
 
 import msgspec
 import uvloop
+from behind_the_api import OpenBlock
 from bulk_node import LATENCY_UNIT, METRICS, Counts, Node, Shared, Source
 from main_job import COMMAND, EXPERIMENT
 
@@ -60,6 +62,10 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     """`cut` clusters are cut off for `outage` seconds, and record this many seconds' worth meanwhile."""
     cut: int = 1
     outage: float = 30.0
+    precision: str = ""
+    """Of the latency, as in an experiment file. Rows are drawn already rounded, so that sums stay exact."""
+    reuse: int = 1
+    """How often each random row is sent, by different nodes. More leaves more CPU to the servers."""
     drain: float = 120.0
     """How long to wait for the last answers."""
 
@@ -72,6 +78,8 @@ class Sent(msgspec.Struct):
     """All measurements, the confirmed ones, and the sum of each metric over those."""
     acknowledged_by_s: dict[int, int]
     """By Unix second."""
+    longest_wait_s: float
+    """From a batch's cut to its answer."""
     unfinished: int
     caught_up_s: float
     """From the end of the outage until the last of its batches was answered."""
@@ -100,9 +108,10 @@ def layout(load: Load) -> list[tuple[str, float]]:
     return list(zip(clusters, weights, strict=True))
 
 
-def create(clusters: int, experiments: int, block_s: int) -> int:
-    """Return the experiments' start, in Unix seconds, once it has passed."""
-    start_s = int(time.time() + 3 + experiments * 1.5)
+def experiment_files(
+    clusters: int, experiments: int, block_s: int, start_s: int, precision: str
+) -> list[str]:
+    files = []
     for name in experiment_names(experiments):
         text = EXPERIMENT.format(
             clusters=json.dumps(cluster_names(clusters)),
@@ -110,9 +119,18 @@ def create(clusters: int, experiments: int, block_s: int) -> int:
             block_s=block_s,
             washout_ms=block_s * 250,
             seed=int.from_bytes(os.urandom(4)),
-        ).replace('name = "eviction"', f'name = "{name}"')
+        )
+        text = text.replace('name = "eviction"', f'name = "{name}"').replace("policy =", f"{name}-policy =")
+        files.append(text.replace("0.99]", f'0.99], precision = "{precision}"') if precision else text)
+    return files
+
+
+def create(clusters: int, experiments: int, block_s: int, precision: str = "") -> int:
+    """Return the experiments' start, in Unix seconds, once it has passed."""
+    start_s = int(time.time() + 3 + experiments * 1.5)
+    for text in experiment_files(clusters, experiments, block_s, start_s, precision):
         with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
-            print(text.replace("policy =", f"{name}-policy ="), file=file, flush=True)
+            print(text, file=file, flush=True)
             subprocess.run([*COMMAND, "create", file.name], check=True, stdout=subprocess.DEVNULL)
     time.sleep(max(0, start_s + 0.5 - time.time()))
     return start_s
@@ -123,7 +141,9 @@ class Process:
 
     def __init__(self, config: ClientConfig, load: Load) -> None:
         self._load, self._tls = load, config.tls()
-        self._shared = Shared(config.node_token, config.ingest, Source(), Counts(), Random())
+        self._shared = Shared(
+            config.node_token, config.ingest, Source(load.precision, load.reuse), Counts(), Random()
+        )
         self._end_s = load.start + load.seconds
         self._caught_up_s = self._last_cut_s = 0.0
         self._acknowledged_by_s: dict[int, int] = {}
@@ -149,6 +169,7 @@ class Process:
             msgspec.structs.asdict(self._shared.counts),
             totals,
             self._acknowledged_by_s,
+            self._shared.counts.longest_wait_us / 1e6,
             len(stuck) + len(self._closing),
             self._caught_up_s,
             self._last_cut_s + 0.1,
@@ -175,18 +196,12 @@ class Process:
         while time.time() < self._end_s:
             node = Node(cluster, name, rate, self._open, self._shared)
             await node.ready.wait()
-            while (wait_s := load.start - time.time()) > 1:
-                await asyncio.sleep(1)
-                node.cut()
-            await asyncio.sleep(wait_s)
+            await node.run_until(load.start)
             node.begin()
             if load.backlog and cluster in cluster_names(load.cut):
                 await self._sit_out(node)
             life_s = load.lifetime * random.uniform(0.5, 1.5) if load.lifetime else math.inf
-            end_s, phase_s = min(self._end_s, time.time() + life_s), random.random()
-            while (now_s := time.time()) < end_s:
-                await asyncio.sleep((phase_s - now_s - 0.01) % 1 + 0.01)
-                node.cut()
+            await node.run_until(min(self._end_s, time.time() + life_s))
             node.close()
             self._last_cut_s = time.time()
             self._closing.add(node.sending)
@@ -196,17 +211,16 @@ class Process:
         """With an outage shorter than the backlog, time is squeezed, but batches and rows are as many."""
         load = self._load
         node.sending.cancel()
-        await asyncio.sleep(self._shared.random.random())
-        while time.time() < load.start + load.outage - 1:
-            await asyncio.sleep(1)
-            node.cut(math.ceil(load.backlog / load.outage))
-        await asyncio.sleep(load.start + load.outage - time.time() + self._shared.random.uniform(0, 0.8))
+        node.speed = load.backlog / load.outage
+        await node.run_until(load.start + load.outage)
+        node.cut()
+        node.speed = 1
+        await asyncio.sleep(self._shared.random.uniform(0, 0.8))
         node.sending = asyncio.create_task(node.link.run())
         spool = node.link.spool
         last_seq = spool.progress.next_seq
         while spool.unanswered_seq < last_seq:
-            await asyncio.sleep(1)
-            node.cut()
+            await node.run_until(time.time() + 0.25)
         self._caught_up_s = time.time() - load.start - load.outage
 
 
@@ -232,9 +246,10 @@ def merge(parts: list[Sent]) -> Sent:
             for cluster, amounts in clusters.items():
                 _add(totals[experiment], cluster, amounts)
     return Sent(
-        dict(counts),
+        {name: count for name, count in counts.items() if name != "longest_wait_us"},
         dict(totals),
         dict(sorted(by_s.items())),
+        max(part.longest_wait_s for part in parts),
         sum(part.unfinished for part in parts),
         max(part.caught_up_s for part in parts),
         max(part.ended_s for part in parts),
@@ -251,8 +266,12 @@ def send(config: ClientConfig, load: Load, processes: int, index: int = 0, count
         return merge([run.result() for run in runs])
 
 
-def check(client: Client, sent: Sent, patience_s: float = 120) -> list[str]:
+def check(
+    client: Client, sent: Sent, patience_s: float = 120, unsealed: Sequence[OpenBlock] = ()
+) -> list[str]:
     """Wait for the last blocks to seal, and return every difference from the seals.
+
+    `unsealed` stand in for the seals of blocks that end too far ahead to wait for.
 
     A seal's sum is a float64. One that is too large to hold every `LATENCY_UNIT` may be off by its last bit.
     """
@@ -273,6 +292,13 @@ def check(client: Client, sent: Sent, patience_s: float = 120) -> list[str]:
                 rounding[block.cluster] += math.ulp(sums[0]) / 2 if sums[0] > 2**53 else 0
                 _add(sealed, block.cluster, [confirmed + counts.excluded, confirmed, *sums])
                 until_us[block.cluster] = block.end_us
+            for each in unsealed:
+                if each.experiment == experiment:
+                    sums = [each.sums[metric] for metric in METRICS]
+                    sums[0] /= Fraction(LATENCY_UNIT)
+                    _add(sealed, each.cluster, [each.count, each.confirmed, *sums])
+                    if until_us.get(each.cluster) == each.start_us:
+                        until_us[each.cluster] = each.end_us
             if min(until_us.values()) >= sent.ended_s * 1e6 or time.time() > deadline_s:
                 break
             time.sleep(1)

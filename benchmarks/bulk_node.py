@@ -1,11 +1,13 @@
 """One node of the bulk sender: the SDK's own link, dialer and stamper, with batches made by numpy.
 
-Only the request path and the spool on disk are left out. Rows are drawn a million at a time, already in
-byte planes, and each is sent once. A latency is a float32 of at least 1/8, so it is a whole number of
-`LATENCY_UNIT`, and sums are kept as integers.
+Only the request path and the spool on disk are left out, and it cuts its batches when the SDK would. Rows
+are drawn a million at a time, already in byte planes. A latency is a float32 of at least 1/8, so it is a
+whole number of `LATENCY_UNIT`, and sums are kept as integers.
 """
 
 import asyncio
+import math
+import time
 import uuid
 from collections import OrderedDict
 from random import Random
@@ -19,15 +21,17 @@ from switchback.clock import SECOND_US, Fix, SystemClock
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Opener
 from switchback.node.link.link import Link
+from switchback.node.spool.recorder import CUT_BYTES
 from switchback.node.stamper import GrantState, decide
+from switchback.timing import next_batch_us
 from switchback.wire.batch import Batch, Group, pack_payload
 from switchback.wire.messages import Ack, Grant
 from switchback.wire.stamp import Stamp
 
 METRICS = ("latency_ms", "hit", "error")
 LATENCY_UNIT = 2.0**-26
-MOST_ROWS = 100_000
-"""In one batch: a megabyte of columns, where the SDK cuts too."""
+MOST_ROWS = CUT_BYTES // (8 * (2 + len(METRICS)))
+"""In one batch. The SDK cuts there too."""
 DRAWN_ROWS = 1 << 20
 
 Totals = dict[tuple[str, tuple[Stamp, ...]], list[int]]
@@ -39,8 +43,10 @@ clock = SystemClock()
 class Source:
     """New random rows: Poisson arrivals, a log-normal latency and two flags."""
 
-    def __init__(self) -> None:
+    def __init__(self, precision: str, reuse: int) -> None:
         self.totals: Totals = {}
+        self._kept_bits = math.ceil(-math.log2(float(precision.rstrip("%")) / 100)) if precision else 23
+        self._reuse, self._passes = reuse, 0
         self._random = np.random.default_rng()
         self._draw()
 
@@ -48,7 +54,9 @@ class Source:
         self, cluster: str, stamps: tuple[Stamp, ...], count: int, from_us: int, to_us: int
     ) -> tuple[Group, bytes]:
         if self._next + count >= DRAWN_ROWS:
-            self._draw()
+            self._passes, self._next = self._passes + 1, 0
+            if self._passes % self._reuse == 0:
+                self._draw()
         first, end = self._next, self._next + count
         self._next = end
         arrivals = self._arrivals[first : end + 1]
@@ -65,6 +73,7 @@ class Source:
     def _draw(self) -> None:
         random = self._random
         latency = np.exp(random.standard_normal(DRAWN_ROWS, np.float32) * 0.6 + 0.7).clip(0.125, 4096)
+        latency.view(np.uint32)[:] &= ~np.uint32((1 << 23 - self._kept_bits) - 1)
         chance = random.random((2, DRAWN_ROWS), np.float32)
         self._planes = np.empty((6, DRAWN_ROWS), np.uint8)
         self._planes[:4] = latency.view(np.uint8).reshape(-1, 4).T
@@ -126,7 +135,9 @@ class MemorySpool:
     def answer(self, ack: Ack) -> None:
         next_seq, late = ack.next_seq, {answer.seq: answer.count for answer in ack.late}
         for seq in range(self.unanswered_seq, next_seq):
-            self._counts.waited_us += clock.monotonic_us() - self.entries[seq].cut_us
+            waited_us = clock.monotonic_us() - self.entries[seq].cut_us
+            self._counts.waited_us += waited_us
+            self._counts.longest_wait_us = max(self._counts.longest_wait_us, waited_us)
             self._counts.acknowledged += self.entries.pop(seq).count - late.get(seq, 0)
             self._counts.late += late.get(seq, 0)
         self.unanswered_seq = max(self.unanswered_seq, next_seq)
@@ -142,6 +153,7 @@ class Counts(msgspec.Struct):
     batches: int = 0
     waited_us: int = 0
     """From cut to answer, summed over the batches."""
+    longest_wait_us: int = 0
     streams: int = 0
     connections: int = 0
 
@@ -161,6 +173,8 @@ class Node:
 
     def __init__(self, cluster: str, name: str, rate: float, opener: Opener, shared: Shared) -> None:
         self.rate = rate
+        self.speed = 1.0
+        """Seconds' worth of rows and batches in each second."""
         self.ready = asyncio.Event()
         self._cluster, self._shared = cluster, shared
         self._spool = MemorySpool(name, shared.counts)
@@ -175,7 +189,8 @@ class Node:
         """Not yet cut. In fleet time, by the fix that made the stamps, so that each row is in its block."""
         self._offset_us = 0
         self._reached_us: int | None = None
-        self._watermark_us = 0
+        self._watermark_us = self._cut_us = 0
+        self._phase = shared.random.random()
 
     def on_fix(self, fix: Fix) -> None:
         self._knowledge = self._knowledge._replace(fix=fix)
@@ -196,8 +211,26 @@ class Node:
     def begin(self) -> None:
         self._reached_us = clock.monotonic_us()
 
-    def cut(self, pieces: int = 1) -> None:
-        """Make `pieces` batches of the time since the last cut, each with a full second's rows."""
+    async def run_until(self, end_s: float) -> None:
+        """Cut batches when they are due, up to that Unix time."""
+        while True:
+            link, fix = self.link, self._knowledge.fix
+            assert fix is not None
+            now_us = fix.at(clock.monotonic_us()).low_us
+            last_us = self._watermark_us = self._watermark_us or now_us
+            interval_us = int(min(link.interval_us, MOST_ROWS / self.rate * SECOND_US) / self.speed)
+            due_us = next_batch_us(
+                max(last_us, self._cut_us), self._phase, interval_us, self._knowledge.experiments
+            )
+            wait_s, left_s = (due_us - now_us) / SECOND_US, end_s - time.time()
+            if left_s <= max(wait_s, 0):
+                await asyncio.sleep(left_s)
+                return
+            await asyncio.sleep(wait_s + 0.003)
+            self._cut_us = due_us
+            self.cut()
+
+    def cut(self) -> None:
         fix, shared = self._knowledge.fix, self._shared
         assert fix is not None
         now_us = clock.monotonic_us()
@@ -207,9 +240,9 @@ class Node:
             low_us = min(low_us, self._spans[-1][1])
         rows: list[tuple[Group, bytes]] = []
         held = 0
-        most = min(MOST_ROWS, max(1, int(self.rate))) if pieces > 1 else MOST_ROWS
+        most = 2 * MOST_ROWS
         for from_us, to_us, stamps in self._spans:
-            count = int(self.rate * pieces * max(0, to_us - from_us) / SECOND_US + shared.random.random())
+            count = int(self.rate * self.speed * max(0, to_us - from_us) / SECOND_US + shared.random.random())
             from_us = max(from_us, self._watermark_us)
             span_us = max(to_us - from_us, 0)
             for done in range(0, count if stamps else 0, most):

@@ -14,6 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import behind_the_api
 import numpy as np
 import scale
 from chdb.session import Session
@@ -21,12 +22,10 @@ from chdb.session import Session
 from switchback.deploy.install import Install
 from switchback.ledger.columns import runs_of, times_of, values_of
 from switchback.ledger.records import Deliver
+from switchback.ledger.shards import cluster_of
 from switchback.log.chain import read_heads, read_since
-from switchback.metadata.etcd import EtcdMeta
-from switchback.segments.replicated.disks import DiskSegments
-from switchback.segments.replicated.folder import FolderDisk
-from switchback.segments.replicated.https import HttpsTransport
-from switchback.segments.store import Peer
+from switchback.metadata.store import MetaStore
+from switchback.segments.store import SegmentStore
 from switchback.wire.batch import decode_batch, unpack_payload
 
 BATCHES_AN_INSERT = 450
@@ -54,16 +53,17 @@ SCHEMA = [
 ]
 
 
-async def logged_batches(install: Install, scratch: Path) -> list[np.ndarray]:
-    manifest = install.manifest()
-    bundle = install.bundle(manifest.servers[0].name)
-    meta = EtcdMeta([member.etcd_url for member in manifest.members], bundle.tls())
-    transport = HttpsTransport(bundle.tls(), bundle.machine().server_token)
-    peers = [Peer(server.name, server.api_url, True) for server in manifest.servers]
-    store = DiskSegments("reader", FolderDisk(scratch), lambda: peers, 2, transport)
+async def logged_batches(install: Install) -> list[np.ndarray]:
+    async with behind_the_api.stores(install) as stores:
+        return await _logged_batches(*stores)
+
+
+async def _logged_batches(meta: MetaStore, store: SegmentStore) -> list[np.ndarray]:
     nodes: dict[str, int] = {}
     arrivals = []
-    for cluster, head in enumerate((await read_heads(meta)).values()):
+    clusters: dict[str, int] = {}
+    for name, head in (await read_heads(meta)).items():
+        cluster = clusters.setdefault(cluster_of(name), len(clusters))
         async for step in (await read_since(store, head, 0))[1]:
             for record in step.records:
                 if isinstance(record, Deliver) and (batch := decode_batch(record.batch)).groups:
@@ -77,8 +77,6 @@ async def logged_batches(install: Install, scratch: Path) -> list[np.ndarray]:
                     for metric in runs[0].group.metrics:
                         rows[metric] = values_of(runs, metric)
                     arrivals.append((runs[-1].last_us, rows))
-    await meta.close()
-    await transport.close()
     return [rows for _, rows in sorted(arrivals, key=lambda arrival: arrival[0])]
 
 
@@ -122,9 +120,9 @@ def cost(inserts: list[np.ndarray]) -> dict[str, float]:
 
 def main() -> None:
     options = scale.parser(__doc__).parse_args()
-    with scale.installed(options) as install, tempfile.TemporaryDirectory() as scratch:
+    with scale.installed(options) as install:
         ours = scale.run(options, install)
-        batches = asyncio.run(logged_batches(install, Path(scratch)))
+        batches = asyncio.run(logged_batches(install))
     assert ours["totals_match"] and sum(map(len, batches)) == ours["recorded"]
     inserts = [
         np.concatenate(batches[n : n + BATCHES_AN_INSERT]) for n in range(0, len(batches), BATCHES_AN_INSERT)

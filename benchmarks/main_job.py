@@ -33,6 +33,7 @@ from switchback.errors import UnavailableError
 from switchback.fleet.spec import CASE_A_KEYS
 from switchback.schedule.assignment import Coin
 from switchback.schedule.experiment import DEFAULT_COIN
+from switchback.timing import NEWBORN_WAIT_US
 
 COMMAND = [sys.executable, "-m", "switchback"]
 POLL_S = 0.1
@@ -99,7 +100,7 @@ class Reader(threading.Thread):
         block = 0
         while self._start_s + block * self._block_s < self.until_s:
             end_s = self._start_s + (block + 1) * self._block_s
-            time.sleep(max(POLL_S, end_s + 0.5 - time.time()))
+            time.sleep(max(POLL_S, self._block_s / 2400, end_s + NEWBORN_WAIT_US / 1e6 - time.time()))
             with contextlib.suppress(UnavailableError):
                 page = self._client.get(
                     "/v1/experiments/eviction/blocks", first_block=block, cluster=self._only

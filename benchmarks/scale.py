@@ -1,11 +1,15 @@
 """The bulk sender against a local install: cost, memory and seal delay, with the sealed totals checked.
 
+    python benchmarks/scale.py --row farepath|workers|tenfold|fiftyfold|fiftyfold-kill|catch-up|overload
     python benchmarks/scale.py [--servers 3] [--cores 2] [--down] [--grow 6,12] [--experiments 10] [--json]
 
-It takes the load options of `bulk.py send` too. The steady window leaves out the first `--settle` seconds.
+A row is a set of defaults, which other options override. It takes the load options of `bulk.py send` too.
+The steady window leaves out the first `--settle` seconds. With blocks longer than the run, the experiments
+began in the past, so that a block ends `--boundary` seconds into the load. The install is under TMPDIR.
 """
 
 import argparse
+import asyncio
 import contextlib
 import json
 import os
@@ -17,20 +21,43 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import behind_the_api
 import bulk
 import msgspec
-from main_job import Meter, Reader, spread
+from main_job import Meter, Reader, folder_bytes, spread
 
 from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import MAX_SERVERS
 
+_REAL = {"block": 1200, "precision": "", "seconds": 72, "settle": 12, "boundary": 30}
+_TENFOLD = {**_REAL, "clusters": 400, "experiments": 10, "nodes": 30_000, "rate": 20e6, "ramp": 30}
+_FIFTYFOLD = {**_TENFOLD, "nodes": 100_000, "rate": 100e6, "ramp": 60, "seconds": 52, "boundary": 20}
+_FIFTYFOLD |= {"servers": 5, "processes": 14, "reuse": 50}
+ROWS = {
+    "farepath": {**_REAL, "cores": 2},
+    "workers": {**_REAL, "cores": 2, "nodes": 24_000, "ramp": 30, "processes": 4},
+    "tenfold": {**_TENFOLD, "processes": 6, "reuse": 10},
+    "fiftyfold": _FIFTYFOLD,
+    "fiftyfold-kill": {**_FIFTYFOLD, "kill": 14, "boundary": 35, "seconds": 62},
+    "catch-up": {**_REAL, "cores": 2, "backlog": 600, "processes": 4, "boundary": 15, "seconds": 60},
+    "overload": {
+        **_REAL,
+        "cores": 1,
+        "together": True,
+        "rate": 8e6,
+        "processes": 10,
+        "reuse": 50,
+        "seconds": 42,
+    },
+}
 
-def pinned(cores: int) -> dict[str, list[str]]:
-    """Give each server its own cores, from the last down."""
+
+def pinned(cores: int, together: bool = False) -> dict[str, list[str]]:
+    """Give each server its own cores, from the last down, or all of them the same ones."""
     free = sorted(os.sched_getaffinity(0), reverse=True)
-    shares = [free[n * cores : (n + 1) * cores] for n in range(MAX_SERVERS)]
+    shares = [free[0 if together else n * cores :][:cores] for n in range(MAX_SERVERS)]
     return {f"s{n + 1}": ["taskset", "-c", ",".join(map(str, s))] for n, s in enumerate(shares) if s}
 
 
@@ -53,8 +80,15 @@ def run(options: argparse.Namespace, install: Install) -> dict:
     if options.down:
         install.kill(f"s{options.servers}")
         time.sleep(3)
-    begun_s = bulk.create(options.clusters, options.experiments, options.block)
-    start_s = int(time.time() + options.ramp + 3)
+    if long_blocks := options.block > options.seconds + 60:
+        start_s = int(time.time() + options.ramp + 8 + options.experiments / 2)
+        begun_s = start_s + options.boundary - options.block
+        shape = options.clusters, options.experiments, options.block, begun_s, options.precision
+        asyncio.run(behind_the_api.create_in_the_past(install, bulk.experiment_files(*shape)))
+        time.sleep(3)
+    else:
+        begun_s = bulk.create(options.clusters, options.experiments, options.block, options.precision)
+        start_s = int(time.time() + options.ramp + 3)
     load = msgspec.structs.replace(bulk.load_of(options), start=start_s)
     end_s = int(start_s + load.seconds)
     sizes = [options.servers, *options.grow]
@@ -66,6 +100,7 @@ def run(options: argparse.Namespace, install: Install) -> dict:
     marks: dict[int, Counter[str]] = {}
     with ThreadPoolExecutor() as pool:
         sending = pool.submit(bulk.send, install.config, load, options.processes)
+        killed = None
         growing, later = [], list(zip(stages_s[1:], options.grow, strict=False))
         while not sending.done():
             time.sleep(1 - time.time() % 1)
@@ -73,14 +108,20 @@ def run(options: argparse.Namespace, install: Install) -> dict:
             meter.sample()
             names = ["etcd", "server", *(server.name for server in install.manifest().servers)]
             marks[second] = Counter({name: meter.cpu_s(name) for name in names})
+            if options.kill and second >= start_s + options.kill and not killed:
+                killed = pool.submit(install.kill, f"s{options.servers}")
             if later and second >= later[0][0]:
                 growing.append(pool.submit(install.up, later.pop(0)[1]))
         for grown in growing:
             grown.result()
     sent = sending.result()
     reader.until_s = end_s
-    reader.join(options.block + load.drain)
-    problems = bulk.check(client, sent, load.drain)
+    if not long_blocks:
+        reader.join(options.block + load.drain)
+    copies = [folder_bytes(install.data(server.name) / "server" / "segments") for server in install.servers()]
+    unsealed = asyncio.run(behind_the_api.open_blocks(install)) if long_blocks else []
+    unsealed = [block for block in unsealed if block.end_us / 1e6 > time.time() + load.drain]
+    problems = bulk.check(client, sent, load.drain, unsealed)
     timed_from_s = start_s + (load.outage if load.backlog else options.settle)
     blocks = reader.blocks.values()
     delays_s = [block["delay_s"] for block in blocks if timed_from_s <= block["end_us"] / 1e6 <= end_s]
@@ -96,6 +137,8 @@ def run(options: argparse.Namespace, install: Install) -> dict:
         },
         "in_all_cpu_s_per_million": (meter.cpu_s("etcd") + meter.cpu_s("server")) / millions,
         "seal_delay_s": spread(delays_s) if len(delays_s) > 1 else None,
+        "longest_wait_s": sent.longest_wait_s,
+        "bytes_per_measurement_per_copy": sum(copies) / min(3, len(copies) - options.down) / millions / 1e6,
         "peak_server_mb": meter.peak_bytes / 1e6,
         "processes": {server.name: len(server.pids) for server in install.servers()},
         "caught_up_s": sent.caught_up_s,
@@ -104,7 +147,7 @@ def run(options: argparse.Namespace, install: Install) -> dict:
         )
         / 5e6,
         "million_each_s": [
-            count / 1e6
+            round(count / 1e6, 1)
             for second, count in sent.acknowledged_by_s.items()
             if second >= start_s + (load.outage if load.backlog else 0)
         ],
@@ -118,6 +161,12 @@ def parser(description: str) -> argparse.ArgumentParser:
     bulk.add_load_options(parser)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--cores", type=int, default=0, help="pin each server to this many")
+    parser.add_argument("--together", action="store_true", help="pin all servers to the same cores")
+    parser.add_argument(
+        "--kill", type=int, default=0, help="the last server, this many seconds into the load"
+    )
+    parser.add_argument("--boundary", type=int, default=30, help="seconds")
+    parser.add_argument("--row", choices=ROWS)
     parser.add_argument("--down", action="store_true", help="kill the last server before the load")
     parser.add_argument("--grow", type=lambda text: list(map(int, text.split(","))), default=[])
     parser.add_argument("--experiments", type=int, default=1)
@@ -125,13 +174,14 @@ def parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument("--settle", type=int, default=10, help="seconds")
     parser.add_argument("--keep", type=Path, help="use this folder for the install, and leave it afterwards")
     parser.add_argument("--json", action="store_true")
+    parser.set_defaults(**ROWS.get(parser.parse_known_args()[0].row, {}))
     return parser
 
 
 @contextlib.contextmanager
 def installed(options: argparse.Namespace) -> Iterator[Install]:
     with tempfile.TemporaryDirectory() as folder:
-        install = Install(options.keep or folder, pinned(options.cores))
+        install = Install(options.keep or folder, pinned(options.cores, options.together))
         os.environ[CONFIG_VARIABLE] = str(install.config_path)
         install.up(options.servers)
         try:
@@ -140,15 +190,42 @@ def installed(options: argparse.Namespace) -> Iterator[Install]:
             install.down()
 
 
+def measure(options: argparse.Namespace, **changes: float) -> dict:
+    options = argparse.Namespace(**{**vars(options), **changes})
+    with installed(options) as install:
+        return run(options, install)
+
+
+def overload(options: argparse.Namespace) -> dict:
+    """Capacity is what the servers take when they are offered a little more than they can."""
+
+    def steady(figures: dict) -> dict:
+        return figures[f"steady on {options.servers}"]
+
+    runs, offered = [measure(options)], [options.rate]
+    while steady(runs[-1])["million_per_s"] * 1e6 > 0.95 * offered[-1]:
+        offered.append(offered[-1] * 1.15 * options.cores / min(steady(runs[-1])["cores"], options.cores))
+        runs.append(measure(options, rate=offered[-1]))
+    capacity = max(steady(figures)["million_per_s"] for figures in runs)
+    offered.append(3e6 * capacity)
+    runs.append(measure(options, rate=offered[-1], drain=300))
+    return runs[-1] | {
+        "totals_match": all(figures["totals_match"] for figures in runs),
+        "offered_and_taken": [
+            (r / 1e6, steady(f)["million_per_s"]) for r, f in zip(offered, runs, strict=True)
+        ],
+        "share_of_capacity": steady(runs[-1])["million_per_s"] / capacity,
+    }
+
+
 def main() -> None:
     options = parser(__doc__).parse_args()
-    with installed(options) as install:
-        figures = run(options, install)
+    figures = overload(options) if options.row == "overload" else measure(options)
     if options.json:
         print(json.dumps(figures))
     else:
         for name, value in json.loads(json.dumps(figures), parse_float=lambda x: round(float(x), 3)).items():
-            print(f"{name:26}{value}")
+            print(f"{name:32}{value}")
     if not figures["totals_match"]:
         sys.exit("The sealed totals differ from what the nodes recorded.")
 
