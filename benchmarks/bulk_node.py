@@ -6,7 +6,6 @@ whole number of `LATENCY_UNIT`, and sums are kept as integers.
 """
 
 import asyncio
-import math
 import time
 import uuid
 from collections import OrderedDict
@@ -23,9 +22,12 @@ from switchback.node.link.dialer import Opener
 from switchback.node.link.link import Link
 from switchback.node.spool.recorder import CUT_BYTES
 from switchback.node.stamper import GrantState, decide
+from switchback.schedule.experiment import Metric
 from switchback.timing import next_batch_us
-from switchback.wire.batch import Batch, Group, pack_payload
+from switchback.wire.batch import Batch, Group
 from switchback.wire.messages import Ack, Grant
+from switchback.wire.packing import pack
+from switchback.wire.rounding import Rounding
 from switchback.wire.stamp import Stamp
 
 METRICS = ("latency_ms", "hit", "error")
@@ -45,7 +47,8 @@ class Source:
 
     def __init__(self, precision: str, reuse: int) -> None:
         self.totals: Totals = {}
-        self._kept_bits = math.ceil(-math.log2(float(precision.rstrip("%")) / 100)) if precision else 23
+        percent = float(precision.rstrip("%")) if precision else None
+        self._kept_bits = min(23, Metric("lower", precision_percent=percent).kept_bits)
         self._reuse, self._passes = reuse, 0
         self._random = np.random.default_rng()
         self._draw()
@@ -86,12 +89,6 @@ class Source:
         self._next = 0
 
 
-def columns_of(group: Group, planes: bytes) -> list[tuple[str, int, bytes]]:
-    """The times, the latency, and both flags together."""
-    n = group.count
-    return [("I", n, planes[: 4 * n]), ("f", n, planes[4 * n : 8 * n]), ("B", n, planes[8 * n :])]
-
-
 class Entry(NamedTuple):
     seq: int
     count: int
@@ -111,14 +108,17 @@ class MemorySpool:
         self.progress = SimpleNamespace(next_seq=0, ended=False, lost=False)
         self.entries: OrderedDict[int, Entry] = OrderedDict()
         self.backlog = SimpleNamespace(entries=self.entries, read=lambda entry: entry.data)
-        self.unanswered_seq = 0
+        self.unanswered_seq = self._watermark_us = 0
         self._counts = counts
 
-    def add(self, watermark_us: int, rows: list[tuple[Group, bytes]]) -> None:
-        seq = self.progress.next_seq
-        payload = pack_payload([column for row in rows for column in columns_of(*row)]) if rows else b""
-        groups = tuple([group for group, _ in rows])
-        batch = Batch(1, self.origin.stream, seq, watermark_us, (), groups, payload)
+    def add(self, watermark_us: int, rows: list[tuple[Group, bytes]], rounding: Rounding) -> None:
+        """It makes at once the smaller copy that the SDK makes as it sends."""
+        seq, groups = self.progress.next_seq, tuple([group for group, _ in rows])
+        batch = Batch(1, self.origin.stream, seq, watermark_us, (), groups, b"")
+        if rows:
+            batch = pack(batch, b"".join([planes for _, planes in rows]), rounding, self._watermark_us, seq)
+            batch = msgspec.structs.replace(batch, copy_of=seq)
+        self._watermark_us = watermark_us
         entry = self.entries[seq] = Entry(
             seq, batch.count, msgspec.msgpack.encode(batch), clock.monotonic_us()
         )
@@ -231,7 +231,7 @@ class Node:
             self.cut()
 
     def cut(self) -> None:
-        fix, shared = self._knowledge.fix, self._shared
+        fix, shared, rounding = self._knowledge.fix, self._shared, self.link.grant.rounding
         assert fix is not None
         now_us = clock.monotonic_us()
         self._stamp_until(now_us)
@@ -249,7 +249,7 @@ class Node:
                 some = min(most, count - done)
                 start_us = from_us + span_us * done // count
                 if held + some > most:
-                    self._spool.add(min(start_us, low_us), rows)
+                    self._spool.add(min(start_us, low_us), rows, rounding)
                     rows, held = [], 0
                 end_us = from_us + span_us * (done + some) // count
                 rows.append(shared.source.take(self._cluster, stamps, some, start_us, end_us))
@@ -257,7 +257,7 @@ class Node:
         self._spans.clear()
         self._watermark_us = max(self._watermark_us, low_us)
         if rows or self.link.caught_up:
-            self._spool.add(self._watermark_us, rows)
+            self._spool.add(self._watermark_us, rows, rounding)
         self.link.poke()
 
     def close(self) -> None:

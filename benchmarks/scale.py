@@ -31,7 +31,7 @@ from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import MAX_SERVERS
 
-_REAL = {"block": 1200, "precision": "", "seconds": 72, "settle": 12, "boundary": 30}
+_REAL = {"block": 1200, "precision": "0.1%", "seconds": 72, "settle": 12, "boundary": 30}
 _TENFOLD = {**_REAL, "clusters": 400, "experiments": 10, "nodes": 30_000, "rate": 20e6, "ramp": 30}
 _FIFTYFOLD = {**_TENFOLD, "nodes": 100_000, "rate": 100e6, "ramp": 60, "seconds": 52, "boundary": 20}
 _FIFTYFOLD |= {"servers": 5, "processes": 14, "reuse": 50}
