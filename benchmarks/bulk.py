@@ -77,6 +77,7 @@ class Sent(msgspec.Struct):
     totals: dict[str, dict[str, list[int]]]
     """All measurements, the confirmed ones, and the sum of each metric over those."""
     acknowledged_by_s: dict[int, int]
+    connections_by_s: dict[int, int]
     """By Unix second."""
     longest_wait_s: float
     """From a batch's cut to its answer."""
@@ -147,6 +148,7 @@ class Process:
         self._end_s = load.start + load.seconds
         self._caught_up_s = self._last_cut_s = 0.0
         self._acknowledged_by_s: dict[int, int] = {}
+        self._connections_by_s: Counter[int] = Counter()
         self._closing: set[asyncio.Task[None]] = set()
 
     async def run(self, index: int, count: int) -> Sent:
@@ -169,6 +171,7 @@ class Process:
             msgspec.structs.asdict(self._shared.counts),
             totals,
             self._acknowledged_by_s,
+            dict(self._connections_by_s),
             self._shared.counts.longest_wait_us / 1e6,
             len(stuck) + len(self._closing),
             self._caught_up_s,
@@ -187,6 +190,7 @@ class Process:
     async def _open(self, address: str) -> TlsConnection:
         connection = await open_tls(self._tls, address)
         self._shared.counts.connections += 1
+        self._connections_by_s[int(time.time())] += 1
         return connection
 
     async def _slot(self, name: str, cluster: str, rate: float) -> None:
@@ -249,6 +253,7 @@ def merge(parts: list[Sent]) -> Sent:
         {name: count for name, count in counts.items() if name != "longest_wait_us"},
         dict(totals),
         dict(sorted(by_s.items())),
+        dict(sum((Counter(part.connections_by_s) for part in parts), Counter())),
         max(part.longest_wait_s for part in parts),
         sum(part.unfinished for part in parts),
         max(part.caught_up_s for part in parts),

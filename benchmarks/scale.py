@@ -70,6 +70,7 @@ def window(sent: bulk.Sent, marks: dict[int, Counter[str]], from_s: int, to_s: i
         "million_per_s": millions / (to_s - from_s),
         "cpu_s_per_million": (etcd_s + servers_s) / millions if millions else None,
         "etcd_cpu_s_per_million": etcd_s / millions if millions else None,
+        "connections": sum(sent.connections_by_s.get(second, 0) for second in range(from_s, to_s)),
         "cores": (etcd_s + servers_s) / (to_s - from_s),
         "cores_by_server": {name: cpu_s / (to_s - from_s) for name, cpu_s in sorted(used.items())},
     }
@@ -150,6 +151,10 @@ def run(options: argparse.Namespace, install: Install) -> dict:
             round(count / 1e6, 1)
             for second, count in sent.acknowledged_by_s.items()
             if second >= start_s + (load.outage if load.backlog else 0)
+        ],
+        "connections_each_5_s": [
+            sum(sent.connections_by_s.get(from_s + n, 0) for n in range(5))
+            for from_s in range(min(sent.connections_by_s), max(sent.connections_by_s) + 1, 5)
         ],
         "sender_cpu_s_per_million": sent.cpu_s / millions,
         "load_average": os.getloadavg()[0],
