@@ -31,21 +31,24 @@ class FrameReader(Generic[T]):
     def __init__(self, decoder: "msgspec.msgpack.Decoder[T]", limit_bytes: int = MAX_FRAME_BYTES) -> None:
         self.limit_bytes = limit_bytes
         self._decoder = decoder
-        self._buffer = bytearray()
+        self._begun = bytearray()
+        """A frame that is not whole yet."""
+        self._frame_bytes = 0
 
-    def feed(self, data: bytes) -> Iterator[T]:
+    def feed(self, data: bytes | bytearray) -> Iterator[T]:
         """Yield each message that `data` completes. After a FormatError, end the connection."""
-        buffer = self._buffer
-        if not buffer and len(data) - 4 == int.from_bytes(data[:4]) <= self.limit_bytes:
-            yield decode(self._decoder, memoryview(data)[4:], "message")
-            return
-        buffer += data
-        while len(buffer) >= 4:
-            size = int.from_bytes(buffer[:4])
+        if self._begun:
+            self._begun += data
+            if len(self._begun) < self._frame_bytes:
+                return
+            data, self._begun = self._begun, bytearray()
+        view, at = memoryview(data), 0
+        while at < len(data):
+            size = int.from_bytes(view[at : at + 4]) if at + 4 <= len(data) else 0
             if size > self.limit_bytes:
                 raise FormatError(f"a frame of {size} bytes is over the limit of {self.limit_bytes}")
-            if len(buffer) < 4 + size:
+            if (end := at + 4 + size) > len(data):
+                self._begun, self._frame_bytes = bytearray(view[at:]), end - at
                 return
-            body = buffer[4 : 4 + size]
-            del buffer[: 4 + size]
-            yield decode(self._decoder, body, "message")
+            yield decode(self._decoder, view[at + 4 : end], "message")
+            at = end

@@ -96,8 +96,10 @@ class Connection(asyncio.Protocol):
         except FormatError as error:
             self.refuse("protocol", str(error))
 
-    def send(self, message: ServerMessage) -> None:
-        self.write(encode_frame(message))
+    def send(self, *messages: ServerMessage | None) -> None:
+        """In one write, which costs more than all else that an answer takes."""
+        if data := b"".join([encode_frame(message) for message in messages if message is not None]):
+            self.write(data)
 
     def write(self, data: bytes) -> None:
         if self.open and not self._transport.is_closing():

@@ -131,11 +131,9 @@ class OwnedShard:
                 continue
             sender.note_answer(answer.welcome, answer.ack.credit_bytes if answer.ack else None)
             if answer.welcome:
-                connection.send(welcome)
-            if answer.ack:
+                connection.send(welcome, answer.ack, self._shard().grant(sender))
+            else:
                 connection.send(answer.ack)
-            if answer.welcome:
-                self.send_grant(sender)
             if answer.last:
                 connection.finish(answer.last)
             if sender.queued_bytes < sender.credit_bytes:

@@ -16,12 +16,14 @@ import select
 import socket
 import ssl
 from collections.abc import Callable
+from typing import cast
 
 ACCEPTS_PER_TURN = 4
 LISTEN_BACKLOG = 8192
 _RECORD_BYTES = 16 << 10
 """The most that a TLS record holds, so a read leaves nothing hidden inside OpenSSL."""
-_RECORDS_PER_TURN = 64
+_received = memoryview(bytearray(64 * _RECORD_BYTES))
+"""All connections read into this. A new buffer for each read would be cut short, and fragment the heap."""
 _LINGER_S = 2.0
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
 _HUNG_UP = getattr(select, "POLLRDHUP", select.POLLHUP)
@@ -95,23 +97,21 @@ class TlsTransport(asyncio.Transport):
 
     def read(self) -> None:
         """The first reads are the handshake. A full record is probably followed by more."""
-        records: list[bytes] = []
-        ended = False
+        size, record_bytes, ended = 0, _RECORD_BYTES, False
         try:
-            while not self._closed and len(records) < _RECORDS_PER_TURN:
-                # `read` is the shorter way, but does not outlast TLS.
-                data = self._socket.recv(_RECORD_BYTES) if self._closing else self._socket.read(_RECORD_BYTES)
-                records.append(data)
-                if len(data) < _RECORD_BYTES:
-                    ended = not data
-                    break
+            while record_bytes == _RECORD_BYTES and size < len(_received) and not self._closed:
+                if self._closing:  # `read` is the shorter way, but does not outlast TLS.
+                    record_bytes = self._socket.recv_into(_received, _RECORD_BYTES)
+                else:
+                    record_bytes = cast(int, self._socket.read(_RECORD_BYTES, _received[size:]))  # type: ignore[arg-type]
+                size, ended = size + record_bytes, not record_bytes
         except _WOULD_BLOCK:
             pass
         except (OSError, ValueError):  # A caller that was gone before it was wrapped has no TLS to read.
             ended = True
-        if not self._closing and (data := b"".join(records)):
+        if size and not self._closing:
             try:
-                self._protocol.data_received(data)
+                self._protocol.data_received(bytes(_received[:size]))
             except Exception:
                 log.exception("closing a node's connection after an error")
                 ended = True
@@ -119,12 +119,12 @@ class TlsTransport(asyncio.Transport):
             self.abort()
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
-        """What is written in one turn of the loop goes out together."""
         if not self._closing:
-            if not self._unsent:
-                self._loop.call_soon(self._send)
+            waiting = bool(self._unsent)
             self._unsent += data
-            if len(self._unsent) > self._most_unsent_bytes + len(data):
+            if not waiting:
+                self._send()
+            if len(self._unsent) > self._most_unsent_bytes:
                 self._protocol.pause_writing()
 
     def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
