@@ -21,8 +21,7 @@ from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.store import SegmentStore
 from switchback.server.core import Core
 from switchback.server.http import base, time
-from switchback.server.ingest import plain_listener, uvloop_listener
-from switchback.server.ingest.listener import Switchboard
+from switchback.server.ingest.listener import Listener
 from switchback.server.placement.membership import Beat, Membership
 from switchback.server.settings import ServerSettings
 from switchback.service.listener import serving
@@ -93,10 +92,7 @@ class Process:
     def serve_nodes(self, core: Core) -> None:
         tls = self._settings.serving_tls()
         tls.num_tickets = 0  # nodes do not resume TLS sessions, and tickets would slow a stampede
-        ports = {"rounds": Switchboard, "uvloop": uvloop_listener.Listener, "plain": plain_listener.Listener}
-        ingest = ports[os.environ.get("SWITCHBACK_PORT", "rounds")](
-            self._settings.bind, self._settings.ingest_port, tls, core.connection
-        )
+        ingest = Listener(self._settings.bind, self._settings.ingest_port, tls, core.connection)
         self._cleanup.callback(ingest.close)
         self._cleanup.push_async_callback(_leave, core)
 

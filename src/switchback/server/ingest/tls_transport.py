@@ -1,54 +1,34 @@
-"""One node's TLS socket, as a transport that the switchboard serves."""
+"""One node's TLS socket, as a transport that the listener serves.
+
+The event loop's own TLS cannot be read in rounds, and keeps buffers for each connection that never shrink.
+"""
 
 import asyncio
 import logging
 import selectors
 import socket
 import ssl
-from collections.abc import Callable
 
 _RECORD_BYTES = 16 << 10
 """The most that a TLS record holds, so a read leaves nothing hidden inside OpenSSL."""
-_RECORDS_PER_TURN = 64
 _LINGER_S = 2.0
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
+_received = memoryview(bytearray(64 * _RECORD_BYTES))
+"""All connections read into this. A new buffer for each record would be cut short, and fragment the heap."""
 
 log = logging.getLogger(__name__)
 
 
-class Line(asyncio.Transport):
-    """The protocol gets the connection before the handshake, so that its deadline for Hello covers that.
-
-    A write only asks, through `has_output`, for `flush` to be called soon.
-    """
-
-    __slots__ = (
-        "_closed",
-        "_closing",
-        "_events",
-        "_has_output",
-        "_most_unsent_bytes",
-        "_protocol",
-        "_reading",
-        "_selector",
-        "_socket",
-        "_unsent",
-        "shaken",
-    )
+class TlsTransport(asyncio.Transport):
+    """The protocol gets the connection before the handshake, so that its deadline for Hello covers that."""
 
     def __init__(
-        self,
-        secured: ssl.SSLSocket,
-        selector: selectors.BaseSelector,
-        protocol: asyncio.Protocol,
-        has_output: Callable[["Line"], None],
+        self, secured: ssl.SSLSocket, selector: selectors.BaseSelector, protocol: asyncio.Protocol
     ) -> None:
         super().__init__()
-        self.shaken = False
         self._socket = secured
         self._selector = selector
         self._protocol = protocol
-        self._has_output = has_output
         self._unsent = bytearray()
         self._most_unsent_bytes = 64 << 10
         self._events = 0
@@ -57,45 +37,38 @@ class Line(asyncio.Transport):
         self._watch()
         protocol.connection_made(self)
 
-    def fetch(self) -> bytes:
-        """Send what is waiting, and read one record if there is one. The first reads are the handshake."""
+    def serve(self) -> None:
+        """Send what is waiting, and hand on what has come. The first reads are the handshake."""
         if self._unsent:
             self._send()
         if self._closed or not self._reading:
-            return b""
+            return
+        size = record_bytes = 0
         try:
-            # `read` is the shorter way, but does not outlast TLS.
-            data = self._socket.recv(_RECORD_BYTES) if self._closing else self._socket.read(_RECORD_BYTES)
+            if self._closing:  # `read` is the shorter way, but does not outlast TLS.
+                record_bytes = self._socket.recv_into(_received)
+            while not self._closing and size + _RECORD_BYTES <= len(_received):
+                record_bytes = self._socket.read(_RECORD_BYTES, _received[size:])  # type: ignore[assignment]
+                size += record_bytes
+                if record_bytes < _RECORD_BYTES:
+                    break
+            ended = not record_bytes
         except _WOULD_BLOCK:
-            return b""
+            ended = False
         except (OSError, ValueError):  # A caller that was gone before it was wrapped has no TLS to read.
-            data = b""
-        if not data:
+            ended = True
+        try:
+            if size:
+                self._protocol.data_received(bytes(_received[:size]))
+        except Exception:
+            log.exception("closing a node's connection after an error")
+            ended = True
+        if ended:
             self.abort()
-        return data
-
-    def deliver(self, data: bytes) -> None:
-        """Hand on what `fetch` gave. After a full record, go on reading."""
-        records = 1
-        while True:
-            if data and not self._closing:
-                self.shaken = True
-                try:
-                    self._protocol.data_received(data)
-                except Exception:
-                    log.exception("closing a node's connection after an error")
-                    self.abort()
-            if len(data) < _RECORD_BYTES or records == _RECORDS_PER_TURN:
-                return
-            data, records = self.fetch(), records + 1
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if not self._closing:
             self._unsent += data
-            self._has_output(self)
-
-    def flush(self) -> None:
-        if self._unsent:
             self._send()
             if len(self._unsent) > self._most_unsent_bytes:
                 self._protocol.pause_writing()
@@ -117,9 +90,10 @@ class Line(asyncio.Transport):
     def close(self) -> None:
         """Send what is left, then read to the end: closing over unread bytes could destroy our last words."""
         if not self._closing:
-            self._closing = self._reading = True
+            self._closing = True
             asyncio.get_running_loop().call_later(_LINGER_S, self.abort)
             self._send()
+            self.resume_reading()
 
     def abort(self) -> None:
         if not self._closed:
@@ -149,5 +123,5 @@ class Line(asyncio.Transport):
             if self._events:
                 self._selector.unregister(self._socket)
             if events:
-                self._selector.register(self._socket, events, self)
+                self._selector.register(self._socket, events, self.serve)
             self._events = events

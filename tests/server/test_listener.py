@@ -5,7 +5,6 @@ import os
 import socket
 import struct
 import time
-from types import SimpleNamespace
 
 import pytest
 
@@ -14,7 +13,7 @@ from switchback.deploy.bundle import Server
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
 from switchback.server.ingest import listener
-from switchback.server.ingest.listener import Switchboard
+from switchback.server.ingest.listener import Listener
 
 
 class Echo(asyncio.Protocol):
@@ -49,7 +48,7 @@ async def dial(tmp_path):
         return echo
 
     tls = install.bundle("s1").settings(tmp_path, "127.0.0.1").serving_tls()
-    board = Switchboard("127.0.0.1", 0, tls, protocol)
+    board = Listener("127.0.0.1", 0, tls, protocol)
 
     async def dial(secure=True):
         options = {"ssl": install.config.tls(), "server_hostname": TLS_NAME} if secure else {}
@@ -116,10 +115,7 @@ async def test_callers_who_gave_up_in_the_queue_cost_no_handshake(dial):
     assert dial.made.empty()
 
 
-async def test_the_loop_turns_between_slices_of_a_stampede(dial, monkeypatch):
-    ticks = iter(range(10**9))  # Each look at the clock takes a fifth of a slice.
-    clock = SimpleNamespace(perf_counter=lambda: next(ticks) * listener._HANDSHAKES_S / 5, thread_time=float)
-    monkeypatch.setattr(listener, "time", clock)
+async def test_the_loop_turns_between_slices_of_a_stampede(dial):
     callers = [socket.create_connection(("127.0.0.1", dial.port)) for _ in range(100)]
     turns = 0
     while dial.made.qsize() < len(callers):
