@@ -69,7 +69,6 @@ def analyze_command(
     if block_us == 0:
         raise InputError("--block must be longer than 0.")
     grid = read_grid(file)
-    block_us = block_us or grid.block_us
     table = replace(
         grid.table(washout_slices, "metric", metric),
         settles_within_us=settles_within_us,
