@@ -28,7 +28,7 @@ sanitize: install
 install: .venv/.built
 
 # An editable install compiles the C modules beside their sources.
-.venv/.built: .venv/.installed $(C_SOURCES) $(wildcard src/switchback/*/*.h)
+.venv/.built: .venv/.installed $(C_SOURCES) $(wildcard src/switchback/*.h src/switchback/*/*.h)
 	$(BIN)/pip install -qq --no-deps --no-build-isolation --editable .
 ifdef PYTHONDONTWRITEBYTECODE  # Then every process would compile its imports as it starts.
 	-$(BIN)/python -m compileall -qq -j 0 src .venv/lib

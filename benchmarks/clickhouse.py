@@ -21,12 +21,13 @@ from chdb.session import Session
 
 from switchback.deploy.install import Install
 from switchback.ledger.columns import runs_of, times_of, values_of
+from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import Deliver
 from switchback.ledger.shards import cluster_of
 from switchback.log.chain import read_heads, read_since
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
-from switchback.wire.batch import decode_batch, unpack_payload
+from switchback.wire.batch import decode_batch
 
 BATCHES_AN_INSERT = 450
 BEST_CASE_ROWS = 10_000_000

@@ -8,9 +8,10 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
+from switchback.ledger.payload import unpack_payload
 from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US
 from switchback.wire import messages as wire
-from switchback.wire.batch import WIDTH_BYTES, Batch, Dropped, decode_batch, unpack_payload
+from switchback.wire.batch import WIDTH_BYTES, Batch, Dropped, decode_batch
 from switchback.wire.frames import FROM_NODE, FrameReader, encode_frame
 from switchback.wire.stamp import Stamp
 

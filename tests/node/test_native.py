@@ -17,13 +17,14 @@ from hypothesis import strategies as st
 
 from switchback.clock import SystemClock
 from switchback.ledger.columns import runs_of, times_of, values_of
+from switchback.ledger.payload import unpack_payload
 from switchback.node._request import Appender, Request, StampSetBase
 from switchback.node.request import RequestSource, StampSet
 from switchback.node.spool.batching import to_columns
 from switchback.node.spool.page import Page, anonymous_memory
 from switchback.node.spool.recorder import Recorder
 from switchback.wire import _columns
-from switchback.wire.batch import Rows, decode_batch, encode_batch, unpack_payload
+from switchback.wire.batch import Rows, decode_batch, encode_batch
 from switchback.wire.stamp import Arm, Stamp, Status
 
 FOREVER_NS = 1 << 62

@@ -14,9 +14,10 @@ from hypothesis import strategies as st
 
 from switchback.ledger.columns import runs_of, times_of, values_of
 from switchback.ledger.fold import Fold
+from switchback.ledger.payload import unpack_payload
 from switchback.ledger.values import MAX_MAGNITUDE
 from switchback.schedule.experiment import Metric
-from switchback.wire.batch import Rows, checksum_of, decode_batch, encode_batch, unpack_payload
+from switchback.wire.batch import Rows, checksum_of, decode_batch, encode_batch
 from switchback.wire.limits import guard_us_of
 from switchback.wire.packing import is_allowed, smaller_copy
 from switchback.wire.rounding import EXACT_BITS, Rounding, Use

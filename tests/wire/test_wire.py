@@ -9,8 +9,9 @@ from hypothesis import strategies as st
 
 from switchback.errors import FormatError
 from switchback.ledger.columns import runs_of, times_of, values_of
+from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import Deliver
-from switchback.wire.batch import Batch, Group, Rows, decode_batch, encode_batch, unpack_payload
+from switchback.wire.batch import Batch, Group, Rows, decode_batch, encode_batch
 from switchback.wire.frames import FROM_NODE, FrameReader, encode_frame
 from switchback.wire.limits import MAX_PAYLOAD_BYTES
 from switchback.wire.messages import Close, Hello, Ping, Renew, Send

@@ -25,6 +25,7 @@ from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import Fold
 from switchback.ledger.merge import SealPart, merge
+from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import (
     AnswersArchived,
     Deliver,
@@ -52,7 +53,7 @@ from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
 from switchback.timing import NEWBORN_WAIT_US
-from switchback.wire.batch import Batch, checksum_of, decode_batch, unpack_payload
+from switchback.wire.batch import Batch, checksum_of, decode_batch
 from switchback.wire.frames import decode
 from switchback.wire.messages import LateAnswer
 from switchback.wire.rounding import TICK_US

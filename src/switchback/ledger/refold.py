@@ -13,13 +13,14 @@ import msgspec
 
 from switchback.ledger.columns import runs_of, shift_of
 from switchback.ledger.fold import Fold
+from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import Deliver, Withdraw
 from switchback.ledger.seal import CACHE_UNCONFIRMED, Doubt
 from switchback.ledger.tally import MetricTally, Tally, exclusion
 from switchback.ledger.values import Summary, add_parts
 from switchback.schedule.plan import SLICES, BlockPlan
 from switchback.spans import union
-from switchback.wire.batch import decode_batch, unpack_payload
+from switchback.wire.batch import decode_batch
 from switchback.wire.stamp import stamp_for
 
 

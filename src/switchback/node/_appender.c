@@ -2,7 +2,7 @@
 #include "_appender.h"
 
 static PyObject *appender_new(PyTypeObject *type, PyObject *args, PyObject *Py_UNUSED(keywords)) {
-    Appender *self = (Appender *)type->tp_alloc(type, 0);
+    Appender *self = (Appender *)PyType_GenericAlloc(type, 0);
     if (self && !PyArg_ParseTuple(args, "w*", &self->memory)) {
         Py_CLEAR(self);
     }
@@ -18,14 +18,14 @@ static PyObject *appender_new(PyTypeObject *type, PyObject *args, PyObject *Py_U
 
 static void appender_dealloc(Appender *self) {
     PyBuffer_Release(&self->memory);
-    Py_TYPE(self)->tp_free(self);
+    free_object((PyObject *)self);
 }
 
 static PyObject *appender_write(Appender *self, PyObject *words) {
-    if (!PyBytes_Check(words) || PyBytes_GET_SIZE(words) % WORD_BYTES) {
+    if (!PyBytes_Check(words) || Py_SIZE(words) % WORD_BYTES) {
         return PyErr_Format(PyExc_TypeError, "expected bytes, in whole words");
     }
-    if (!append(self, PyBytes_AS_STRING(words), PyBytes_GET_SIZE(words))) {
+    if (!append(self, PyBytes_AsString(words), Py_SIZE(words))) {
         return PyErr_Format(PyExc_ValueError, "the page is full or sealed");
     }
     Py_RETURN_NONE;
@@ -56,20 +56,27 @@ LOCK_2(appender_stop_at, Appender, PyObject)
 LOCK_2(appender_seal, Appender, PyObject)
 LOCK_2(appender_written, Appender, void)
 
-PyTypeObject AppenderType = {
-    PyVarObject_HEAD_INIT(NULL, 0)
-    .tp_name = "switchback.node._request.Appender",
-    .tp_basicsize = sizeof(Appender),
-    .tp_new = appender_new,
-    .tp_dealloc = (destructor)appender_dealloc,
-    .tp_methods = (PyMethodDef[]){
-        {"write", (PyCFunction)LOCKED(appender_write), METH_O, NULL},
-        {"stop_at", (PyCFunction)LOCKED(appender_stop_at), METH_O, NULL},
-        {"seal", (PyCFunction)LOCKED(appender_seal), METH_NOARGS, NULL},
-        {0},
-    },
-    .tp_getset = (PyGetSetDef[]){
-        {.name = "written_bytes", .get = (getter)LOCKED(appender_written)},
+static PyMethodDef appender_methods[] = {
+    {"write", (PyCFunction)LOCKED(appender_write), METH_O, NULL},
+    {"stop_at", (PyCFunction)LOCKED(appender_stop_at), METH_O, NULL},
+    {"seal", (PyCFunction)LOCKED(appender_seal), METH_NOARGS, NULL},
+    {0},
+};
+
+static PyGetSetDef appender_getset[] = {
+    {.name = "written_bytes", .get = (getter)LOCKED(appender_written)},
+    {0},
+};
+
+PyType_Spec appender_spec = {
+    .name = "switchback.node._request.Appender",
+    .basicsize = sizeof(Appender),
+    .flags = Py_TPFLAGS_IMMUTABLETYPE,
+    .slots = (PyType_Slot[]){
+        {Py_tp_new, appender_new},
+        {Py_tp_dealloc, appender_dealloc},
+        {Py_tp_methods, appender_methods},
+        {Py_tp_getset, appender_getset},
         {0},
     },
 };

@@ -1,9 +1,5 @@
 /* What _request.c and _appender.c, which make one module, both need. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-
-#include <stdbool.h>
-#include <stdint.h>
+#include "../_stable_abi.h"
 
 typedef union {
     int64_t integer;
@@ -53,5 +49,12 @@ static inline bool append(Appender *self, const void *data, Py_ssize_t size_byte
     return true;
 }
 
-extern PyTypeObject AppenderType;
+/* Each instance owns a reference to its type. */
+static inline void free_object(PyObject *self) {
+    PyTypeObject *type = Py_TYPE(self);
+    ((freefunc)PyType_GetSlot(type, Py_tp_free))(self);
+    Py_DECREF((PyObject *)type);
+}
+
+extern PyType_Spec appender_spec;
 PyObject *compare_and_swap(PyObject *module, PyObject *args);

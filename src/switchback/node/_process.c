@@ -2,14 +2,11 @@
  * Also the one question about a file system that Python cannot ask.
  * _process.pyi documents the calls, and exits.py says how they fit together.
  */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
+#include "../_stable_abi.h"
 
 #include <errno.h>
 #include <pthread.h>
 #include <signal.h>
-#include <stdbool.h>
-#include <stdint.h>
 #include <unistd.h>
 #ifdef __linux__
 #include <sys/vfs.h>
@@ -31,6 +28,9 @@ static void die_of(int number) {
 }
 
 static void on_deadline(int Py_UNUSED(number)) { die_of(received); }
+
+/* Every release exports this, though the stable ABI does not list it. Nothing that it lists is safe in a handler. */
+PyAPI_FUNC(int) PyGILState_Check(void);
 
 static bool is_dying(void) { return received && watched_pid == getpid(); }
 
@@ -155,8 +155,8 @@ static PyObject *watch(PyObject *Py_UNUSED(module), PyObject *args) {
     if (!before_exit) {
         atexit(at_c_exit);
     }
-    Py_XSETREF(stop_main_thread, Py_NewRef(stop));
-    Py_XSETREF(before_exit, Py_NewRef(exiting));
+    REPLACE(stop_main_thread, Py_NewRef(stop));
+    REPLACE(before_exit, Py_NewRef(exiting));
     if (watched_pid != getpid()) {
         received = 0;
     }
@@ -236,7 +236,7 @@ static PyObject *copies_on_write(PyObject *Py_UNUSED(module), PyObject *args) {
     uint32_t type = (uint32_t)found.f_type;
     return PyBool_FromLong(type == btrfs || type == zfs || type == bcachefs);
 #else
-    Py_RETURN_FALSE;
+    return Py_NewRef(Py_False);
 #endif
 }
 

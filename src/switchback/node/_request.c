@@ -18,6 +18,7 @@
 #define STACK_WORDS 128 /* A longer row is built on the heap. */
 
 static PyObject *control, *stamps_name, *settings_name, *merged_name, *slowly_name, *overruling_name;
+static PyTypeObject *appender_type, *pin_type, *request_type, *source_type;
 
 #ifdef Py_GIL_DISABLED
 PyObject *lock_holder;
@@ -64,7 +65,7 @@ static PyObject *call_after_fork(PyObject *Py_UNUSED(module), PyObject *callback
     if (!after_fork && (errno = pthread_atfork(NULL, NULL, mark_forked))) {
         return PyErr_SetFromErrno(PyExc_OSError);
     }
-    Py_XSETREF(after_fork, Py_NewRef(callback));
+    REPLACE(after_fork, Py_NewRef(callback));
     Py_RETURN_NONE;
 }
 
@@ -95,6 +96,7 @@ static int pin_init(StampSet *self, PyObject *args, PyObject *Py_UNUSED(keywords
 }
 
 static int pin_traverse(StampSet *self, visitproc visit, void *arg) {
+    Py_VISIT(Py_TYPE((PyObject *)self));
     Py_VISIT(self->arms);
     Py_VISIT(self->token);
     Py_VISIT(self->writers);
@@ -108,27 +110,31 @@ static void pin_dealloc(StampSet *self) {
     Py_XDECREF(self->token);
     Py_XDECREF(self->writers);
     Py_XDECREF(self->clock);
-    Py_TYPE(self)->tp_free(self);
+    free_object((PyObject *)self);
 }
 
-static PyTypeObject StampSetType = {
-    PyVarObject_HEAD_INIT(NULL, 0)
-    .tp_name = "switchback.node._request.StampSetBase",
-    .tp_basicsize = sizeof(StampSet),
-    .tp_flags = Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
-    .tp_new = PyType_GenericNew,
-    .tp_init = (initproc)pin_init,
-    .tp_traverse = (traverseproc)pin_traverse,
-    .tp_dealloc = (destructor)pin_dealloc,
-    .tp_members = (PyMemberDef[]){
-        {"writers", T_OBJECT_EX, offsetof(StampSet, writers), READONLY, NULL},
-        {"clock", T_OBJECT_EX, offsetof(StampSet, clock), READONLY, NULL},
+static PyMemberDef pin_members[] = {
+    {"writers", T_OBJECT_EX, offsetof(StampSet, writers), READONLY, NULL},
+    {"clock", T_OBJECT_EX, offsetof(StampSet, clock), READONLY, NULL},
+    {0},
+};
+
+static PyType_Spec pin_spec = {
+    .name = "switchback.node._request.StampSetBase",
+    .basicsize = sizeof(StampSet),
+    .flags = Py_TPFLAGS_IMMUTABLETYPE | Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
+    .slots = (PyType_Slot[]){
+        {Py_tp_new, PyType_GenericNew},
+        {Py_tp_init, pin_init},
+        {Py_tp_traverse, pin_traverse},
+        {Py_tp_dealloc, pin_dealloc},
+        {Py_tp_members, pin_members},
         {0},
     },
 };
 
 static bool check_pin(PyObject *pin) {
-    if (PyObject_TypeCheck(pin, &StampSetType) && ((StampSet *)pin)->arms) {
+    if (PyObject_TypeCheck(pin, pin_type) && ((StampSet *)pin)->arms) {
         return true;
     }
     PyErr_SetString(PyExc_TypeError, "expected an initialized pin");
@@ -144,6 +150,7 @@ typedef struct {
 } Request;
 
 static int request_traverse(Request *self, visitproc visit, void *arg) {
+    Py_VISIT(Py_TYPE((PyObject *)self));
     Py_VISIT(self->pin);
     return 0;
 }
@@ -151,14 +158,14 @@ static int request_traverse(Request *self, visitproc visit, void *arg) {
 static void request_dealloc(Request *self) {
     PyObject_GC_UnTrack(self);
     Py_DECREF(self->pin);
-    PyObject_GC_Del(self);
+    free_object((PyObject *)self);
 }
 
 /* Whether the call has exactly one argument, by position or as `name`. Either way it is then `args[0]`. */
 static bool check_argument(const char *name, Py_ssize_t positional, PyObject *names) {
-    Py_ssize_t named = names ? PyTuple_GET_SIZE(names) : 0;
+    Py_ssize_t named = names ? Py_SIZE(names) : 0;
     if (positional + named == 1 &&
-        (!named || PyUnicode_CompareWithASCIIString(PyTuple_GET_ITEM(names, 0), name) == 0)) {
+        (!named || PyUnicode_CompareWithASCIIString(PyTuple_GetItem(names, 0), name) == 0)) {
         return true;
     }
     PyErr_Format(PyExc_TypeError, "this call takes one argument, %s", name);
@@ -166,8 +173,8 @@ static bool check_argument(const char *name, Py_ssize_t positional, PyObject *na
 }
 
 static PyObject *call_pin(Request *self, PyObject *method, PyObject *argument) {
-    PyObject *pin = Py_NewRef(self->pin);
-    PyObject *result = PyObject_CallMethodOneArg(pin, method, argument);
+    PyObject *pin = Py_NewRef((PyObject *)self->pin);
+    PyObject *result = PyObject_CallMethodObjArgs(pin, method, argument, NULL);
     Py_DECREF(pin);
     return result;
 }
@@ -179,8 +186,8 @@ static PyObject *pinned_arm(Request *self, PyObject *const *args, Py_ssize_t pos
     PyObject *arms = Py_NewRef(self->pin->arms);
     PyObject *arm = PyUnicode_Check(args[0]) ? Py_XNewRef(PyDict_GetItemWithError(arms, args[0])) : NULL;
     /* An unknown name is kept, for the background thread to warn of. */
-    if (!arm && !PyErr_Occurred() && PyUnicode_CheckExact(args[0]) && PyDict_GET_SIZE(arms) < MAX_ARMS) {
-        arm = Py_XNewRef(PyDict_SetDefault(arms, args[0], control));
+    if (!arm && !PyErr_Occurred() && PyUnicode_CheckExact(args[0]) && PyDict_Size(arms) < MAX_ARMS) {
+        PyDict_SetItem(arms, args[0], control);
     }
     Py_DECREF(arms);
     return arm || PyErr_Occurred() ? arm : Py_NewRef(control);
@@ -189,11 +196,11 @@ static PyObject *pinned_arm(Request *self, PyObject *const *args, Py_ssize_t pos
 /* The request that answers for this one, which is another only once this has ended and its treatment has stopped. */
 static Request *answering(Request *self, PyObject *experiment, PyObject *arm) {
     if (!self->recorded || arm == control) {
-        return (Request *)Py_NewRef(self);
+        return (Request *)Py_NewRef((PyObject *)self);
     }
     PyObject *other = call_pin(self, overruling_name, experiment);
-    if (other && !Py_IS_TYPE(other, Py_TYPE(self))) {
-        Py_SETREF(other, Py_NewRef(self));
+    if (other && !Py_IS_TYPE(other, request_type)) {
+        REPLACE(other, Py_NewRef((PyObject *)self));
     }
     return (Request *)other;
 }
@@ -202,8 +209,8 @@ static PyObject *request_arm(Request *self, PyObject *const *args, Py_ssize_t po
     PyObject *arm = pinned_arm(self, args, positional, names);
     if (arm && self->recorded) {
         Request *other = answering(self, args[0], arm);
-        Py_SETREF(arm, other ? Py_NewRef(other == self ? arm : control) : NULL);
-        Py_XDECREF(other);
+        REPLACE(arm, other ? Py_NewRef(other == self ? arm : control) : NULL);
+        Py_XDECREF((PyObject *)other);
     }
     return arm;
 }
@@ -212,7 +219,7 @@ static PyObject *request_settings(Request *self, PyObject *const *args, Py_ssize
     PyObject *arm = pinned_arm(self, args, positional, names); /* Checks the argument, and keeps an unknown name. */
     Request *other = arm ? answering(self, args[0], arm) : NULL;
     PyObject *settings = other ? call_pin(other, settings_name, args[0]) : NULL;
-    Py_XDECREF(other);
+    Py_XDECREF((PyObject *)other);
     Py_XDECREF(arm);
     return settings;
 }
@@ -222,8 +229,8 @@ static PyObject *request_merge(Request *self, PyObject *const *args, Py_ssize_t 
         return NULL;
     }
     PyObject *ours = self->pin->token, *theirs = args[0];
-    if (PyBytes_CheckExact(theirs) && PyBytes_GET_SIZE(theirs) == PyBytes_GET_SIZE(ours) &&
-        memcmp(PyBytes_AS_STRING(theirs), PyBytes_AS_STRING(ours), (size_t)PyBytes_GET_SIZE(ours)) == 0) {
+    if (PyBytes_CheckExact(theirs) && Py_SIZE(theirs) == Py_SIZE(ours) &&
+        memcmp(PyBytes_AsString(theirs), PyBytes_AsString(ours), (size_t)Py_SIZE(ours)) == 0) {
         Py_RETURN_NONE;
     }
     PyObject *merged = call_pin(self, merged_name, theirs);
@@ -231,12 +238,12 @@ static PyObject *request_merge(Request *self, PyObject *const *args, Py_ssize_t 
         Py_XDECREF(merged);
         return NULL;
     }
-    Py_SETREF(self->pin, (StampSet *)merged);
+    REPLACE(self->pin, (StampSet *)merged);
     Py_RETURN_NONE;
 }
 
 /* What is not a number becomes NaN, which the ledger counts as invalid. Only an interrupt gets out. */
-static bool read_number(StampSet *pin, PyObject *name, PyObject *value, double *number) {
+static bool read_number(StampSet *pin, PyObject *names, Py_ssize_t index, PyObject *value, double *number) {
     bool whole = PyLong_CheckExact(value) || PyBool_Check(value);
     *number = whole ? PyLong_AsDouble(value) : PyFloat_AsDouble(value);
     if (*number == -1.0 && PyErr_Occurred()) {
@@ -246,7 +253,7 @@ static bool read_number(StampSet *pin, PyObject *name, PyObject *value, double *
         PyErr_Clear();
         *number = NAN;
         if (value != Py_None) { /* None is how a caller says that there is no value. */
-            PyObject *result = PyObject_CallMethod((PyObject *)pin, "note_non_number", "O", name);
+            PyObject *result = PyObject_CallMethod((PyObject *)pin, "note_non_number", "O", PyTuple_GetItem(names, index));
             Py_XDECREF(result);
             return result != NULL;
         }
@@ -256,9 +263,9 @@ static bool read_number(StampSet *pin, PyObject *name, PyObject *value, double *
 
 /* `row` has room for the tag, a value for each of `names`, and the time. */
 static PyObject *store(StampSet *pin, PyObject *names, PyObject *const *values, Word *row) {
-    Py_ssize_t count = PyTuple_GET_SIZE(names);
+    Py_ssize_t count = Py_SIZE(names);
     for (Py_ssize_t index = 0; index < count; index++) {
-        if (!read_number(pin, PyTuple_GET_ITEM(names, index), values[index], &row[1 + index].real)) {
+        if (!read_number(pin, names, index, values[index], &row[1 + index].real)) {
             return NULL;
         }
     }
@@ -266,10 +273,10 @@ static PyObject *store(StampSet *pin, PyObject *names, PyObject *const *values, 
         return NULL;
     }
     PyObject *writer = PyDict_GetItemWithError(pin->writers, names);
-    if (writer && PyTuple_Check(writer) && PyTuple_GET_SIZE(writer) == 2) {
-        PyObject *appender = PyTuple_GET_ITEM(writer, 0), *tag = PyTuple_GET_ITEM(writer, 1);
-        if (Py_IS_TYPE(appender, &AppenderType) && PyBytes_Check(tag) && PyBytes_GET_SIZE(tag) == WORD_BYTES) {
-            memcpy(row, PyBytes_AS_STRING(tag), sizeof(Word));
+    if (writer && PyTuple_Check(writer) && Py_SIZE(writer) == 2) {
+        PyObject *appender = PyTuple_GetItem(writer, 0), *tag = PyTuple_GetItem(writer, 1);
+        if (Py_IS_TYPE(appender, appender_type) && PyBytes_Check(tag) && Py_SIZE(tag) == WORD_BYTES) {
+            memcpy(row, PyBytes_AsString(tag), sizeof(Word));
             if (append((Appender *)appender, row, (count + 2) * WORD_BYTES)) {
                 Py_RETURN_NONE;
             }
@@ -296,8 +303,8 @@ static PyObject *request_record(Request *self, PyObject *const *args, Py_ssize_t
     if (!names) {
         return NULL;
     }
-    StampSet *pin = (StampSet *)Py_NewRef(self->pin);
-    size_t words = (size_t)PyTuple_GET_SIZE(names) + 2;
+    StampSet *pin = (StampSet *)Py_NewRef((PyObject *)self->pin);
+    size_t words = (size_t)Py_SIZE(names) + 2;
     Word short_row[STACK_WORDS];
     Word *row = words <= STACK_WORDS ? short_row : PyMem_Malloc(words * sizeof(Word));
     PyObject *result = row ? store(pin, names, args, row) : PyErr_NoMemory();
@@ -310,14 +317,14 @@ static PyObject *request_record(Request *self, PyObject *const *args, Py_ssize_t
 }
 
 static PyObject *request_stamps(Request *self, void *Py_UNUSED(closure)) {
-    PyObject *pin = Py_NewRef(self->pin);
+    PyObject *pin = Py_NewRef((PyObject *)self->pin);
     PyObject *stamps = PyObject_GetAttr(pin, stamps_name);
     Py_DECREF(pin);
     return stamps;
 }
 
 static PyObject *request_experiments(Request *self, void *Py_UNUSED(closure)) {
-    PyObject *pin = Py_NewRef(self->pin);
+    PyObject *pin = Py_NewRef((PyObject *)self->pin);
     PyObject *experiments = PyObject_GetAttrString(pin, "experiments");
     Py_DECREF(pin);
     return experiments;
@@ -341,26 +348,32 @@ LOCK_2(request_token, Request, void)
 
 #define FAST_METHOD(name, function) {name, (PyCFunction)(void (*)(void))function, METH_FASTCALL | METH_KEYWORDS, NULL}
 
-static PyTypeObject RequestType = {
-    PyVarObject_HEAD_INIT(NULL, 0)
-    .tp_name = "switchback.Request",
-    .tp_doc = "One request, under the stamps that held when it began. Node.begin makes it.",
-    .tp_basicsize = sizeof(Request),
-    .tp_flags = Py_TPFLAGS_HAVE_GC | Py_TPFLAGS_DISALLOW_INSTANTIATION,
-    .tp_traverse = (traverseproc)request_traverse,
-    .tp_dealloc = (destructor)request_dealloc,
-    .tp_methods = (PyMethodDef[]){
-        FAST_METHOD("arm", LOCKED(request_arm)),
-        FAST_METHOD("settings", LOCKED(request_settings)),
-        FAST_METHOD("merge", LOCKED(request_merge)),
-        FAST_METHOD("record", LOCKED(request_record)),
-        {0},
-    },
-    .tp_getset = (PyGetSetDef[]){
-        {.name = "stamps", .get = (getter)LOCKED(request_stamps)},
-        {.name = "experiments", .get = (getter)LOCKED(request_experiments)},
-        {.name = "ended", .get = (getter)request_ended},
-        {.name = "token", .get = (getter)LOCKED(request_token)},
+static PyMethodDef request_methods[] = {
+    FAST_METHOD("arm", LOCKED(request_arm)),
+    FAST_METHOD("settings", LOCKED(request_settings)),
+    FAST_METHOD("merge", LOCKED(request_merge)),
+    FAST_METHOD("record", LOCKED(request_record)),
+    {0},
+};
+
+static PyGetSetDef request_getset[] = {
+    {.name = "stamps", .get = (getter)LOCKED(request_stamps)},
+    {.name = "experiments", .get = (getter)LOCKED(request_experiments)},
+    {.name = "ended", .get = (getter)request_ended},
+    {.name = "token", .get = (getter)LOCKED(request_token)},
+    {0},
+};
+
+static PyType_Spec request_spec = {
+    .name = "switchback.Request",
+    .basicsize = sizeof(Request),
+    .flags = Py_TPFLAGS_IMMUTABLETYPE | Py_TPFLAGS_HAVE_GC | Py_TPFLAGS_DISALLOW_INSTANTIATION,
+    .slots = (PyType_Slot[]){
+        {Py_tp_doc, "One request, under the stamps that held when it began. Node.begin makes it."},
+        {Py_tp_traverse, request_traverse},
+        {Py_tp_dealloc, request_dealloc},
+        {Py_tp_methods, request_methods},
+        {Py_tp_getset, request_getset},
         {0},
     },
 };
@@ -376,6 +389,7 @@ typedef struct {
 } RequestSource;
 
 static int source_traverse(RequestSource *self, visitproc visit, void *arg) {
+    Py_VISIT(Py_TYPE((PyObject *)self));
     Py_VISIT(self->clock);
     Py_VISIT(self->repin);
     Py_VISIT(self->pin);
@@ -392,12 +406,12 @@ static int source_clear(RequestSource *self) {
 static void source_dealloc(RequestSource *self) {
     PyObject_GC_UnTrack(self);
     source_clear(self);
-    Py_TYPE(self)->tp_free(self);
+    free_object((PyObject *)self);
 }
 
 static PyObject *source_follow(RequestSource *self, PyObject *repin) {
     self->until_ns = INT64_MIN;
-    Py_XSETREF(self->repin, Py_NewRef(repin));
+    REPLACE(self->repin, Py_NewRef(repin));
     Py_RETURN_NONE;
 }
 
@@ -410,7 +424,7 @@ static StampSet *new_pin(RequestSource *self) {
         Py_INCREF(pin);
         if (self->repin == repin) {
             self->until_ns = until_ns;
-            Py_XSETREF(self->pin, (StampSet *)Py_NewRef(pin));
+            REPLACE(self->pin, (StampSet *)Py_NewRef(pin));
         }
     } else {
         pin = NULL;
@@ -428,10 +442,10 @@ static PyObject *source_begin(RequestSource *self, PyObject *Py_UNUSED(nothing))
     if (!notice_fork() || !read_ns(self->clock, &now_ns)) {
         return NULL;
     }
-    StampSet *pin = self->pin && now_ns < self->until_ns ? (StampSet *)Py_NewRef(self->pin) : new_pin(self);
-    Request *request = pin ? PyObject_GC_New(Request, &RequestType) : NULL;
+    StampSet *pin = self->pin && now_ns < self->until_ns ? (StampSet *)Py_NewRef((PyObject *)self->pin) : new_pin(self);
+    Request *request = pin ? PyObject_GC_New(Request, request_type) : NULL;
     if (!request) {
-        Py_XDECREF(pin);
+        Py_XDECREF((PyObject *)pin);
         return NULL;
     }
     request->pin = pin;
@@ -443,26 +457,36 @@ static PyObject *source_begin(RequestSource *self, PyObject *Py_UNUSED(nothing))
 LOCK_2(source_begin, RequestSource, PyObject)
 LOCK_2(source_follow, RequestSource, PyObject)
 
-static PyTypeObject SourceType = {
-    PyVarObject_HEAD_INIT(NULL, 0)
-    .tp_name = "switchback.node._request.RequestSourceBase",
-    .tp_basicsize = sizeof(RequestSource),
-    .tp_flags = Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
-    .tp_new = PyType_GenericNew,
-    .tp_traverse = (traverseproc)source_traverse,
-    .tp_clear = (inquiry)source_clear,
-    .tp_dealloc = (destructor)source_dealloc,
-    .tp_methods = (PyMethodDef[]){
-        {"begin", (PyCFunction)LOCKED(source_begin), METH_NOARGS, "Start a request, and pin its stamps."},
-        {"_follow", (PyCFunction)LOCKED(source_follow), METH_O, NULL},
-        {0},
-    },
-    .tp_members = (PyMemberDef[]){
-        {"_clock", T_OBJECT_EX, offsetof(RequestSource, clock), 0, NULL},
-        {"_repin", T_OBJECT_EX, offsetof(RequestSource, repin), READONLY, NULL},
+static PyMethodDef source_methods[] = {
+    {"begin", (PyCFunction)LOCKED(source_begin), METH_NOARGS, "Start a request, and pin its stamps."},
+    {"_follow", (PyCFunction)LOCKED(source_follow), METH_O, NULL},
+    {0},
+};
+
+static PyMemberDef source_members[] = {
+    {"_clock", T_OBJECT_EX, offsetof(RequestSource, clock), 0, NULL},
+    {"_repin", T_OBJECT_EX, offsetof(RequestSource, repin), READONLY, NULL},
+    {0},
+};
+
+static PyType_Spec source_spec = {
+    .name = "switchback.node._request.RequestSourceBase",
+    .basicsize = sizeof(RequestSource),
+    .flags = Py_TPFLAGS_IMMUTABLETYPE | Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
+    .slots = (PyType_Slot[]){
+        {Py_tp_new, PyType_GenericNew},
+        {Py_tp_traverse, source_traverse},
+        {Py_tp_clear, source_clear},
+        {Py_tp_dealloc, source_dealloc},
+        {Py_tp_methods, source_methods},
+        {Py_tp_members, source_members},
         {0},
     },
 };
+
+static bool add_type(PyObject *module, PyType_Spec *spec, PyTypeObject **type) {
+    return (*type = (PyTypeObject *)PyType_FromSpec(spec)) && PyModule_AddType(module, *type) == 0;
+}
 
 PyMODINIT_FUNC PyInit__request(void) {
     static PyMethodDef methods[] = {
@@ -479,8 +503,8 @@ PyMODINIT_FUNC PyInit__request(void) {
         !(merged_name = PyUnicode_InternFromString("merged")) ||
         !(overruling_name = PyUnicode_InternFromString("overruling")) ||
         !(slowly_name = PyUnicode_InternFromString("record_slowly")) ||
-        PyModule_AddType(module, &AppenderType) || PyModule_AddType(module, &StampSetType) ||
-        PyModule_AddType(module, &RequestType) || PyModule_AddType(module, &SourceType)) {
+        !add_type(module, &appender_spec, &appender_type) || !add_type(module, &pin_spec, &pin_type) ||
+        !add_type(module, &request_spec, &request_type) || !add_type(module, &source_spec, &source_type)) {
         Py_CLEAR(module);
     }
 #ifdef Py_GIL_DISABLED

@@ -3,11 +3,7 @@
  * Each is a pure function of buffers, and checks its own bounds: a dead process's page may hold anything.
  * Words are moved with memcpy, so no buffer has to be aligned.
  */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-
-#include <stdbool.h>
-#include <stdint.h>
+#include "../_stable_abi.h"
 
 #if PY_BIG_ENDIAN
 #error "Pages and batches are little-endian, and are written without swapping."
@@ -32,7 +28,7 @@ static double real_at(const char *words, Py_ssize_t index) {
 /* New bytes for the caller to fill through `*to`. */
 static PyObject *blank(Py_ssize_t size_bytes, char **to) {
     PyObject *bytes = PyBytes_FromStringAndSize(NULL, size_bytes);
-    *to = bytes ? PyBytes_AS_STRING(bytes) : NULL;
+    *to = bytes ? PyBytes_AsString(bytes) : NULL;
     return bytes;
 }
 
@@ -53,11 +49,11 @@ static int add_run(PyObject *found, int64_t tag, const char *run, Py_ssize_t siz
     if (!rows || !PyByteArray_CheckExact(rows)) {
         return PyErr_Occurred() ? -1 : 0;
     }
-    Py_ssize_t had_bytes = PyByteArray_GET_SIZE(rows);
+    Py_ssize_t had_bytes = PyByteArray_Size(rows);
     if (PyByteArray_Resize(rows, had_bytes + size_bytes) < 0) {
         return -1;
     }
-    memcpy(PyByteArray_AS_STRING(rows) + had_bytes, run, (size_t)size_bytes);
+    memcpy(PyByteArray_AsString(rows) + had_bytes, run, (size_t)size_bytes);
     return 1;
 }
 
@@ -198,14 +194,14 @@ static PyObject *planes(PyObject *Py_UNUSED(module), PyObject *args) {
 
 /* A column of `count` values in `width` planes, as integers that the caller frees. NULL on an error. */
 static uint64_t *read_planes(PyObject *data, Py_ssize_t offset, Py_ssize_t count, Py_ssize_t width) {
-    Py_ssize_t size_bytes = PyBytes_GET_SIZE(data);
+    Py_ssize_t size_bytes = Py_SIZE(data);
     if (offset < 0 || offset > size_bytes || count < 1 || width < 1 || width > WORD_BYTES ||
         (size_bytes - offset) / count < width) {
         PyErr_SetString(PyExc_ValueError, "the column is not inside its planes");
         return NULL;
     }
     uint64_t *words = PyMem_Calloc((size_t)count, sizeof *words);
-    const uint8_t *from = (const uint8_t *)PyBytes_AS_STRING(data) + offset;
+    const uint8_t *from = (const uint8_t *)PyBytes_AsString(data) + offset;
     for (Py_ssize_t plane = 0; words && plane < width; plane++, from += count) {
         for (Py_ssize_t row = 0; row < count; row++) {
             words[row] |= (uint64_t)from[row] << 8 * plane;

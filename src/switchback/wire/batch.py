@@ -10,6 +10,7 @@ That is format 1, in which a node spools a batch. `wire.packing` makes a smaller
 column has only the bits in which its values differ.
 """
 
+import sys
 import threading
 from array import array
 from collections.abc import Iterable, Mapping, Sequence
@@ -20,7 +21,6 @@ from typing import Annotated, Literal, NamedTuple
 from zlib import crc32
 
 import msgspec
-import zstandard
 from msgspec import Meta
 
 from switchback.errors import FormatError
@@ -39,6 +39,11 @@ from switchback.wire.limits import (
 from switchback.wire.rounding import EXACT_BITS
 from switchback.wire.stamp import Stamp
 from switchback.wire.vouch import CacheReport
+
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
 
 TIME_BYTES = 4
 ColumnType = Literal["B", "f", "d"]
@@ -140,15 +145,15 @@ class Rows(NamedTuple):
     """Arrays of a `ColumnType`, as long as `times_us`."""
 
 
-class _Codecs(threading.local):
+class _Reused(threading.local):
     def __init__(self) -> None:
         # Short matches in a plane are chance, and cost more than the bytes that they replace.
-        parameters = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, write_checksum=1)
-        self.compressor = zstandard.ZstdCompressor(compression_params=parameters)
-        self.decompressor = zstandard.ZstdDecompressor()
+        option = zstd.CompressionParameter
+        options: dict[int, int] = {option.compression_level: 1, option.min_match: 7, option.checksum_flag: 1}
+        self.compressor = zstd.ZstdCompressor(options=options)
 
 
-_codecs = _Codecs()
+_reused = _Reused()
 _decoder = msgspec.msgpack.Decoder(Batch)
 
 
@@ -183,13 +188,16 @@ def pack_payload(columns: Iterable[tuple[str, int, bytes]]) -> bytes:
 
 def compress_blocks(blocks: Sequence[bytes]) -> bytes:
     """One zstd frame, in which each block has its own statistics."""
-    if not 1 < len(blocks) <= _MAX_BLOCKS:
-        return _codecs.compressor.compress(b"".join(blocks))
-    frame = _codecs.compressor.compressobj(sum(map(len, blocks)))
-    parts: list[bytes] = []
-    for block in blocks[:-1]:
-        parts += frame.compress(block), frame.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
-    return b"".join([*parts, frame.compress(blocks[-1]), frame.flush()])
+    frame = _reused.compressor
+    *first, last = blocks if 1 < len(blocks) <= _MAX_BLOCKS else [b"".join(blocks)]
+    frame.set_pledged_input_size(sum(map(len, blocks)))
+    parts = [frame.compress(block, frame.FLUSH_BLOCK) for block in first]
+    return b"".join([*parts, frame.compress(last, frame.FLUSH_FRAME)])
+
+
+def own_planes(batch: Batch) -> bytes:
+    """Of a batch that a node cut itself. Servers use `ledger.payload`, which checks."""
+    return zstd.decompress(batch.payload) if batch.payload else b""
 
 
 def decode_batch(data: bytes) -> Batch:
@@ -201,8 +209,8 @@ def checksum_of(batch: Batch, data: bytes) -> int:
     return crc32(data) if batch.copy_of is None else batch.copy_of
 
 
-def unpack_payload(batch: Batch) -> bytes:
-    """Check the batch against its payload, and return the planes. What passes can always be tallied."""
+def payload_bytes(batch: Batch) -> int:
+    """Check the groups, and return the size of the planes that they describe."""
     size_bytes = packed_bytes = columns = 0
     for group in batch.groups:
         if not len(set(group.metrics)) == len(group.metrics) == len(group.types):
@@ -222,11 +230,4 @@ def unpack_payload(batch: Batch) -> bytes:
         raise FormatError(f"a batch of {columns} columns is over the limit of {MAX_COLUMNS}")
     if size_bytes > MAX_PAYLOAD_BYTES:
         raise FormatError(f"a payload of {size_bytes} bytes is over the limit of {MAX_PAYLOAD_BYTES}")
-    if not packed_bytes:
-        return b""
-    try:
-        if zstandard.frame_content_size(batch.payload) != packed_bytes:
-            raise FormatError(f"the payload is not the {packed_bytes} bytes that its groups describe")
-        return _codecs.decompressor.decompress(batch.payload, allow_extra_data=False)
-    except zstandard.ZstdError as error:
-        raise FormatError(f"the payload does not decompress: {error}") from error
+    return packed_bytes

@@ -23,7 +23,7 @@ from switchback.wire.batch import (
     Packing,
     compress_blocks,
     decode_batch,
-    unpack_payload,
+    own_planes,
 )
 from switchback.wire.rounding import EXACT_BITS, Rounding, floor_us
 
@@ -48,7 +48,7 @@ def smaller_copy(data: bytes, rounding: Rounding | None, watermark_us: int) -> b
     batch = decode_batch(data)
     if batch.format > 1 or not batch.groups or batch.watermark_us is None:
         return data
-    copy = pack(batch, unpack_payload(batch), rounding, watermark_us, seed=(checksum := crc32(data)))
+    copy = pack(batch, own_planes(batch), rounding, watermark_us, seed=(checksum := crc32(data)))
     return msgspec.msgpack.encode(replace(copy, copy_of=checksum))
 
 

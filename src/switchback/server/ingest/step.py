@@ -11,6 +11,7 @@ import msgspec
 from switchback.errors import FormatError
 from switchback.ledger.dedupe import DedupeMark, answer_bytes
 from switchback.ledger.ledger import Ledger
+from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import Deliver, Join, Leave, Record, Sealed
 from switchback.ledger.seal import LateNote, Report, Seal
 from switchback.schedule.plan import BlockPlan
@@ -18,7 +19,7 @@ from switchback.server.ingest import limits
 from switchback.server.ingest.archiver import NO_ANSWERS, Archiver, OldAnswers
 from switchback.server.ingest.flow_control import window_bytes
 from switchback.server.ingest.senders import Sender
-from switchback.wire.batch import decode_batch, unpack_payload
+from switchback.wire.batch import decode_batch
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Ack, Close, Closed, Hello, LateAnswer, Refuse, Send
 from switchback.wire.packing import is_allowed

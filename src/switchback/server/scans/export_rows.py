@@ -10,13 +10,14 @@ import numpy as np
 import pyarrow as pa
 
 from switchback.ledger.columns import Run, runs_of, shift_of, times_of
+from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import Deliver
 from switchback.ledger.seal import CACHE_UNCONFIRMED
 from switchback.ledger.tally import exclusion
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
 from switchback.server.scans.export_pieces import Piece, row_columns
-from switchback.wire.batch import decode_batch, unpack_payload
+from switchback.wire.batch import decode_batch
 from switchback.wire.stamp import Stamp, stamp_for
 
 _TAKE_AT_CELLS = 8_000_000
