@@ -103,6 +103,17 @@ async def test_blocks_that_one_node_held_up_seal_in_steps_and_hold_back_the_othe
 
 
 @simulated
+async def test_reports_that_the_owner_held_back_do_not_renew_the_wait_for_new_nodes(monkeypatch):
+    monkeypatch.setattr(limits, "OPEN_SUMMARIES", 2)
+    world = await started()
+    dead, _ = await RawClient.join(world), world.node(CLUSTER)
+    dead.socket.abort()
+    await create(world, blocks=20, block_us=SECOND_US, missing_after_us=40 * SECOND_US)
+    first, *_, last = await sealed(world, 20)
+    assert last.sealed_us - first.sealed_us < 8 * SECOND_US
+
+
+@simulated
 async def test_a_checkpoint_and_a_seal_may_be_larger_than_a_segment(monkeypatch):
     monkeypatch.setattr(pack, "MAX_SEGMENT_BYTES", 3000)
     monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 4)

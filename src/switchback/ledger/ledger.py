@@ -151,7 +151,7 @@ class Ledger:
             if watermark_us > state.at_us:
                 watermark_us = state.at_us
             if watermark_us > stream.watermark_us:
-                sealing.note_report(state, stream, watermark_us)
+                sealing.note_report(state, stream, watermark_us, record.held_back_us)
                 stream.watermark_us = watermark_us
         if (cache := batch.cache) is not None:
             if record.clock_in_doubt:

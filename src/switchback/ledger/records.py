@@ -41,6 +41,8 @@ class Deliver(_Record, frozen=True, tag=4):
     courier: bool = False
     """It came from a copy of the stream's spool, so it is no sign of life."""
     clock_in_doubt: bool = False
+    held_back_us: int = 0
+    """For how long its owner had it and would not take it, in worked time."""
 
 
 class Leave(_Record, frozen=True, tag=5):

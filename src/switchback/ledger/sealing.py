@@ -111,11 +111,15 @@ def note_resumed(state: State) -> None:
         tally.held_until_worked_us = state.held_until_worked_us
 
 
-def note_report(state: State, stream: RosterEntry, until_us: float) -> None:
-    """Call before a stream's watermark moves to `until_us`. One that closes reports for ever."""
+def note_report(state: State, stream: RosterEntry, until_us: float, held_back_us: int = 0) -> None:
+    """Call before a stream's watermark moves to `until_us`. One that closes reports for ever.
+
+    The wait runs from the report's arrival, or else a backlog would drain by one wait for each few blocks.
+    """
+    wait_ends_us = state.worked_us - held_back_us + NEWBORN_WAIT_US
     for tally in state.tallies:
         if tally.plan.end_us <= until_us and stream.owes(tally.plan):
-            tally.held_until_worked_us = state.worked_us + NEWBORN_WAIT_US
+            tally.held_until_worked_us = max(tally.held_until_worked_us, wait_ends_us)
 
 
 def _reported_us(plan: BlockPlan) -> int:

@@ -74,7 +74,7 @@ class Admission:
         elif not (self._placement.serving and self._catalog.revision):
             connection.refuse("unavailable", "this server is starting, or is cut off from the others")
         elif not self._catalog.restoration.done:
-            connection.refuse("denied", "this install is waiting for `switchback restore` to finish")
+            connection.refuse("unavailable", "this install is waiting for `switchback restore` to finish")
         elif self._admit(connection):
             del self._strangers[connection]
             self._admitted.setdefault((hello.token, hello.cluster), {})[connection] = None

@@ -22,7 +22,7 @@ from collections.abc import Callable
 
 from switchback.server.ingest.tls_transport import TlsTransport
 
-LONGEST_ROUND_S = 0.02
+LONGEST_ROUND_S = 0.01
 _ROUND_S_PER_SOCKET = 0.005
 ACCEPTS_PER_TURN = 4
 _LISTEN_BACKLOG = 8192

@@ -18,6 +18,8 @@ class Sender:
         self.born_us = born_us
         """The stream's birth, reckoned when its Hello arrived: that may wait seconds for a commit."""
         self.inbox: deque[Hello | Send | Close] = deque([hello])
+        self._parked_us: list[int] = []
+        """When each of the first messages in the inbox was first passed over, in worked time."""
         self.queued_bytes = 0
         self.credit_bytes = BASE_BYTES
         self.welcomed = False
@@ -29,7 +31,15 @@ class Sender:
             self.queued_bytes += len(message.batch) + _MESSAGE_OVERHEAD_BYTES
         self.inbox.append(message)
 
+    def note_parked(self, worked_us: int) -> None:
+        self._parked_us += [worked_us] * (len(self.inbox) - len(self._parked_us))
+
+    def held_back_us(self, worked_us: int) -> int:
+        """Of its next message."""
+        return max(0, worked_us - self._parked_us[0]) if self._parked_us else 0
+
     def take(self) -> None:
+        del self._parked_us[:1]
         if isinstance(message := self.inbox.popleft(), Send):
             self.queued_bytes -= len(message.batch) + _MESSAGE_OVERHEAD_BYTES
 
@@ -85,10 +95,14 @@ class Senders:
         self._pending, self._parked = self._parked | self._pending, {}
 
     def turns(self) -> Iterator[Sender]:
-        """Each pending sender, once. Give one that has messages left to `requeue`."""
+        """Each pending sender, once. Give one that has messages left to `requeue` or `park`."""
         for sender in list(self._pending):
             del self._pending[sender]
             yield sender
 
-    def requeue(self, sender: Sender, parked: bool) -> None:
-        (self._parked if parked else self._pending)[sender] = None
+    def requeue(self, sender: Sender) -> None:
+        self._pending[sender] = None
+
+    def park(self, sender: Sender, worked_us: int) -> None:
+        self._parked[sender] = None
+        sender.note_parked(worked_us)

@@ -225,7 +225,7 @@ class Shard:
         for sender in self._senders.turns():
             step.greet_again(sender)
             if sender.inbox:
-                self._senders.requeue(sender, parked=True)
+                self._senders.park(sender, ledger.state.worked_us)
         if not (may_log and log.head.tail and self.plans_due(ledger.state.at_us) == []):
             return self._ready(step, state_before, kind="kept")
         if ledger.state.format == 1:
@@ -285,8 +285,10 @@ class Shard:
             until_bytes = min(cost_bytes + turn_bytes, budget_bytes)
             while sender.inbox and cost_bytes < until_bytes and (work_bytes := take(sender)):
                 cost_bytes += work_bytes
-            if sender.inbox:
-                senders.requeue(sender, parked=cost_bytes < until_bytes)
+            if sender.inbox and cost_bytes < until_bytes:
+                senders.park(sender, ledger.state.worked_us)
+            elif sender.inbox:
+                senders.requeue(sender)
             if cost_bytes >= budget_bytes:
                 break
         return cost_bytes

@@ -213,7 +213,10 @@ class StepBuilder:
         owed.answered_bytes += len(send.batch)
         cost_bytes = len(send.batch) + len(planes)
         if seq >= mark.next_seq and self._enrol(sender, owed):
-            record = Deliver(send.batch, send.shift_us, send.after_gap, hello.courier, send.clock_in_doubt)
+            held_back_us = sender.held_back_us(self._ledger.state.worked_us)
+            record = Deliver(
+                send.batch, send.shift_us, send.after_gap, hello.courier, send.clock_in_doubt, held_back_us
+            )
             self.records.append(record)
             sender.note_batch(batch.groups)
             self.delivered += batch.count
