@@ -106,11 +106,14 @@ class Link(LinkState):
             self.poke()
             while data := await connection.read():
                 session.hear(now_us := self._clock.monotonic_us())
+                last: Ending | None = None
                 for message in frames.feed(data):
                     if isinstance(message, wire.Welcome):
                         self.dialer.welcomed(message.servers)
-                    if last := session.receive(message, now_us):
-                        return last
+                    if last is None or isinstance(message, wire.Grant):  # It may tell of a halt.
+                        last = session.receive(message, now_us) or last
+                if last:
+                    return last
                 if session.stuck:
                     self.dialer.turn_away()
                     raise ConnectionError("the server answers nothing but Pings")
