@@ -32,3 +32,10 @@ Interpolating inside a 3% bucket called a timeout `worse`, and a true +5 `no_dif
 Whole buckets assume nothing, but would make a quantile useless as the primary metric. Roughness alone is blind to whole numbers, which fill their buckets evenly, so the
 step is read from the sums. A quantile at a gap between two modes defeats the jackknife, so the interval also covers one that is built on ranks.
 The price is over-coverage: 97-99% where 94-98% is the aim. Values on some other grid that divides the buckets evenly can still be missed by up to one step.
+
+## A guardrail that is still coming into view
+
+We had assumed that an undecided guardrail should stand in nobody's way, since a noisy one would otherwise block every launch. On three real servers,
+a treatment with a 15% gain and 70% more errors was then announced by the webhook as "Ship it", and as `harmful` half a minute later.
+An early look's interval is four to ten standard errors wide, so the precise primary metric is always decided first. Now an early verdict for shipping waits
+while a guardrail's estimate is past its margin by a sixth of its interval's width. The planned end is unchanged, so a noisy guardrail costs only time.

@@ -1,5 +1,7 @@
 # Long holds: testing the short blocks against them
 
+This was the design of the first release. Its schedule lives on as `coin = "matched"`. [The mixed coin](mixed-coin.md) says why its analysis was replaced.
+
 **Problem.** Carry-over much slower than a block looks flat inside it. In cache case C at 60/30 the short blocks were 78% too
 high. Holds see it, but they are few and noisy: a difference across twelve hours, three or four
 times for each match. All figures are from `python -m calibration`, on 200 or 300 seeds that the published figures do not use.

@@ -59,3 +59,9 @@ All figures are from 200 runs under the matched coin: `better` on a 1% gain for 
 
 **Wrong guess: that finer units are always better.** Counting lost blocks by toss is exact if accidents ignore the arm, but one outage that takes all of an arm's
 clusters then looks like twenty. Deaths stay by toss, since a treatment may kill every cluster's nodes at its first flip and never again.
+
+## Nodes that report every ten seconds
+
+A whole interval for each death would now overstate the loss about twofold, so a death costs half of it. Seals of format 1 keep the one second at which their
+nodes reported. Since every node also reports just after a block's end, a death seldom crosses that end, and the middle dating moves only the deaths whose last report
+fell within that window.

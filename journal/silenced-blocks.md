@@ -45,7 +45,7 @@ Sharing by traffic did little for that case, but took 4 clusters over two days f
 
 ## On what it was not tuned on
 
-Seeds 5000-5999 gave 90.3% and 98.8%. The `rare-loss/` cases were first run after the rule was fixed, and `docs/method.md` has their
+Seeds 5000-5999 gave 90.3% and 98.8%. The `rare-loss/` cases were first run after the rule was fixed, and the method page of the first release has their
 figures. Those in which treatment breaks under strain all reached 90%. Three did not go our way:
 
 - **Treatment loses blocks at random times:** 27% and 50% safe. Nothing in the data sets these apart from accidents. So every verdict whose
