@@ -20,7 +20,7 @@ from pathlib import Path
 import switchback
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
-from switchback.server.placement.crew import LEAST_VARIABLE
+from switchback.server.placement.workers import LEAST_VARIABLE
 from switchback.wire.stamp import Status
 
 CLUSTERS = [f"cache-{number}" for number in range(8)]

@@ -12,7 +12,7 @@ from switchback.deploy.install import Install
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
 from switchback.metadata.etcd import EtcdMeta
-from switchback.server.placement.membership import SERVERS
+from switchback.server.placement.heartbeat import SERVERS
 from tests.deploy.etcd_tools import call, read, write
 
 Cli = Callable[..., subprocess.CompletedProcess[str]]

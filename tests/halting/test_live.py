@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 
 import switchback
 from switchback.cli.client import Client
-from switchback.server.placement.crew import LEAST_VARIABLE
+from switchback.server.placement.workers import LEAST_VARIABLE
 from switchback.wire.stamp import Status
 from tests.halting.listener import listening
 from tests.observe.asking import Api, values

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import time
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 
@@ -13,7 +12,7 @@ import switchback
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts
-from switchback.server.placement.crew import LEAST_VARIABLE
+from switchback.server.placement.workers import LEAST_VARIABLE
 from switchback.server.settings import HALTS_FILE
 from switchback.wire.messages import Refuse
 from switchback.wire.stamp import Status
@@ -130,20 +129,6 @@ async def started(world, folder):
     if not world.store.down:
         await catalog.read()
     return catalog, halts, disk
-
-
-async def test_a_worker_follows_its_servers_disk(world, tmp_path):
-    _, halts, disk = await started(world, tmp_path)
-    catalog, _, workers_disk = await started(world, tmp_path)
-    following = asyncio.create_task(workers_disk.follow())
-    world.store.down = True
-    halts.ask("eviction", ASKED)
-    assert await disk.save()
-    deadline_s = time.monotonic() + 60
-    while not catalog.grants("a")[0].halted:
-        assert time.monotonic() < deadline_s
-        await asyncio.sleep(0.02)
-    following.cancel()
 
 
 async def test_only_the_clusters_own_nodes_hear_of_it_after_a_restart(world, tmp_path):

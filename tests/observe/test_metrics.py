@@ -9,7 +9,7 @@ import time
 from msgspec.structs import replace
 
 import switchback
-from switchback.server.placement.crew import LEAST_VARIABLE
+from switchback.server.placement.workers import LEAST_VARIABLE
 from tests.agent.rig import Agent
 from tests.observe.asking import Api, check_names, samples, values
 from tests.waiting import until

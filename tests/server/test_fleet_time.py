@@ -221,7 +221,7 @@ async def test_an_operator_can_accept_a_jump_once(servers):
     step_clocks(world, 600 * SECOND_US)
     await asyncio.sleep(3)
     core = world.install.machines[NAMES[servers - 1]].server.core
-    await core.membership.accept(core.time.wanted_jump())
+    await core.time.accept(core.time.wanted_jump())
     await asyncio.sleep(4)
     step_clocks(world, 600 * SECOND_US)
     await asyncio.sleep(40)

@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from switchback.log import chain
+from switchback.server.placement.health import Health
 from switchback.wire.messages import Ack, Ping, Pong, Redirect, Refuse, Welcome
 from tests.server.clients import CLUSTER, RawClient, started
 from verification.simulation import meta
@@ -29,9 +30,9 @@ async def test_the_first_look_after_an_election_finds_a_paused_server_dead(seed)
     await asyncio.sleep(2)
     heal()
     watcher = next(machine for machine in world.install.machines.values() if machine is not owner)
-    membership = watcher.server.core.membership
-    await world.until("a beat gets through", lambda: membership.fresh, 5, 0.001)
-    assert [name for name, member in membership.servers.items() if not member.live] == [owner.name]
+    health, healed_us = watcher.server.core.health, watcher.clock.monotonic_us()
+    await world.until("a new look gets through", lambda: health.contact.heartbeat_us >= healed_us, 5, 0.001)
+    assert [name for name in world.install.machines if health.of_server(name) is Health.DOWN] == [owner.name]
 
 
 @simulated

@@ -1,4 +1,4 @@
-"""A server's workers: how many there are, and real ones that are killed, paused and orphaned."""
+"""A server's workers: real ones, that are killed, paused and orphaned."""
 
 import json
 import signal
@@ -10,40 +10,7 @@ from msgspec.structs import replace
 
 import switchback
 from switchback.cli.client import Client
-from switchback.server.placement import crew
-from switchback.server.placement.crew import GROW_AFTER_S, SHRINK_AFTER_S, UNEXPLAINED_AFTER_S, Sizer
-
-
-def settled(sizer, processes, busy_cores, seconds, demand_cores=0.0):
-    for _ in range(seconds):
-        processes = sizer.wanted(processes, min(busy_cores, processes), demand_cores)
-    return processes
-
-
-def test_a_light_load_and_a_short_burst_start_no_worker():
-    sizer = Sizer(8)
-    assert settled(sizer, 1, 0.6, 300) == 1
-    assert settled(sizer, 1, 5, GROW_AFTER_S - 1, demand_cores=5) == 1
-
-
-def test_work_that_demand_does_not_explain_must_last_longer():
-    sizer = Sizer(8)
-    assert settled(sizer, 1, 1, UNEXPLAINED_AFTER_S - 1, demand_cores=0.2) == 1
-    assert settled(sizer, 1, 1, 1, demand_cores=0.2) == 2
-
-
-@pytest.mark.parametrize(("busy_cores", "most", "expected"), [(0.9, 8, 2), (3, 8, 5), (30, 8, 8), (30, 1, 1)])
-def test_workers_are_added_until_none_is_busy_or_the_cores_run_out(busy_cores, most, expected):
-    sizer = Sizer(most)
-    assert settled(sizer, 1, busy_cores, 4 * GROW_AFTER_S, demand_cores=busy_cores) == expected
-    assert settled(sizer, expected, busy_cores, 10 * SHRINK_AFTER_S) == expected
-
-
-def test_workers_retire_one_at_a_time_but_not_while_their_nodes_are_only_cut_off():
-    sizer = Sizer(8)
-    assert settled(sizer, 3, 0.1, 5 * SHRINK_AFTER_S, demand_cores=1.5) == 3
-    assert settled(sizer, 3, 0.1, SHRINK_AFTER_S) == 2
-    assert settled(sizer, 2, 0.1, SHRINK_AFTER_S) == 1
+from switchback.server.placement.workers import LEAST_VARIABLE
 
 
 def until(condition, patience_s=90):
@@ -73,7 +40,7 @@ def serves_nodes(worker):
 
 @pytest.mark.parametrize("servers", [1, 3])
 def test_workers_own_shards_and_nothing_is_lost_with_them(servers, install, cli, tmp_path, monkeypatch):
-    monkeypatch.setenv(crew.LEAST_VARIABLE, "1")
+    monkeypatch.setenv(LEAST_VARIABLE, "1")
     monkeypatch.setenv("SWITCHBACK_CONFIG", str(install.config_path))
     install.up(servers)
     nodes = {}
@@ -129,7 +96,7 @@ def test_workers_own_shards_and_nothing_is_lost_with_them(servers, install, cli,
 
 
 def test_a_worker_that_stays_paused_is_replaced_and_none_outlives_down(install, monkeypatch):
-    monkeypatch.setenv(crew.LEAST_VARIABLE, "1")
+    monkeypatch.setenv(LEAST_VARIABLE, "1")
     install.up(1)
     (paused,) = until(lambda: processes_of(install, "s1")[1])
     paused.send_signal(signal.SIGSTOP)

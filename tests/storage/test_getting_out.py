@@ -119,9 +119,7 @@ async def test_a_block_that_waits_for_a_dead_node_holds_back_only_its_own_cluste
     world.node("other"), world.node(CLUSTER)
     await world.until("an owner", lambda: world.install.owner(CLUSTER), 10)
     owner = world.install.owner(CLUSTER)
-    dead = await RawClient.connect(
-        world, owner.server.core.membership.members[owner.name].beat.ingest_address
-    )
+    dead = await RawClient.connect(world, owner.server.core.membership.members[owner.name].ingest_address)
     dead.hello()
     await asyncio.sleep(1)
     dead.socket.abort()

@@ -134,3 +134,15 @@ async def test_random_transactions_agree_with_a_dictionary(meta):
             model |= {key: Entry(value, revision) for key, value in put.items()}
         outcome = await meta.transact(expect=expect, put=put, delete=delete, read=["a", "a/", "b", "b/"])
         assert outcome == (succeeded, revision, model)
+
+
+async def test_a_watch_tells_of_a_write_to_its_key_or_under_it(meta):
+    one, under = meta.watch("a"), meta.watch("b/")
+    await anext(one), await anext(under)
+    first, second = asyncio.ensure_future(anext(one)), asyncio.ensure_future(anext(under))
+    await meta.transact(put={"ab": b"1", "b/c": b"1"})
+    await second
+    assert not first.done()
+    await meta.transact(put={"a": b"1"})
+    await first
+    await one.aclose(), await under.aclose()

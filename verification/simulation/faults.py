@@ -56,7 +56,8 @@ class Faults:
 
     def _machine(self) -> Machine:
         owner = self._install.owner(self._random.choice(self._clusters))
-        return self._random.choice([owner or self._machines[0], self._random.choice(self._machines)])
+        anyone = self._random.choice(self._machines)
+        return self._random.choice([owner or self._machines[0], self._install.assigner() or anyone, anyone])
 
     def _node(self) -> Node | None:
         return self._random.choice(
@@ -110,7 +111,7 @@ class Faults:
             contextvars.Context().run(self._tasks.create_task, self._strike(machine, how))  # Outlives it.
 
         self._install.traps[step] = spring
-        if step.startswith("claim"):
+        if step.startswith(("claim", "assignment")):
             await self.server()
 
     async def clock(self) -> None:

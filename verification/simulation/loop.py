@@ -154,10 +154,10 @@ def simulate(main: Coroutine[Any, Any, T]) -> T:
 
 
 def _unwind(loop: VirtualLoop) -> None:
-    for process in loop.processes:
-        process.dead = False
-        process.resume()
     while tasks := asyncio.all_tasks(loop):
+        for process in loop.processes:  # Each time, since a server kills its workers as it ends.
+            process.dead = False
+            process.resume()
         for task in tasks:
             task.cancel()
         loop.run_until_complete(asyncio.wait(tasks, timeout=1))

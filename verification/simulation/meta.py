@@ -1,13 +1,13 @@
 """A linearizable metadata store. A request to it can be lost, land late, or succeed and lose its answer."""
 
 import asyncio
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
 from switchback.errors import UnavailableError
 from switchback.metadata.store import Entry, Outcome
-from switchback.metadata.transaction import Transaction, checked
+from switchback.metadata.transaction import Transaction, checked, covers
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import Process
 from verification.simulation.network import Network, settle
@@ -30,6 +30,7 @@ class Metadata:
         self.entries: dict[str, Entry] = {}
         self.revision = 1
         self.writes: list[Write] = []
+        self.watches: dict[Callable[[], None], str] = {}
 
     def apply(self, it: Transaction) -> Outcome:
         entries = self.entries
@@ -42,6 +43,9 @@ class Metadata:
             for key, value in it.put.items():
                 entries[key] = Entry(value, self.revision)
                 self.writes.append(Write(true_us(), key, value))
+            for tell, watched in self.watches.items():
+                if any(covers(watched, key) for key in it.put):
+                    tell()
             for key in it.delete:
                 entries.pop(key, None)
         return Outcome(succeeded, self.revision, self.read(*it.read))
@@ -98,6 +102,20 @@ class MetaClient:
         if wrote:
             await self._step("answered", it)
         return outcome
+
+    async def watch(self, key: str) -> AsyncIterator[None]:
+        """Its news is lost as any packet is."""
+        process, written, watches = self._process, asyncio.Event(), self._metadata.watches
+        tell = partial(self._network.send, PLACE, process.place, partial(process.soon, written.set))
+        watches[tell] = key
+        process.at_death[lambda: watches.pop(tell, None)] = None
+        try:
+            while True:
+                yield
+                await written.wait()
+                written.clear()
+        finally:
+            watches.pop(tell, None)
 
     async def _step(self, step: str, it: Transaction) -> None:
         self._watcher(step, it)

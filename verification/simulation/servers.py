@@ -1,7 +1,6 @@
 """Production servers on simulated machines, with a trap at every step of a commit, a seal and a takeover."""
 
 import asyncio
-import contextlib
 from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from random import Random
@@ -9,7 +8,6 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 
-from switchback.errors import UnavailableError
 from switchback.ledger.seal import Seal
 from switchback.log.chain import HEADS, Chapter, Reports
 from switchback.log.parts import parts_in
@@ -18,16 +16,20 @@ from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.transport import Replica
 from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
 from switchback.server.catalog.credentials import token_hash
-from switchback.server.core import Core
+from switchback.server.core import ServerCore
 from switchback.server.fleet_time import Reading
 from switchback.server.ingest.connection import Connection
-from switchback.server.placement.membership import Beat, Membership
+from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
+from switchback.server.placement.heartbeat import Member
+from switchback.server.placement.membership import Membership
+from switchback.server.placement.workers import Slots
 from verification.simulation.clocks import SimulatedClock, true_us
 from verification.simulation.disk import SimulatedDisk
 from verification.simulation.evidence import Evidence
 from verification.simulation.loop import Process
 from verification.simulation.meta import MetaClient, Metadata
 from verification.simulation.network import Network, Socket
+from verification.simulation.workers import SimulatedWorker
 
 T = TypeVar("T")
 
@@ -35,13 +37,21 @@ TOKEN = "node-token"
 _WRITE_STEPS = ("drafted", "one_sync", "stored", "sent", "applied", "answered", "answering")
 STEPS = (
     *(f"{kind}.{step}" for kind in ("commit", "seal", "checkpoint") for step in _WRITE_STEPS),
-    *(f"{kind}.{step}" for kind in ("claim", "catalog") for step in ("sent", "applied", "answered")),
+    *(
+        f"{kind}.{step}"
+        for kind in ("claim", "catalog", "assignment")
+        for step in ("sent", "applied", "answered")
+    ),
     "claim.replaying",
 )
 SERVER_DRIFT_PPM = 40
+WORKER_STARTS_IN_S = 1.5
 
 
 class Install:
+    worker_slots = 0
+    """Of each server."""
+
     def __init__(self, servers: int, random: Random, network: Network, evidence: Evidence) -> None:
         self.random = random
         self.network = network
@@ -62,6 +72,10 @@ class Install:
 
     def copies(self, ref: Ref) -> int:
         return sum(machine.disk.holds(ref) for machine in self.machines.values())
+
+    def assigner(self) -> "Machine | None":
+        entry = self.metadata.entries.get(ASSIGNMENT)
+        return self.machines[decode_assignment(entry.value).assigner] if entry else None
 
     def owner(self, cluster: str) -> "Machine | None":
         for machine in self.machines.values():
@@ -103,19 +117,22 @@ class Server:
         self.process = Process(name)
         self.process.after_write = self._after_write
         self.meta = MetaClient(install.metadata, install.network, self.process, self._transacting)
-        identity = Beat(name=name, api_url=name, ingest_address=machine.address, pid=0, data_dir="")
-        membership = Membership(identity, self.meta, clock)
+        identity = Member(name=name, api_url=name, ingest_address=machine.address, pid=0, data_dir="")
+        membership = Membership(identity)
         random = Random(install.random.getrandbits(64))
         self.store = DiskSegments(name, machine.disk, membership.peers, needed, self, random)
-        self.core = Core(
+        self.hears_time = True
+        self.workers: dict[int, SimulatedWorker] = {}
+        self.core = ServerCore(
             membership,
             self.meta,
             self,
             clock,
-            self._ask_time,
             needed,
             {"node": token_hash(TOKEN)},
             self._open_relay,
+            self._ask_time,
+            Slots(self._start_worker, install.worker_slots),
         )
         machine.disk.on_sync = self._synced
         install.network.listeners[machine.address] = self.process, self._connection
@@ -130,12 +147,19 @@ class Server:
             for task in self._tasks:
                 task.cancel()
             await asyncio.wait(self._tasks)
-            with contextlib.suppress(UnavailableError):
-                await self.core.placement.leave()
+            await self.core.leave()
             await self.store.close()
             self.process.kill()
 
         return self.process.spawn(leave())
+
+    async def _start_worker(self, slot: int) -> SimulatedWorker:
+        install, clock = self._install, self._machine.clock
+        await asyncio.sleep(WORKER_STARTS_IN_S)
+        self.workers[slot] = SimulatedWorker(
+            self.process, slot, install.network, install.metadata, self, clock, install.copies_needed
+        )
+        return self.workers[slot]
 
     def _connection(self) -> Connection:
         connection = self.core.connection()
@@ -174,6 +198,8 @@ class Server:
         async def read(server: Server) -> Reading:
             return server.core.time.reading()
 
+        if not self.hears_time:
+            await asyncio.Event().wait()
         return await self._call(peer, read)
 
     async def _call(self, peer: Peer, work: Callable[["Server"], Coroutine[Any, Any, T]]) -> T:
@@ -219,6 +245,8 @@ class Server:
             return
         if "catalog" in it.put:
             self._reach(step, ["catalog"])
+        elif ASSIGNMENT in it.put:
+            self._reach(step, ["assignment"])
         elif "catalog" in it.expect:
             self._reach("stored" if step == "asked" else step, self._kinds)
             self._answering = step == "answered"

@@ -15,7 +15,7 @@ from switchback.deploy.remote import launcher_state, require_ready
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd import EtcdMeta
-from switchback.server.placement.membership import SERVERS
+from switchback.server.placement.heartbeat import SERVERS
 
 
 def remove(install: Install, name: str, progress: Progress) -> Manifest:

@@ -12,9 +12,10 @@ scout: reads sent to every member in quick turns, whose first answer shows who h
 import asyncio
 import functools
 import ssl
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any
 
+import aiohttp
 import msgspec
 
 from switchback.errors import UnavailableError
@@ -64,6 +65,7 @@ class EtcdMeta:
         self._current = 0
         self._lost = False
         self._scouting: asyncio.Task[str] | None = None
+        self._watches: set[aiohttp.ClientResponse] = set()
 
     async def transact(
         self,
@@ -99,6 +101,25 @@ class EtcdMeta:
         }
         return Outcome(reply.succeeded, reply.header.revision, entries)
 
+    async def watch(self, key: str) -> AsyncIterator[None]:
+        """A member that has lost the others falls silent, so a watch ends when calls turn to another."""
+        endpoint = self.endpoints[self._current]
+        body = msgspec.json.encode({"create_request": self._span(key)})
+        try:
+            async with asyncio.timeout(TIMEOUT_S):
+                response = await self._http.start(f"etcd at {endpoint}", "POST", endpoint + "/v3/watch", body)
+            self._watches.add(response)
+            try:
+                while response.ok and endpoint == self.endpoints[self._current]:
+                    if not await response.content.readany():
+                        return
+                    yield
+            finally:
+                self._watches.remove(response)
+                response.close()
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"the watch on etcd at {endpoint} broke off: {error!r}") from error
+
     async def status(self, endpoint: str) -> dict[str, Any]:
         """What that member says of itself."""
         answer = await self._post(endpoint, "/v3/maintenance/status", b"{}", TIMEOUT_S)
@@ -109,13 +130,17 @@ class EtcdMeta:
             self._scouting.cancel()
         await self._http.close()
 
+    def _stored(self, key: str) -> bytes:
+        return (self._prefix + key).encode()
+
+    def _span(self, key: str) -> dict[str, Any]:
+        return {
+            "key": self._stored(key),
+            "range_end": self._stored(end_of(key)) if key.endswith("/") else b"",
+        }
+
     def _request(self, transaction: Transaction) -> dict[str, Any]:
-        def stored(key: str) -> bytes:
-            return (self._prefix + key).encode()
-
-        def span(key: str) -> dict[str, Any]:
-            return {"key": stored(key), "range_end": stored(end_of(key)) if key.endswith("/") else b""}
-
+        stored, span = self._stored, self._span
         compares = [
             {"key": stored(key), "target": "MOD", "result": "EQUAL", "mod_revision": str(revision)}
             for key, revision in transaction.expect.items()
@@ -135,7 +160,14 @@ class EtcdMeta:
     def _turn_from(self, member: int) -> None:
         """Calls that fail together turn away only once."""
         if self._current == member:
-            self._current, self._lost = (member + 1) % len(self.endpoints), True
+            self._turn_to((member + 1) % len(self.endpoints))
+            self._lost = True
+
+    def _turn_to(self, member: int) -> None:
+        if member != self._current:
+            self._current = member
+            for response in self._watches:
+                response.close()
 
     async def _scout(self) -> None:
         """Writers share one, or their connections would swamp a member that is only slow."""
@@ -153,7 +185,8 @@ class EtcdMeta:
             winner, _ = await first_answer(asks, SCOUT_EVERY_S, TIMEOUT_S)
         except UnavailableError as error:
             return str(error)
-        self._current, self._lost = turns[winner], False
+        self._turn_to(turns[winner])
+        self._lost = False
         return ""
 
     async def _attempt(self, member: int, path: str, body: bytes, timeout_s: float) -> bytes:
@@ -184,7 +217,7 @@ class EtcdMeta:
             self._turn_from(members[0])
             raise
         if winner:
-            self._current = members[winner]
+            self._turn_to(members[winner])
         return answer
 
     async def _post(self, endpoint: str, path: str, body: bytes, timeout_s: float) -> bytes:

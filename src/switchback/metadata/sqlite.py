@@ -2,14 +2,14 @@
 
 import asyncio
 import sqlite3
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
 from switchback.metadata.store import Entry, Outcome
-from switchback.metadata.transaction import Transaction, checked, end_of
+from switchback.metadata.transaction import Transaction, checked, covers, end_of
 
 SCHEMA_VERSION = 1
 SCHEMA = f"""
@@ -37,6 +37,7 @@ class SqliteMeta:
             raise InputError(f"Cannot use {path} for metadata: {error}") from error
         self._thread = ThreadPoolExecutor(1, "sqlite")
         self._room = asyncio.Semaphore(MAX_WAITING)
+        self._watches: dict[asyncio.Event, str] = {}
 
     async def transact(
         self,
@@ -49,11 +50,26 @@ class SqliteMeta:
         transaction = checked(expect, put, delete, read)
         try:
             async with asyncio.timeout(TIMEOUT_S), self._room:
-                return await asyncio.wrap_future(self._thread.submit(self._run, transaction))
+                outcome = await asyncio.wrap_future(self._thread.submit(self._run, transaction))
         except TimeoutError as error:
             raise UnavailableError(f"{self._path} did not answer within {TIMEOUT_S:g} s") from error
         except sqlite3.Error as error:
             raise UnavailableError(f"{self._path}: {error}") from error
+        for written, key in self._watches.items():
+            if outcome.succeeded and any(covers(key, each) for each in transaction.put):
+                written.set()
+        return outcome
+
+    async def watch(self, key: str) -> AsyncIterator[None]:
+        """It sees only this process's writes."""
+        self._watches[written := asyncio.Event()] = key
+        try:
+            while True:
+                yield
+                await written.wait()
+                written.clear()
+        finally:
+            del self._watches[written]
 
     async def close(self) -> None:
         await asyncio.to_thread(self._thread.shutdown)

@@ -1,6 +1,6 @@
 """Metadata: a small linearizable map with revisions. SQLite and etcd both provide it."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 MAX_OPERATIONS = 120
@@ -42,3 +42,12 @@ class MetaStore(Protocol):
         ...
 
     async def close(self) -> None: ...
+
+
+class WatchedStore(MetaStore, Protocol):
+    def watch(self, key: str) -> AsyncIterator[None]:
+        """Yields once the watch has begun, and then soon after `key`, or any key under it, is written.
+
+        It is only a hint to read. It may miss writes, end, or raise UnavailableError.
+        """
+        ...

@@ -40,6 +40,10 @@ def checked(
     return it
 
 
+def covers(read: str, key: str) -> bool:
+    return key.startswith(read) if read.endswith("/") else key == read
+
+
 def end_of(prefix: str) -> str:
     """The first key after all those under `prefix`, which ends in "/"."""
     return prefix[:-1] + chr(ord("/") + 1)

@@ -13,7 +13,7 @@ from switchback.segments.replicated.folder import FolderDisk
 from switchback.server.catalog.history import keep_trimmed
 from switchback.server.halting.announcer import Announcer
 from switchback.server.halting.halt_store import HaltDisk
-from switchback.server.halting.harm_watch import HarmWatch, OpenBlocks, is_senior
+from switchback.server.halting.harm_watch import HarmWatch, OpenBlocks
 from switchback.server.http import (
     about,
     backup,
@@ -28,12 +28,12 @@ from switchback.server.http import (
     status,
     time,
 )
-from switchback.server.placement.crew import Crew
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.results.reader import Reader
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
+from switchback.server.worker_link import slots
 from switchback.service.listener import bind
 
 if TYPE_CHECKING:
@@ -64,9 +64,8 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             )
             cleanup.push_async_callback(segments.close)
             pack_routes, upkeep = peer.routes(segments.local), functools.partial(segments.run)
-        core = process.core(segments)
+        core = process.server_core(segments, slots(settings, command))
         halt_disk = HaltDisk(core.halts, settings.data)
-        crew = Crew(membership, meta, len(settings.worker_ports), command)
         reader = Reader(meta, segments)
         open_blocks = OpenBlocks(core, process.transport)
         announcer = Announcer(core, meta, reader)
@@ -96,6 +95,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         ]
         await process.serve_api(core, about.with_description(routes), bind(settings.bind, settings.api_port))
         process.serve_nodes(core)
+        cleanup.push_async_callback(core.leave)
 
         log.info("server %s is listening for nodes on port %d", settings.name, settings.ingest_port)
         async with asyncio.TaskGroup() as tasks:
@@ -103,8 +103,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             tasks.create_task(halt_disk.keep_saved())
             tasks.create_task(upkeep())
             tasks.create_task(keeper.run(segments.expire))
-            tasks.create_task(reader.follower.run(lambda: is_senior(membership)))
+            tasks.create_task(reader.follower.run(lambda: core.is_senior))
             tasks.create_task(HarmWatch(core, open_blocks, reader).run())
             tasks.create_task(announcer.run())
-            tasks.create_task(crew.run())
             tasks.create_task(keep_trimmed(meta))

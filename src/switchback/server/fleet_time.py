@@ -21,16 +21,22 @@ from statistics import median_low
 
 import msgspec
 
-from switchback.clock import DRIFT_PPM, SECOND_US, Clock, Fix, Interval, observe
+from switchback.clock import DRIFT_PPM, SECOND_US, Fix, Interval, ServerClock, observe
 from switchback.errors import UnavailableError
+from switchback.metadata.store import MetaStore, Outcome
 from switchback.segments.store import Peer
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.placement.membership import Jump, Membership
+from switchback.server.placement.health import Health, HealthMonitor
+from switchback.server.placement.heartbeat import Bookmark
+from switchback.server.placement.membership import Membership
 
+TIME = "time"
+ACCEPTED_JUMP = "accepted-jump"
+TIME_KEYS = TIME, ACCEPTED_JUMP
+"""Each heartbeat reads them."""
 ASK_EVERY_US = SECOND_US
 _ASK_TIMEOUT_US = 500_000
 _READING_LASTS_US = 2_500_000
-_MISSES_OF_THE_LOST = 2
 _STEER_PPM = DRIFT_PPM // 2
 _AGREE_US = 250_000
 JUMP_US = SECOND_US
@@ -49,6 +55,16 @@ class Reading(msgspec.Struct, frozen=True):
     wall_us: int
     fleet: Interval | None
     alone: bool = False
+    """It reaches neither the metadata store nor its peers, though they may reach it."""
+    down: tuple[str, ...] = ()
+    """The servers that have been found dead. One that cannot read the metadata store learns it here."""
+
+
+class Jump(msgspec.Struct, frozen=True):
+    """Of fleet time."""
+
+    from_us: int
+    by_us: int
 
 
 AskTime = Callable[[Peer], Awaitable[Reading]]
@@ -56,77 +72,95 @@ AskTime = Callable[[Peer], Awaitable[Reading]]
 
 class FleetTime:
     def __init__(
-        self, membership: Membership, clock: Clock, ask: AskTime, copies_needed: int, catalog: Catalog
+        self,
+        membership: Membership,
+        health: HealthMonitor,
+        meta: MetaStore,
+        clock: ServerClock,
+        copies_needed: int,
+        catalog: Catalog,
     ) -> None:
+        self.fix: Fix | None = None
         self._membership = membership
+        self._health = health
+        self._meta = meta
         self._clock = clock
-        self._ask = ask
         self._copies_needed = copies_needed
         self._catalog = catalog
         self._wall_offset_us = self._stepped_us = 0
         """Of the median wall clock from our monotonic clock, and when that last changed by a step."""
         self._warned = False
-        self._fix: Fix | None = None
         self._walls: dict[str, tuple[int, int]] = {}
         """By peer: when we read its wall clock, and how far that was ahead of our monotonic clock."""
-        self._misses: dict[str, int] = {}
-        """By peer: how many asks in a row it has not answered."""
+        self._reached_us = 0
+        """Fleet time at the last heartbeat of any server that knew it."""
+        self._recalled: Bookmark | None = None
+        self._accepted: Jump | None = None
+        """The last that an operator accepted."""
 
     def now(self) -> Interval | None:
-        return self._fix.at(self._clock.monotonic_us()) if self._fix else None
+        return self.fix.at(self._clock.monotonic_us()) if self.fix else None
 
     def reading(self) -> Reading:
-        return Reading(self._clock.wall_us(), self.now(), self.alone)
+        down = tuple(peer.name for peer in self._membership.peers() if not peer.live)
+        return Reading(self._clock.wall_us(), self.now(), self._health.own() is Health.DOWN, down)
 
-    @property
-    def alone(self) -> bool:
-        """This server reaches neither etcd nor its peers, though they may reach it."""
-        reached = sum(misses < _MISSES_OF_THE_LOST for misses in self._misses.values())
-        return not self._membership.fresh and reached + (not self._membership.worker_of) < self._copies_needed
+    def follow(self, fix: Fix | None) -> None:
+        """For a worker, given its server's."""
+        self.fix = fix
 
-    @property
-    def reaches_enough_peers(self) -> bool:
-        return len(self._wall_offsets_us()) - bool(self._membership.worker_of) >= self._copies_needed
+    def recall(self, bookmark: Bookmark | None) -> None:
+        """This server's last, from before it restarted."""
+        self._recalled = bookmark
 
-    async def run(self) -> None:
+    def bookmark(self) -> Bookmark | None:
+        now = self.now()
+        return (
+            Bookmark(self._clock.boot(), self._clock.monotonic_us(), now.middle_us) if now else self._recalled
+        )
+
+    def puts(self) -> dict[str, bytes]:
+        """To write with a heartbeat."""
+        return {TIME: str(now.middle_us).encode()} if (now := self.now()) else {}
+
+    def read(self, outcome: Outcome) -> None:
+        """Of a read of `TIME_KEYS`."""
+        self._reached_us = int(outcome.entries[TIME].value) if TIME in outcome.entries else 0
+        if accepted := outcome.entries.get(ACCEPTED_JUMP):
+            self._accepted = msgspec.json.decode(accepted.value, type=Jump)
+
+    async def accept(self, jump: Jump) -> None:
+        await self._meta.transact(put={ACCEPTED_JUMP: msgspec.json.encode(jump)})
+
+    async def run(self, ask: AskTime) -> None:
+        name, health = self._membership.name, self._health
         while True:
-            began_us, keeper = self._clock.monotonic_us(), self._keeper()
-            peers = [peer for peer in self._membership.peers() if peer.name != self._membership.name]
-            answered = await asyncio.gather(*(self._read(peer, keeper) for peer in peers))
-            self._misses = {
-                peer.name: 0 if yes else self._misses.get(peer.name, 0) + 1
-                for peer, yes in zip(peers, answered, strict=True)
-            }
-            if self._membership.fresh and self._keeper() == self._membership.name:
+            began_us, keeper = self._clock.monotonic_us(), self._membership.assignment.time_keeper
+            peers = [peer for peer in self._membership.peers() if peer.name != name]
+            await asyncio.gather(*(self._ask(ask, peer, keeper) for peer in peers))
+            health.forget_all_but({peer.name for peer in peers})
+            if health.own() > Health.DOUBTED and self._membership.assignment.time_keeper == name:
                 self._keep()
-            hurry = self._fix is None or min(self._misses.values(), default=0) == 1
+            hurry = self.fix is None or health.own() is Health.DOUBTED or 1 in health.contact.misses.values()
             left_us = 0 if hurry else began_us + ASK_EVERY_US - self._clock.monotonic_us()
             await asyncio.sleep(max(left_us, ASK_EVERY_US // 10) / SECOND_US)
 
-    def _keeper(self) -> str | None:
-        beats = [beat for beat in self._membership.live() if beat.since_revision and not beat.worker_of]
-        keeper = min(beats, key=lambda beat: (not beat.has_time, beat.since_revision), default=None)
-        return keeper.name if keeper else None
-
-    async def _read(self, peer: Peer, keeper: str | None) -> bool:
-        """Returns whether it answered."""
+    async def _ask(self, ask: AskTime, peer: Peer, keeper: str) -> None:
         sent_us = self._clock.monotonic_us()
         try:
             async with asyncio.timeout(_ASK_TIMEOUT_US / SECOND_US):
-                reading = await self._ask(peer)
+                reading = await ask(peer)
         except (UnavailableError, TimeoutError):
-            self._membership.unanswering.add(peer.name)
-            return False
-        if reading.alone:
-            self._membership.unanswering.add(peer.name)
-        else:
-            self._membership.unanswering.discard(peer.name)
+            self._health.called(peer.name, answered=False)
+            return
+        self._health.called(
+            peer.name, answered=True, alone=reading.alone, gave_up=self._membership.name in reading.down
+        )
         received_us = self._clock.monotonic_us()
         self._walls[peer.name] = received_us, reading.wall_us - (sent_us + received_us) // 2
-        keeper_is_near = keeper == self._membership.name or keeper in self._wall_offsets_us()
-        if reading.fleet and (peer.name == keeper or not (self._fix and keeper_is_near)):
-            self._fix = observe(self._fix, sent_us, reading.fleet, received_us)
-        return True
+        keeper_is_near = keeper in self._wall_offsets_us()
+        if reading.fleet and (peer.name == keeper or not (self.fix and keeper_is_near)):
+            self.fix = observe(self.fix, sent_us, reading.fleet, received_us)
 
     def _wall_offsets_us(self) -> dict[str, int]:
         now_us = self._clock.monotonic_us()
@@ -146,9 +180,9 @@ class FleetTime:
         """To the time on most servers' wall clocks. None unless they agree, and fleet time is known."""
         now_us = self._clock.monotonic_us()
         walls_us, spread_us = self._walls_us(now_us)
-        if self._fix is None or spread_us is None or spread_us > _AGREE_US:
+        if self.fix is None or spread_us is None or spread_us > _AGREE_US:
             return None
-        time_us = self._fix.at(now_us).middle_us
+        time_us = self.fix.at(now_us).middle_us
         return Jump(time_us, median_low(walls_us) - time_us)
 
     def _keep(self) -> None:
@@ -158,24 +192,24 @@ class FleetTime:
         if abs(wall_us - now_us - self._wall_offset_us) > JUMP_US:
             self._stepped_us = now_us
         self._wall_offset_us = wall_us - now_us
-        if self._fix is None:
+        if self.fix is None:
             every_wall = len(walls_us) >= max(len(self._membership.servers), 3)
             if spread_us is None or (spread_us > _START_AGREE_US and not every_wall):
                 return
             if (time_us := self._starting_us(now_us, wall_us, witnesses=len(walls_us))) is None:
                 return
         else:
-            time_us = self._fix.at(now_us).middle_us
+            time_us = self.fix.at(now_us).middle_us
             if jump := self.wanted_jump():
-                time_us += self._correction_us(jump, now_us, now_us - self._fix.monotonic_us)
-        self._fix = Fix(now_us, Interval(time_us, time_us))
+                time_us += self._correction_us(jump, now_us, now_us - self.fix.monotonic_us)
+        self.fix = Fix(now_us, Interval(time_us, time_us))
 
     def _starting_us(self, now_us: int, wall_us: int, witnesses: int) -> int | None:
         """Where time resumes when no server has it. None to wait."""
-        reached_us, bookmark = self._membership.reached_us, self._membership.bookmark
+        reached_us, bookmark = self._reached_us, self._recalled
         if (
             bookmark
-            and bookmark.boot == self._membership.boot != ""
+            and bookmark.boot == self._clock.boot() != ""
             and abs(reached_us - bookmark.fleet_us) < _START_AGREE_US  # Or else the others ran on without us.
         ):
             return max(reached_us, bookmark.fleet_us + now_us - bookmark.monotonic_us)
@@ -207,7 +241,7 @@ class FleetTime:
 
     def _may(self, jump: Jump, now_us: int) -> bool:
         if (
-            (accepted := self._membership.accepted_jump)
+            (accepted := self._accepted)
             and abs(accepted.by_us - jump.by_us) < JUMP_US
             and abs(accepted.from_us - jump.from_us) < _ACCEPTANCE_LASTS_US
         ):

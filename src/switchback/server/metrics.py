@@ -23,6 +23,7 @@ from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.shard import Ready
+from switchback.server.placement.health import HealthMonitor
 from switchback.server.placement.membership import Membership
 from switchback.server.placement.placement import Placement
 from switchback.service.exposition import Scrape
@@ -86,6 +87,7 @@ class Parts(Protocol):
 
     meters: Meters
     membership: Membership
+    health: HealthMonitor
     time: FleetTime
     catalog: Catalog
     placement: Placement
@@ -100,7 +102,7 @@ async def of_process(core: Parts) -> Scrape:
     scrape.include_process()
     scrape.include(core.meters.registry.collect())
     scrape.gauge("ready", "1 if it has the metadata store and fleet time.", core.healthy)
-    silent_s = core.membership.silent_us() / SECOND_US
+    silent_s = core.health.silent_us() / SECOND_US
     scrape.gauge(
         "heartbeat_age_seconds",
         "Since it last wrote to the metadata store.",
@@ -174,7 +176,7 @@ def add_install(scrape: Scrape, core: Parts) -> None:
     """The whole install, as this server last saw it."""
     for name, member in core.membership.servers.items():
         scrape.gauge("server_up", "1 if that server's heartbeat is moving.", member.live, server=name)
-    owned = {cluster for beat in core.membership.live() for cluster in beat.shards}
+    owned = set(filter(core.placement.owner_of, core.catalog.clusters()))
     unowned = core.catalog.clusters() - owned
     scrape.gauge("unowned_clusters", "Clusters of experiments that no live server owns.", len(unowned))
     scrape.gauge(

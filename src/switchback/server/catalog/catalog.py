@@ -9,14 +9,13 @@ least as new as the copy.
 import itertools
 import logging
 from collections.abc import Callable, Collection, Mapping, Sequence
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import FormatError, InputError, NotFoundError, UnavailableError
 from switchback.metadata import audit_trail
-from switchback.metadata.coalescer import Carpool
 from switchback.metadata.store import MAX_OPERATIONS, MetaStore, Outcome
 from switchback.schedule import changes, rules
 from switchback.schedule.changes import MAX_HISTORY_BYTES, Change
@@ -48,6 +47,15 @@ REQUESTS_LAST_US = 60 * SECOND_US
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
+
+
+class CatalogRead(NamedTuple):
+    """A linearizable read of the key `catalog`, which a heartbeat made."""
+
+    catalog_revision: int
+    store_revision: int
+    asked_us: int | None
+    """It began no earlier than this fleet time."""
 
 
 class Catalog:
@@ -158,22 +166,32 @@ class Catalog:
                 plans += due
         return sorted(plans, key=lambda plan: (plan.start_us, plan.experiment))[:limit]
 
-    async def refresh(self, carpool: Carpool | None = None) -> None:
-        """Read, then move the horizons that need it. Of servers that race to do so, any one may win."""
-        await self.read(carpool)
+    async def refresh(self) -> None:
+        await self.read()
+        await self.move_horizons()
+
+    async def move_horizons(self) -> None:
+        """Those that need it. Of servers that race to do so, any one may win."""
         for _ in range(MAX_CONFLICTS):
             if not ((now := self.now()) and (put := self._horizon_moves(now.high_us))):
                 return
             await self._transact(put)
 
-    async def read(self, carpool: Carpool | None = None) -> None:
+    async def follow(self, read: CatalogRead) -> None:
+        """Costs no transaction while the copy is current."""
+        if read.catalog_revision > self._catalog_revision or self._lacks_first_tokens():
+            return await self.read()
+        self.revision = max(self.revision, self.restoration.revisions_before + read.store_revision)
+        if read.asked_us is not None:
+            self._read_ticket, self._read_us, self._grants = next(self._tickets), read.asked_us, {}
+
+    async def read(self) -> None:
         """Afterwards the copy holds every write that finished before this call."""
         ticket, asked = next(self._tickets), self.now()
-        reading = carpool.ride({}, [CATALOG]) if carpool else self._meta.transact(read=[CATALOG])
-        await self._catch_up(await reading, set())
+        await self._catch_up(await self._meta.transact(read=[CATALOG]), set())
         if asked and ticket > self._read_ticket:
             self._read_ticket, self._read_us, self._grants = ticket, asked.low_us, {}
-        while self._first_tokens and not any(key.startswith(CREDENTIALS) for key in self._items):
+        while self._lacks_first_tokens():
             first = first_credentials(self._first_tokens, asked.middle_us if asked else 0)
             await self._transact(_credential_puts(first))
 
@@ -300,6 +318,9 @@ class Catalog:
         self.access.admits_nodes = self.restoration.done
         shown = (CREDENTIALS, EXPERIMENTS) if self.restoration.done else CREDENTIALS
         self._load(outcome, {key for key in (*outcome.entries, *self._items) if key.startswith(shown)})
+
+    def _lacks_first_tokens(self) -> bool:
+        return bool(self._first_tokens) and not any(key.startswith(CREDENTIALS) for key in self._items)
 
     def _check_usable(self, name: str) -> None:
         if problem := self.broken.get(EXPERIMENTS + name):

@@ -17,7 +17,6 @@ from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
 from switchback.server.core import Core
 from switchback.server.halting.announcements import Announced, Announcements
-from switchback.server.halting.harm_watch import is_senior
 from switchback.server.halting.webhook import try_delivery
 from switchback.server.results.follower import Snapshot
 from switchback.server.results.reader import Reader
@@ -64,14 +63,14 @@ class Announcer:
 
     async def _read(self) -> None:
         await self._announcements.read()
-        if is_senior(self._core.membership) and self._core.healthy:
+        if self._core.is_senior and self._core.healthy:
             for name in self._announcements.by_name.keys() & self._core.catalog.histories.keys():
                 if self._core.catalog.histories[name].end_us <= self._now_us() - RECENT_US:
                     await self._announcements.forget(name)
 
     async def _deliver_all(self, tasks: asyncio.TaskGroup) -> None:
         self._deliveries = {name: task for name, task in self._deliveries.items() if not task.done()}
-        if not is_senior(self._core.membership):
+        if not self._core.is_senior:
             return
         for name, history in self._recent().items():
             if history.halted_us is not None and not self._announcements.of(name).halted:
@@ -87,7 +86,7 @@ class Announcer:
                 self._deliveries[name] = tasks.create_task(_contained(delivery))
 
     async def _judge_all(self) -> None:
-        if is_senior(self._core.membership) and (histories := self._recent()):
+        if self._core.is_senior and (histories := self._recent()):
             snapshot = await self._reader.follower.snapshot()
             for history in histories.values():
                 await _contained(partial(self._judge, history, snapshot))

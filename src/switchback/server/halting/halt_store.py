@@ -1,10 +1,6 @@
-"""The file that keeps a server's uncommitted halts, with what it needs to take more after a restart.
-
-The server's own process writes it. Its workers read it, which needs neither etcd nor the network.
-"""
+"""The file that keeps a server's uncommitted halts, with what it needs to take more after a restart."""
 
 import asyncio
-import contextlib
 import logging
 from pathlib import Path
 from typing import Literal
@@ -15,7 +11,7 @@ from switchback.durable import make_folder, write_secret
 from switchback.server.halting.halts import AskedHalt, Halts, LastRead
 from switchback.server.settings import HALTS_FILE
 
-_LOOK_EVERY_S = 0.2
+_LOOK_EVERY_S = 1
 
 log = logging.getLogger(__name__)
 
@@ -55,16 +51,6 @@ class HaltDisk:
     async def keep_saved(self) -> None:
         while True:
             await self.save()
-            await asyncio.sleep(_LOOK_EVERY_S)
-
-    async def follow(self) -> None:
-        """For a worker."""
-        seen = None
-        while True:
-            with contextlib.suppress(OSError):
-                status = await asyncio.to_thread(self._path.stat)
-                if seen != (seen := (status.st_ino, status.st_mtime_ns, status.st_size)):
-                    self._halts.obey((await asyncio.to_thread(self._read)).uncommitted)
             await asyncio.sleep(_LOOK_EVERY_S)
 
     def _write(self, content: _Content) -> None:

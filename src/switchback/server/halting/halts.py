@@ -52,6 +52,7 @@ class Halts:
         self.uncommitted: Mapping[str, AskedHalt] = {}
         self._catalog = catalog
         self._regrant = regrant
+        self._waiting = asyncio.Event()
         self._last_read, self._guard = LastRead(), catalog.guard
         # Without fleet time a token's grace cannot be judged, and its node must still hear of a halt.
         self._access = Access(lambda: catalog.now() or Interval(0, 0))
@@ -81,6 +82,7 @@ class Halts:
         """From now on, these are the halts that wait."""
         added = uncommitted.keys() - self.uncommitted.keys()
         self.uncommitted = uncommitted
+        self._waiting.set() if uncommitted else self._waiting.clear()
         self._catalog.treat_as_halted(uncommitted.keys())
         if added:
             self._regrant()
@@ -113,6 +115,7 @@ class Halts:
 
     async def run(self) -> None:
         while True:
+            await self._waiting.wait()
             await asyncio.sleep(_RETRY_S)
             for name in list(self.uncommitted):
                 try:

@@ -19,7 +19,7 @@ from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
 from switchback.server.core import Core
 from switchback.server.halting.halts import AskedHalt
-from switchback.server.placement.membership import Beat, Membership
+from switchback.server.placement.heartbeat import Member
 from switchback.server.results.reader import Reader
 
 LOOK_EVERY_S = 5
@@ -30,13 +30,6 @@ _PATH = "open-blocks"
 ByExperiment = dict[str, list[BlockTotals]]
 
 log = logging.getLogger(__name__)
-
-
-def is_senior(membership: Membership) -> bool:
-    """Whether this server has been up the longest. For a moment, two may think so."""
-    beats = [member.beat for member in membership.servers.values() if member.live and member.beat.has_time]
-    senior = min(beats, key=lambda beat: beat.since_revision, default=None)
-    return membership.fresh and senior is not None and senior.name == membership.name
 
 
 class OpenBlocks:
@@ -56,14 +49,16 @@ class OpenBlocks:
     async def of_install(self, wanted: Mapping[str, int]) -> ByExperiment:
         """Without those of any process that does not answer."""
         membership = self._core.membership
-        others = [beat for beat in membership.live() if not beat.worker_of and beat.name != membership.name]
-        asks = (self._ask(beat, wanted, _TIMEOUT_S) for beat in others)
+        others = [
+            member for member in membership.live() if not member.worker_of and member.name != membership.name
+        ]
+        asks = (self._ask(member, wanted, _TIMEOUT_S) for member in others)
         return _merged(await asyncio.gather(self._of_server(wanted), *asks))
 
     async def _of_server(self, wanted: Mapping[str, int]) -> ByExperiment:
         membership = self._core.membership
-        workers = [beat for beat in membership.live() if beat.worker_of == membership.name and beat.shards]
-        asks = (self._ask(beat, wanted, _WORKER_TIMEOUT_S) for beat in workers)
+        workers = [member for member in membership.live() if member.worker_of == membership.name]
+        asks = (self._ask(member, wanted, _WORKER_TIMEOUT_S) for member in workers)
         return _merged(await asyncio.gather(self._of_process(wanted), *asks))
 
     async def _of_process(self, wanted: Mapping[str, int]) -> ByExperiment:
@@ -78,13 +73,13 @@ class OpenBlocks:
             await asyncio.sleep(0)
         return found
 
-    async def _ask(self, beat: Beat, wanted: Mapping[str, int], timeout_s: float) -> ByExperiment:
-        peer = Peer(beat.name, beat.api_url, True)
+    async def _ask(self, member: Member, wanted: Mapping[str, int], timeout_s: float) -> ByExperiment:
+        peer = Peer(member.name, member.api_url, True)
         try:
             async with asyncio.timeout(timeout_s):
                 answer = await self._transport.call(peer, "POST", _PATH, msgspec.msgpack.encode(wanted))
         except (UnavailableError, TimeoutError) as error:
-            log.warning("cannot watch the clusters of %s for harm: %r", beat.name, error)
+            log.warning("cannot watch the clusters of %s for harm: %r", member.name, error)
             return {}
         return msgspec.msgpack.decode(answer, type=ByExperiment)
 
@@ -111,7 +106,7 @@ class HarmWatch:
 
     async def _look_at_all(self) -> None:
         now, before, self._watched = self._core.time.now(), self._watched, {}
-        if now is None or not is_senior(self._core.membership):
+        if now is None or not self._core.is_senior:
             return
         for name, history in self._core.catalog.histories.items():
             if history.state(now.low_us) == "running":

@@ -6,7 +6,7 @@ touches etcd, and sends no heartbeat.
 
 import asyncio
 import contextlib
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 
 from aiohttp import web
 
@@ -32,6 +32,9 @@ class _NoMeta:
         delete: Sequence[str] = (),
         read: Sequence[str] = (),
     ) -> Outcome:
+        raise UnavailableError(_WAITING)
+
+    def watch(self, key: str) -> AsyncIterator[None]:
         raise UnavailableError(_WAITING)
 
     async def close(self) -> None:

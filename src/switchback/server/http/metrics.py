@@ -18,7 +18,7 @@ from switchback.server import metrics
 from switchback.server.core import Core
 from switchback.server.http.base import RESPONSES, works_offline
 from switchback.server.http.routes import get
-from switchback.server.placement.membership import Beat
+from switchback.server.placement.heartbeat import Member
 from switchback.server.results.owners import WORKER_TIMEOUT_S
 from switchback.service.exposition import EXPOSITION, Scrape
 from switchback.service.http import json_response
@@ -33,7 +33,7 @@ def routes(
     storage: Callable[[], DiskHealth],
     add_verdicts: Callable[[Scrape], None],
 ) -> list[web.RouteDef]:
-    async def add_worker(scrape: Scrape, worker: Beat) -> None:
+    async def add_worker(scrape: Scrape, worker: Member) -> None:
         slot, answer = worker.name.rpartition("/")[2], None
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(WORKER_TIMEOUT_S):
@@ -52,8 +52,8 @@ def routes(
         metrics.add_storage(found, storage())
         for code, count in request.app[RESPONSES].items():
             found.counter("api_responses", "Answers to users' requests, by status.", count, code=str(code))
-        beats = [member.beat for member in core.membership.members.values()]
-        asks = [add_worker(found, b) for b in beats if b.worker_of == core.membership.name and not b.stopped]
+        members = core.membership.members.values()
+        asks = [add_worker(found, b) for b in members if b.worker_of == core.membership.name]
         if isinstance(meta, EtcdMeta):
             asks += [_add_etcd(found, meta, endpoint) for endpoint in meta.endpoints]
         await asyncio.gather(*asks)

@@ -9,10 +9,9 @@ from switchback.errors import InputError, UnavailableError
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
 from switchback.server.core import Core
-from switchback.server.fleet_time import JUMP_US, Reading
+from switchback.server.fleet_time import JUMP_US, Jump, Reading
 from switchback.server.http.base import caller
 from switchback.server.http.routes import get, post
-from switchback.server.placement.membership import Jump
 from switchback.service.http import json_response
 
 log = logging.getLogger(__name__)
@@ -45,7 +44,7 @@ def routes(core: Core) -> list[web.RouteDef]:
             raise InputError(
                 f"Going back would repeat blocks of {', '.join(sorted(running))}. Halt it first."
             )
-        await core.membership.accept(jump)
+        await core.time.accept(jump)
         log.warning("%s accepted a jump of fleet time by %.3f s", caller(request).id, jump.by_us / 1e6)
         return jump
 

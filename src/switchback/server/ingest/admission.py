@@ -78,9 +78,8 @@ class Admission:
         elif self._admit(connection):
             del self._strangers[connection]
             self._admitted.setdefault((hello.token, hello.cluster), {})[connection] = None
-            owner = self._owner_elsewhere(hello.cluster)
-            doubted = partial(self._placement.doubts_owner, hello.cluster)
-            if self._open_relay and owner and (hello.unreachable == owner or doubted()):
+            if self._open_relay and (owner := self._relay_address(hello)):
+                doubted = partial(self._placement.doubts_owner, self._placement.shard_of(hello))
                 self._relays[connection] = Relay(connection, owner, self._open_relay, doubted)
                 connection.divert(self._relays[connection])
             else:
@@ -100,7 +99,7 @@ class Admission:
         for connection, relay in list(self._relays.items()):
             if not self._placement.serving:
                 relay.end()
-            elif relay.address != self._owner_elsewhere(connection.hello.cluster):
+            elif relay.address != self._relay_address(connection.hello):
                 self._reroute(connection, relay)
         if now_us - self._checked_us >= RECHECK_EVERY_US:
             self._checked_us = now_us
@@ -122,9 +121,13 @@ class Admission:
         connection.read_on(True)
         connection.replay(unsent)
 
-    def _owner_elsewhere(self, cluster: str) -> str | None:
-        owner = None if cluster in self._placement.shards else self._placement.owner_of(cluster)
-        return owner.beat.ingest_address if owner else None
+    def _relay_address(self, hello: Hello) -> str | None:
+        """The owner's, if that is another process, and a Redirect to it would probably be in vain."""
+        name = self._placement.shard_of(hello)
+        owner = None if name in self._placement.shards else self._placement.owner_of(name)
+        if owner and (hello.unreachable == owner.ingest_address or self._placement.doubts_owner(name)):
+            return owner.ingest_address
+        return None
 
     def _admit(self, connection: Connection) -> bool:
         hello = connection.hello

@@ -27,7 +27,6 @@ from switchback.log.chain import Head
 from switchback.log.parts import put_whole
 from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata import audit_trail
-from switchback.metadata.coalescer import SEATS
 from switchback.metadata.store import MAX_OPERATIONS, MetaStore
 from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import Catalog
@@ -36,12 +35,13 @@ from switchback.server.ingest import limits
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.pace import EARLY_GAP_US, Pace
 from switchback.server.ingest.shard import Ready, Shard
-from switchback.server.ingest.store_health import OUTAGE_US, StoreHealth
 from switchback.server.metrics import Meters
-from switchback.server.placement.membership import Membership
+from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.placement import Placement
 from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US
 
+OUTAGE_US = 2 * SECOND_US
+"""A cycle that takes longer was not working: its time counts towards nobody's silence."""
 _TRANSIT_US = 200_000
 """For a report to get here once it is cut. One that takes longer waits for the tick."""
 _TIMER_ERROR_US = 2_000
@@ -74,19 +74,17 @@ class CommitLoop:
     def __init__(
         self,
         placement: Placement,
-        membership: Membership,
         time: FleetTime,
         catalog: Catalog,
         meta: MetaStore,
         segments: SegmentStore,
         pace: Pace,
-        health: StoreHealth,
+        health: HealthMonitor,
         meters: Meters,
         clock: Clock,
     ) -> None:
         self._meters = meters
         self._placement = placement
-        self._membership = membership
         self._time = time
         self._catalog = catalog
         self._meta = meta
@@ -107,7 +105,7 @@ class CommitLoop:
                 self._full = not await self._has_room("raw")
                 self._may_seal = await self._has_room("kept")
             began_us = self._clock.monotonic_us()
-            if not (self._membership.fresh and self._placement.serving):
+            if not (self._health.own() > Health.DOUBTED and self._placement.serving):
                 await self._pace.wait(began_us, began_us + EARLY_GAP_US)
                 continue
             shards, asking = list(self._placement.shards.values()), self._pace.take_asking()
@@ -148,7 +146,7 @@ class CommitLoop:
             period, began_us = self._period, self._clock.monotonic_us()
             heads = iter(await self._store(writes, period))
             moves = []
-            while chunk := dict(islice(heads, MAX_OPERATIONS - SEATS - 1)):
+            while chunk := dict(islice(heads, MAX_OPERATIONS - 2)):
                 moves.append(self._move_heads(chunk, guard, period))
             await asyncio.gather(*moves)
             self._meters.committed([s.ready for s in writes if s.held], self._clock.monotonic_us() - began_us)
@@ -191,14 +189,14 @@ class CommitLoop:
         return False
 
     async def _store(self, steps: list[_Taken], period: _Period) -> list[tuple[_Taken, Head]]:
-        self._health.began()
+        self._health.store_began()
         kind, drafts = steps[0].ready.kind, [step.ready.draft for step in steps if step.ready.draft]
         lanes = [lane for step, draft in zip(steps, drafts, strict=True) for lane in step.shard.lanes(draft)]
         raw, kept = await asyncio.gather(
             self._put(kind, [draft.raw for draft in drafts], lanes, period.number),
             self._put("kept", [draft.kept for draft in drafts]),
         )
-        self._health.ended(stored=raw is not None and kept is not None)
+        self._health.store_ended(stored=raw is not None and kept is not None)
         if raw is None or kept is None:
             self._full = True
             for step in steps:
@@ -250,8 +248,9 @@ class CommitLoop:
             expect = {step.shard.log.key: step.shard.log.revision for step in heads}
             marks = [act for step in heads for act in step.ready.acts]
             try:
-                outcome = await self._membership.carpool.drive(
-                    {**guard, RETENTION: period.revision, **expect}, values | audit_trail.puts("marks", marks)
+                outcome = await self._meta.transact(
+                    expect={**guard, RETENTION: period.revision, **expect},
+                    put=values | audit_trail.puts("marks", marks),
                 )
                 if outcome.succeeded:
                     for step, head in heads.items():

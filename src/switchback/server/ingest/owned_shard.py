@@ -17,7 +17,6 @@ from switchback.server.catalog.catalog import Catalog
 from switchback.server.ingest.connection import Connection
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.shard import Ready, Shard, ShardView
-from switchback.server.placement.demand import Demand
 from switchback.wire.messages import Close, Redirect, Refuse, Send, Welcome
 
 _LOAD_MEMORY_US = 10 * SECOND_US
@@ -48,7 +47,8 @@ class OwnedShard:
         self.stopped = False
         """It has not been replayed since that fault."""
         self.load_bytes_per_s = 0.0
-        self.demand = Demand()
+        self.measurements = 0
+        """Committed since this process opened it."""
         self.senders = Senders()
         self._noted_us = 0
         self._catalog = catalog
@@ -126,6 +126,7 @@ class OwnedShard:
 
     def answer(self, ready: Ready, welcome: Welcome) -> None:
         """Call only after the step is committed."""
+        self.measurements += ready.delivered
         for sender, answer in ready.answers:
             if (connection := self._connections.get(sender)) is None:
                 continue
@@ -162,11 +163,6 @@ class OwnedShard:
         worked_us, self._noted_us = process_worked_us - self._noted_us, process_worked_us
         weight = min(1.0, worked_us / _LOAD_MEMORY_US)
         self.load_bytes_per_s += cost_bytes * SECOND_US / _LOAD_MEMORY_US - weight * self.load_bytes_per_s
-        if self.demand.add(cost_bytes, worked_us):
-            streams = self._shard().ledger.state.roster.streams.items()
-            self.demand.sample(
-                {key: stream.watermark_us for key, stream in streams if stream.ended_us is None}
-            )
 
     def _shard(self) -> Shard:
         if self.held is None:

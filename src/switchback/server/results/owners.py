@@ -25,7 +25,7 @@ from switchback.segments.replicated.https import ROOT
 from switchback.server.core import Core
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.shard import ShardView
-from switchback.server.placement.membership import Beat
+from switchback.server.placement.heartbeat import Member
 
 T = TypeVar("T")
 
@@ -55,7 +55,7 @@ class SelfReport(msgspec.Struct, frozen=True):
 
 
 class LocalShards:
-    def __init__(self, core: Core, identity: Beat, health: Callable[[], DiskHealth] | None = None) -> None:
+    def __init__(self, core: Core, identity: Member, health: Callable[[], DiskHealth] | None = None) -> None:
         self._core = core
         self.identity = identity
         self._health = health
@@ -137,7 +137,7 @@ class Owners:
     async def own_report(self) -> SelfReport:
         """A worker that does not answer is left out, so its shards show as having no owner."""
 
-        async def ask(worker: Beat) -> SelfReport | None:
+        async def ask(worker: Member) -> SelfReport | None:
             with contextlib.suppress(UnavailableError):
                 return await self._call(worker, "status", SelfReport, timeout_s=WORKER_TIMEOUT_S)
             return None
@@ -162,44 +162,44 @@ class Owners:
     async def reports(self) -> list[SelfReport]:
         """From every server. One that does not answer gets a report that says so."""
 
-        async def ask(beat: Beat) -> SelfReport:
-            if beat.name == self._here.identity.name:
+        async def ask(member: Member) -> SelfReport:
+            if member.name == self._here.identity.name:
                 return await self.own_report()
             try:
-                return await self._call(beat, "status", SelfReport)
+                return await self._call(member, "status", SelfReport)
             except UnavailableError as error:
                 return SelfReport(
                     ServerStatus(
-                        name=beat.name,
+                        name=member.name,
                         up=False,
-                        dir=beat.data_dir,
+                        dir=member.data_dir,
                         pids=[],
-                        api=beat.api_url,
+                        api=member.api_url,
                         problem=str(error),
                     )
                 )
 
-        beats = {name: member.beat for name, member in self._core.membership.servers.items()}
-        beats[self._here.identity.name] = self._here.identity
-        return await asyncio.gather(*(ask(beats[name]) for name in sorted(beats)))
+        members = dict(self._core.membership.servers)
+        members[self._here.identity.name] = self._here.identity
+        return await asyncio.gather(*(ask(members[name]) for name in sorted(members)))
 
-    def _other_owner(self, cluster: str, own: bool) -> Beat | None:
+    def _other_owner(self, cluster: str, own: bool) -> Member | None:
         """Whom to ask. None if it is this process."""
         placement, name = self._core.placement, self._here.identity.name
         owner = None if cluster in placement.shards else placement.owner_of(cluster)
-        if owner and owner.beat.worker_of == name:
-            return owner.beat
-        if own or cluster in placement.shards or (owner and owner.beat.name == name):
+        if owner and owner.worker_of == name:
+            return owner
+        if own or cluster in placement.shards or (owner and owner.name == name):
             return None
-        if owner and (server := self._core.membership.servers.get(owner.beat.worker_of or owner.beat.name)):
-            return server.beat
+        if owner and (server := self._core.membership.servers.get(owner.server)):
+            return server
         if cluster in self._core.catalog.clusters():
             raise UnavailableError(f"The shard of {cluster} is changing owners.")
         raise NotFoundError(f"No experiment covers a cluster named {cluster[:160]!r}, and it has no nodes.")
 
     async def _call(
         self,
-        server: Beat,
+        server: Member,
         path: str,
         shape: type[T],
         body: object = None,

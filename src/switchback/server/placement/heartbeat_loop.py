@@ -1,0 +1,229 @@
+"""A server's one regular transaction, and the election of the assigner.
+
+Once a second a server writes its heartbeat, and reads whether the catalog or the assignment has changed.
+Watches bring a change sooner, and nothing depends on them but speed. Only the assigner reads every heartbeat.
+The others read the assigner's, and that of any server that does not answer their calls.
+
+Whoever finds the assigner dead makes the next assignment itself. Writing one compares on the last, so of
+servers that race, one wins, and a former assigner that wakes from a pause writes nothing.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from switchback.clock import SECOND_US, Clock
+from switchback.errors import UnavailableError
+from switchback.ledger.shards import cluster_of
+from switchback.log.chain import SPLITS
+from switchback.metadata.store import Outcome, WatchedStore
+from switchback.server.catalog.catalog import CATALOG, Catalog, CatalogRead
+from switchback.server.fleet_time import TIME_KEYS, FleetTime
+from switchback.server.placement.assigner import Assigner
+from switchback.server.placement.assignment import ASSIGNMENT, Assignment, decode_assignment
+from switchback.server.placement.health import HEARTBEAT_US, Health, HealthMonitor
+from switchback.server.placement.heartbeat import SERVERS, Heartbeat, decode_heartbeat
+from switchback.server.placement.membership import Membership
+from switchback.server.placement.placement import Placement
+from switchback.server.placement.workers import Briefing, Workers
+
+SIGNALS = "placement/"
+ASSIGNED = SIGNALS + "assigned"
+"""Written with the assignment, which is too large to read every second."""
+NOTICE = SIGNALS + "notice"
+"""Written with a heartbeat that the assigner should read at once."""
+_UNEASY_US = HEARTBEAT_US // 5
+"""Between heartbeats, while a verdict on somebody's health is near."""
+_LEAST_GAP_US = HEARTBEAT_US // 20
+
+log = logging.getLogger(__name__)
+
+
+class HeartbeatLoop:
+    def __init__(
+        self,
+        membership: Membership,
+        health: HealthMonitor,
+        time: FleetTime,
+        catalog: Catalog,
+        placement: Placement,
+        workers: Workers,
+        meta: WatchedStore,
+        clock: Clock,
+    ) -> None:
+        self._membership = membership
+        self._health = health
+        self._time = time
+        self._catalog = catalog
+        self._placement = placement
+        self._workers = workers
+        self._meta = meta
+        self._clock = clock
+        self._key = SERVERS + membership.name
+        self._assigner: Assigner | None = None
+        self._assignment, self._assigned_revision = Assignment(), 0
+        self._since_revision = 0
+        self._starting = True
+        self._last_gist: object = None
+        self._news = asyncio.Event()
+
+    async def run(self, brief: Callable[[Briefing], None]) -> None:
+        """`brief` tells the processes what each heartbeat has learned."""
+        async with asyncio.TaskGroup() as tasks:
+            for key in CATALOG, SIGNALS, SPLITS:
+                tasks.create_task(self._watch(key))
+            for event in self._health.changed, self._workers.changed, self._placement.wants_briefing:
+                tasks.create_task(self._pass_on(event))
+            while True:
+                began_us = self._clock.monotonic_us()
+                self._news.clear()
+                uneasy = await self._round(brief)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(
+                        self._left_s(began_us, _UNEASY_US if uneasy else HEARTBEAT_US)
+                    ):
+                        await self._news.wait()
+                await asyncio.sleep(self._left_s(began_us, _LEAST_GAP_US))
+
+    async def leave(self) -> None:
+        """Tell the others at once, so that they need not wait to find us dead."""
+        last = msgspec.structs.replace(self._heartbeat(), able=False, stopped=True, shards={}, workers=())
+        with contextlib.suppress(UnavailableError):
+            await self._meta.transact(put={self._key: msgspec.msgpack.encode(last), NOTICE: b""})
+
+    def _left_s(self, began_us: int, length_us: int) -> float:
+        return max(0, began_us + length_us - self._clock.monotonic_us()) / SECOND_US
+
+    async def _watch(self, key: str) -> None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                async for _ in self._meta.watch(key):
+                    self._news.set()
+            await asyncio.sleep(_UNEASY_US / SECOND_US)
+
+    async def _pass_on(self, event: asyncio.Event) -> None:
+        while await event.wait():
+            event.clear()
+            self._news.set()
+
+    async def _round(self, brief: Callable[[Briefing], None]) -> bool:
+        """Return whether to look again soon."""
+        try:
+            catalog = await self._beat()
+        except UnavailableError as error:
+            log.warning("no heartbeat: %s", error)
+            self._health.heartbeat_failed()
+            catalog = None
+        uneasy = catalog is None or self._is_uneasy()
+        briefing = Briefing(self._health.contact, self._time.fix, catalog, self._assignment)
+        brief(briefing)
+        return uneasy
+
+    def _is_uneasy(self) -> bool:
+        servers, unanswering = self._assignment.servers, self._health.unanswering()
+        return (
+            self._time.now() is None
+            or Health.DOUBTED in self._workers.healths()
+            or any(
+                server.live and (name in unanswering or self._health.of_server(name) is Health.DOUBTED)
+                for name, server in servers.items()
+            )
+        )
+
+    async def _beat(self) -> CatalogRead:
+        if self._health.contact.heartbeat_us is None:
+            last = (await self._meta.transact(read=[self._key])).entries.get(self._key)
+            self._time.recall(decode_heartbeat(last.value).bookmark if last else None)
+        if self._health.own() <= Health.DOUBTED:
+            self._since_revision = 0
+        heartbeat = self._heartbeat()
+        put = {self._key: msgspec.msgpack.encode(heartbeat), **self._time.puts()}
+        asked_for = heartbeat.shards.keys() - self._assignment.owners.keys()
+        gist = heartbeat.since_revision, heartbeat.has_time, heartbeat.able, heartbeat.workers, asked_for
+        if gist != self._last_gist:
+            put[NOTICE] = b""
+        leads = self._assignment.assigner == self._membership.name
+        watched = sorted({self._assignment.assigner, *self._health.unanswering()} - {""})
+        keys = [SERVERS, SPLITS] if leads else [SERVERS + name for name in watched]
+        sent_us, asked = self._clock.monotonic_us(), self._time.now()
+        asked_us = asked and asked.low_us
+        outcome = await self._meta.transact(put=put, read=[CATALOG, ASSIGNED, *TIME_KEYS, *keys])
+        self._last_gist = gist
+        self._since_revision = self._since_revision or outcome.revision
+        self._time.read(outcome)
+        catalog = CatalogRead(outcome.revision_of(CATALOG), outcome.revision, asked_us)
+
+        if outcome.revision_of(ASSIGNED) != self._assigned_revision:
+            self._take(await self._meta.transact(read=[ASSIGNMENT]))
+        self._health.heartbeat_written(sent_us)  # Only now: it vouches for the assignment too.
+        self._see(outcome, asked_us)
+        if self._assignment.assigner != self._membership.name:
+            self._assigner = None
+        if not leads and self._should_assign():
+            outcome = await self._meta.transact(read=[SERVERS, SPLITS])
+            self._see(outcome, asked_us)
+        if self._should_assign():
+            await self._assign(outcome)
+        return catalog
+
+    def _should_assign(self) -> bool:
+        """We are the assigner, or have not seen a live one."""
+        name = self._assignment.assigner
+        lives = name in self._health.heartbeats() and self._health.of_server(name) > Health.DOWN
+        return name == self._membership.name or not lives
+
+    def _heartbeat(self) -> Heartbeat:
+        now, own, workers = self._time.now(), self._placement.report(), self._workers.reports()
+        me = own.member
+        return Heartbeat(
+            name=me.name,
+            api_url=me.api_url,
+            ingest_address=me.ingest_address,
+            pid=me.pid,
+            data_dir=me.data_dir,
+            since_revision=self._since_revision,
+            has_time=now is not None and self._since_revision > 0,
+            able=me.able,
+            shards={shard: load for report in (own, *workers) for shard, load in report.shards.items()},
+            at_us=now and now.middle_us,
+            bookmark=self._time.bookmark(),
+            workers=tuple(report.member for report in workers),
+            most_processes=1 + self._workers.slots,
+        )
+
+    def _see(self, outcome: Outcome, asked_us: int | None) -> None:
+        heartbeats = {
+            key.removeprefix(SERVERS): (decode_heartbeat(entry.value), entry.revision)
+            for key, entry in outcome.entries.items()
+            if key.startswith(SERVERS)
+        }
+        self._health.saw(heartbeats, asked_us)
+
+    def _take(self, outcome: Outcome) -> None:
+        entry = outcome.entries.get(ASSIGNMENT)
+        self._assignment = decode_assignment(entry.value) if entry else Assignment()
+        self._assigned_revision = outcome.revision_of(ASSIGNMENT)
+        me = self._assignment.members.get(self._membership.name)
+        if me and me.able and self._time.now():
+            self._starting = False
+
+    async def _assign(self, outcome: Outcome) -> None:
+        """Given a read of every heartbeat."""
+        last, heartbeats = self._assignment, self._health.heartbeats()
+        self._assigner = self._assigner or Assigner(self._membership.name, starting=self._starting)
+        down = {name for name in heartbeats if self._health.of_server(name) is Health.DOWN}
+        down |= {  # An earlier verdict stands until the heartbeat moves.
+            name
+            for name, server in last.servers.items()
+            if not server.live and outcome.revision_of(SERVERS + name) < self._assigned_revision
+        }
+        splits = [key.removeprefix(SPLITS) for key in outcome.entries if key.startswith(SPLITS)]
+        needed = self._catalog.clusters().union(splits, map(cluster_of, splits))
+        new = self._assigner.next(last, heartbeats, down, needed, self._clock.monotonic_us())
+        if new != last:
+            put = {ASSIGNMENT: msgspec.msgpack.encode(new), ASSIGNED: b""}
+            expect = {ASSIGNMENT: self._assigned_revision}
+            self._take(await self._meta.transact(expect=expect, put=put, read=[ASSIGNMENT]))

@@ -1,0 +1,44 @@
+"""How much work a shard is, in microseconds of one core each second.
+
+The costs are rough, and include what a shard costs to take over, since that must fit in a failover too. Real
+CPU time would be a worse guide: nodes that reconnect look like load, and moving them makes them reconnect.
+"""
+
+from collections import deque
+
+from switchback.clock import SECOND_US
+from switchback.server.placement.heartbeat import ShardLoad
+from switchback.timing import BATCH_INTERVAL_US
+
+FULL_US = 500_000
+"""What a process should carry at most. The rest of its core is for backlogs and a dead server's shards."""
+SHARD_US = FULL_US // 100
+STREAM_US = FULL_US // 10_000
+_MEASUREMENTS_PER_US = 20
+_WINDOW_US = 3 * BATCH_INTERVAL_US
+UNUSED_AFTER_US = 600 * SECOND_US
+
+
+class LoadMeter:
+    def __init__(self, now_us: int) -> None:
+        self._counts = deque([(now_us, 0)])
+        self._used_us = now_us
+
+    def load(self, now_us: int, process: str, epoch: int, streams: int, measurements: int) -> ShardLoad:
+        """`measurements` counts all that it has taken since this meter was made."""
+        counts = self._counts
+        counts.append((now_us, measurements))
+        while now_us - counts[1][0] >= _WINDOW_US:
+            counts.popleft()
+        span_us, taken = now_us - counts[0][0], measurements - counts[0][1]
+        per_s = taken * SECOND_US // max(span_us, BATCH_INTERVAL_US)
+        if streams or measurements > counts[-2][1]:
+            self._used_us = now_us
+        return ShardLoad(
+            epoch,
+            min(FULL_US, SHARD_US + streams * STREAM_US + per_s // _MEASUREMENTS_PER_US),
+            streams,
+            unsettled=span_us < _WINDOW_US,
+            process=process,
+            unused=now_us - self._used_us >= UNUSED_AFTER_US,
+        )

@@ -1,0 +1,76 @@
+"""How a server starts a worker, and how the two talk: in lines of JSON, over the worker's standard input."""
+
+import asyncio
+import contextlib
+import socket
+import sys
+from collections.abc import AsyncIterator, Callable
+from functools import partial
+
+import msgspec
+
+from switchback.server.placement.workers import Briefing, Report, Slots, slot_counts
+from switchback.server.settings import ServerSettings
+from switchback.service.processes import end, usable_cores
+
+_LONGEST_LINE_BYTES = 16 << 20
+_END_GRACE_S = 1
+
+
+def slots(settings: ServerSettings, command: list[str]) -> Slots:
+    """`command`, followed by a slot's number, starts a worker."""
+
+    async def start(slot: int) -> _Child:
+        ours, theirs = socket.socketpair()
+        reader, writer = await asyncio.open_connection(sock=ours, limit=_LONGEST_LINE_BYTES)
+        with theirs, contextlib.ExitStack() as unless_started:
+            unless_started.callback(writer.close)
+            child = await asyncio.create_subprocess_exec(*command, str(slot), stdin=theirs.fileno())
+            unless_started.pop_all()
+        return _Child(child, reader, writer)
+
+    return Slots(start, *slot_counts(len(settings.worker_ports), usable_cores()))
+
+
+class _Child:
+    def __init__(
+        self, child: asyncio.subprocess.Process, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        self._child = child
+        self._reader = reader
+        self._writer = writer
+
+    def send(self, briefing: Briefing) -> None:
+        _send(self._writer, briefing)
+
+    async def receive(self) -> Report | None:
+        line = await _line(self._reader)
+        return msgspec.json.decode(line, type=Report) if line else None
+
+    async def end(self) -> None:
+        self._writer.close()
+        await end(self._child, _END_GRACE_S)
+
+
+async def to_server() -> tuple[AsyncIterator[Briefing], Callable[[Report], None]]:
+    """The worker's end."""
+    link = socket.socket(fileno=sys.stdin.fileno())
+    reader, writer = await asyncio.open_connection(sock=link, limit=_LONGEST_LINE_BYTES)
+    return _briefings(reader), partial(_send, writer)
+
+
+async def _briefings(reader: asyncio.StreamReader) -> AsyncIterator[Briefing]:
+    while line := await _line(reader):
+        yield msgspec.json.decode(line, type=Briefing)
+
+
+async def _line(reader: asyncio.StreamReader) -> bytes | None:
+    """None once the other end has gone."""
+    with contextlib.suppress(OSError, asyncio.IncompleteReadError):
+        return await reader.readuntil()
+    return None
+
+
+def _send(writer: asyncio.StreamWriter, message: Briefing | Report) -> None:
+    if not writer.is_closing():
+        writer.write(msgspec.json.encode(message) + b"\n")
