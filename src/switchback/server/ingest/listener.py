@@ -1,9 +1,9 @@
 """The nodes' port: accepting callers, and reading their sockets in rounds.
 
 A thousand messages a second would wake the event loop a thousand times, each time with cold caches, and that
-costs a third as much again as the work itself. So these sockets have a selector of their own, and after
-finding several of them ready the loop leaves it alone for a moment. A quiet server reads at once. On a busy
-one a ping may wait for a round, which widens its bound on fleet time by as much and cannot make it wrong.
+costs a third as much again as the work itself. So these sockets have a selector of their own. While
+they are few, the loop watches it. Once they are many, it looks only once a round, so a ping may wait for
+that long. That widens its bound on fleet time by as much, and cannot make it wrong.
 
 Only a few callers are accepted in each turn of the loop, and the rest wait in the kernel. If one turn shook
 every waiting hand, a stampede would time out the calls to etcd, the server would take itself for cut off and
@@ -22,8 +22,8 @@ from collections.abc import Callable
 
 from switchback.server.ingest.tls_transport import TlsTransport
 
-LONGEST_ROUND_S = 0.01
-_ROUND_S_PER_SOCKET = 0.005
+ROUND_S = 0.01
+ROUNDS_FROM_SOCKETS = 500
 ACCEPTS_PER_TURN = 4
 _LISTEN_BACKLOG = 8192
 _HUNG_UP = getattr(select, "POLLRDHUP", select.POLLHUP)
@@ -45,7 +45,7 @@ class Listener:
         self._selector = selectors.DefaultSelector()
         self._selector.register(self._socket, selectors.EVENT_READ, self._accept)
         self._loop = asyncio.get_running_loop()
-        self._next_round: asyncio.TimerHandle | None = None
+        self._next_round: asyncio.Handle | None = None
         """None while the loop watches the selector."""
         self._more_callers = False
         self._loop.add_reader(self._selector.fileno(), self._round)
@@ -58,14 +58,15 @@ class Listener:
 
     def _round(self) -> None:
         began_s, self._more_callers = self._loop.time(), False
-        ready = self._selector.select(0)
-        for key, _ in ready:
+        for key, _ in self._selector.select(0):
             key.data()
-        if len(ready) > 1 and not self._more_callers:
+        # Going by the traffic would switch far more often, and each switch walks every socket in the kernel.
+        if len(self._selector.get_map()) >= ROUNDS_FROM_SOCKETS:
             if self._next_round is None:
                 self._loop.remove_reader(self._selector.fileno())
-            round_s = min(_ROUND_S_PER_SOCKET * (len(ready) - 1), LONGEST_ROUND_S)
-            self._next_round = self._loop.call_at(began_s + round_s, self._round)
+            self._next_round = self._loop.call_at(
+                began_s + (0 if self._more_callers else ROUND_S), self._round
+            )
         elif self._next_round:
             self._next_round = None
             self._loop.add_reader(self._selector.fileno(), self._round)
