@@ -3,8 +3,8 @@
 A move costs a handshake for each node, and delays the shard's seals. So a shard stays where it is, unless:
 
 - its owner is dead or unable. It goes to its default owner, whom its nodes call first, if that has room.
-- its owner has too much to do. It goes to a process with much less, on the same server if there is one.
 - it is away from its default server, which has room. That fills a server that is new, or has come back.
+- its owner has too much to do. It goes to a process with much less, on the same server if there is one.
 
 The last two wait until the servers have been the same for a while, and move a few thousand nodes at a time.
 """
@@ -76,8 +76,10 @@ class Assigner:
             plan.give(shard, plan.heir(shard))
         in_place = all(s in listed and listed[s].process == owner.name for s, owner in plan.owners.items())
         if in_place and now_us >= self._steady_us and not new.upgrading:
-            plan.relieve_the_full()
-            plan.send_home({each.name for each in live if _has_its_processes(each, last.processes)})
+            ready = {each.name for each in live if _has_its_processes(each, plan.processes())}
+            plan.send_home(ready)
+            if not plan.has_moves:
+                plan.relieve_the_full(ready)
         owners = {shard: plan.owners[shard].name for shard in sorted(plan.owners)}
         return replace(new, owners=owners, processes=plan.processes())
 
@@ -106,6 +108,10 @@ class _Plan:
         self._work_us: Counter[str] = Counter()
         self._arriving: Counter[str] = Counter()
 
+    @property
+    def has_moves(self) -> bool:
+        return bool(self._arriving)
+
     def give(self, shard: str, taker: Member) -> None:
         load = self._loads[shard]
         if giver := self.owners.get(shard):
@@ -121,11 +127,11 @@ class _Plan:
             heirs.sort(key=lambda member: member.self_assigning)
         return self._with_room(shard, heirs[0], FULL_US)
 
-    def relieve_the_full(self) -> None:
-        """A process keeps its largest shard."""
+    def relieve_the_full(self, ready: Collection[str]) -> None:
+        """A process keeps its largest shard, and waits for its own server's workers to start."""
         for giver in sorted(self._able, key=lambda member: -self._work_us[member.name]):
-            if self._work_us[giver.name] <= FULL_US:
-                return
+            if self._work_us[giver.name] <= FULL_US or giver.server not in ready:
+                continue
             shards = [shard for shard, owner in self.owners.items() if owner.name == giver.name]
             for shard in sorted(shards, key=lambda shard: (-self._loads[shard].work_us, shard))[1:]:
                 least_gap_us = max(WORTH_MOVING_US, self._loads[shard].work_us * 3 // 2)
@@ -207,4 +213,4 @@ def _staying_owner(new: Assignment, shard: str, listing: ShardLoad | None) -> Me
 
 
 def _has_its_processes(heartbeat: Heartbeat, wanted: int) -> bool:
-    return 1 + sum(worker.able for worker in heartbeat.workers or ()) >= min(wanted, heartbeat.most_processes)
+    return 1 + len(heartbeat.workers or ()) >= min(wanted, heartbeat.most_processes)
