@@ -123,3 +123,13 @@ def test_an_experiment_with_no_requests_passes_no_check() -> None:
     found = statuses(keeping(SOUND, np.zeros(TREATED.shape)))
     assert found["loss"] == "untested" and set(found.values()) == {"untested"}
     assert statuses(SOUND)["loss"] == "passed"
+
+
+def test_one_outage_that_takes_half_of_the_fleet_in_a_hold_is_one_event() -> None:
+    plan = experiment(40, 168, coin="mixed", settles_within_us=None)
+    table = World().table(plan)
+    lost = np.zeros(table.schedule.arms.shape)
+    block = table.schedule.rounds[0].start + 3
+    lost[:, block] = table.schedule.arms[:, block] == 1
+    found = analyze(keeping(table, 1 - lost))
+    assert "loss" not in failed(found) and found.verdict == "better"

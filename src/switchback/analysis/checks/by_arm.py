@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import bdtrc
 
-from switchback.analysis.intervals import Estimate, from_totals
+from switchback.analysis.intervals import Estimate, from_totals, norm
 from switchback.analysis.table import NO_ARM, Flags, Floats, Schedule, ratio
 from switchback.wire.stamp import Arm
 
@@ -52,8 +52,12 @@ def gap_by_arm(schedule: Schedule, shares: Floats, weights: Floats) -> Estimate 
         units = np.indices(units.shape)[1]
     totals, sizes = (np.bincount(units.ravel(), each.ravel()) * 1.0 for each in (signed, weights))
     # A few long holds would otherwise outweigh all the pairs, and leave nothing to measure the noise with.
-    gap = from_totals(ratio(totals, np.sqrt(sizes)), np.sqrt(sizes))
-    return gap and gap.at_least(1e-12)
+    roots = np.sqrt(sizes)
+    if not (gap := from_totals(ratio(totals, roots), roots)):
+        return None
+    # In a round, one accident can take all that are on one arm. That is many tosses, but one moment.
+    by_block = ratio(signed - gap.value * weights, roots[units]).sum(axis=0) / roots.sum()
+    return gap.at_least(max(norm(by_block.reshape(-1, 2).sum(axis=1)), 1e-12))
 
 
 def _by_toss(schedule: Schedule, values: Floats) -> Floats:
