@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import Metric
-from switchback.server.ingest import shard
+from switchback.server.ingest import owned_shard, shard
 from tests.server.clients import CLUSTER, started
 from verification.simulation.checkers import broken_promises
 from verification.simulation.clocks import true_us
@@ -35,13 +35,13 @@ async def rows_at_the_end(world):
 
 
 @pytest.mark.parametrize("trouble", ["cut off", "deaf to grants"])
-def test_an_experiment_gets_exact_values_from_a_node_that_has_not_heard_of_it(trouble):
+def test_an_experiment_gets_exact_values_from_a_node_that_has_not_heard_of_it(trouble, monkeypatch):
     @simulated
     async def run():
         world, node = await rounding_node()
         heal = world.network.cut(node.place, "s1") if trouble == "cut off" else None
         if not heal:
-            node.stream._link._session._on_grant = lambda *_: None
+            monkeypatch.setattr(owned_shard.OwnedShard, "send_grants", lambda _: None)
         exact = world.experiment("beta", [CLUSTER], start_us=true_us() // 1000 * 1000 + SECOND_US, blocks=8)
         assert await world.users.write("create", exact)
         await asyncio.sleep(12)
@@ -63,7 +63,7 @@ def test_a_server_that_states_no_terms_gets_only_the_first_format(monkeypatch):
         world, node = await rounding_node()
         grant = shard.Shard.grant
         monkeypatch.setattr(shard.Shard, "grant", lambda *both: replace(grant(*both), rounding=None))
-        machine, upgraded_us = world.install.machines["s1"], true_us()
+        machine, next_seq = world.install.machines["s1"], node.spool.progress.next_seq
         machine.server.process.kill()
         machine.start()
         rows = await rows_at_the_end(world)
@@ -71,7 +71,7 @@ def test_a_server_that_states_no_terms_gets_only_the_first_format(monkeypatch):
         later = [
             batch
             for _, batch, _ in Stored(world.install).logs[CLUSTER].batches
-            if batch.watermark_us > upgraded_us
+            if batch.groups and batch.seq >= next_seq
         ]
         assert later and {batch.format for batch in later} == {1} and node.stream.stats().dropped == 0
 

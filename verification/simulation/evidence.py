@@ -107,6 +107,8 @@ class Evidence:
     def __init__(self) -> None:
         self.requests: list[Served] = []
         self.clients: dict[str, Client] = {}
+        self.sent: list[bytes] = []
+        """Every batch, as it was cut and as it went to a server."""
         self.asked: list[Asked] = []
         self.halts: list[tuple[int, str]] = []
         """Those that were answered, and when."""

@@ -13,7 +13,7 @@ from switchback.node.spool.adoption import Orphan
 from switchback.node.spool.folder import MemoryFolder
 from switchback.node.spool.page import Table
 from switchback.node.spool.proof import Proof
-from switchback.node.spool.records import Origin
+from switchback.node.spool.records import Origin, SpooledBatch
 from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, Spool
 from switchback.node.stream import Stream
 from switchback.wire.batch import decode_batch
@@ -54,6 +54,7 @@ class Witness:
             elif isinstance(message, Send):
                 seq = decode_batch(message.batch).seq
                 client.sent[seq] = message.batch
+                self._node.install.evidence.sent.append(message.batch)
                 self._unanswered.append(seq)
                 self._said.append(message)
                 if self._network.echoes():
@@ -100,6 +101,11 @@ class FailingFolder(MemoryFolder):
 class _Spool(Spool):
     client: Client
     evidence: Evidence
+
+    def numbered(self, batch: SpooledBatch, watermark_us: int | None) -> SpooledBatch:
+        batch = super().numbered(batch, watermark_us)
+        self.evidence.sent.append(batch.data)  # A copy of the spool may send it, with no witness.
+        return batch
 
     def answer(self, ack: Ack) -> None:
         entries = [

@@ -64,6 +64,8 @@ class Log:
     agents: set[str] = field(default_factory=set)
     batches: list[tuple[int, Batch, bytes]] = field(default_factory=list)
     rows: list[Row] = field(default_factory=list)
+    only_totalled: list[Row] = field(default_factory=list)
+    """Those of `rows` whose batches were logged without them. They are as their nodes sent them."""
     seals: list[Seal] = field(default_factory=list)
     late: list[LateNote] = field(default_factory=list)
     refs: list[Ref] = field(default_factory=list)
@@ -92,6 +94,7 @@ class Stored:
     def __init__(self, install: Install) -> None:
         self.copies_needed = install.copies_needed
         self._disks = [machine.disk for machine in install.machines.values()]
+        self._sent = {identity(data): data for data in install.evidence.sent}
         self.histories: dict[str, list[tuple[int, History]]] = {}
         """Every value that each experiment's key has had, and from when."""
         heads: dict[str, dict[str, list[Written]]] = {}
@@ -126,6 +129,9 @@ class Stored:
                 if isinstance(record, Deliver):
                     batch = msgspec.msgpack.decode(record.batch, type=Batch)
                     log.batches.append((position, batch, record.batch))
+                    if batch.copy_of in self._sent and not batch.groups:
+                        batch = msgspec.msgpack.decode(self._sent[batch.copy_of], type=Batch)
+                        log.only_totalled += rows_of(batch, position, record.shift_us, step.at_us)
                     rows = rows_of(batch, position, record.shift_us, step.at_us)
                     log.rows += (row._replace(clock_in_doubt=record.clock_in_doubt) for row in rows)
                 elif isinstance(record, Join) and record.role == "agent":

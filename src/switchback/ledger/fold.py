@@ -40,9 +40,9 @@ class Piece(NamedTuple):
 
 
 class Fold:
-    """Only the values of `metrics` are summed. Rows before the first cut are left out."""
+    """Only the values of `metrics` are summed, or all with None. Rows before the first cut are left out."""
 
-    def __init__(self, cuts_us: Iterable[int], metrics: Collection[str]) -> None:
+    def __init__(self, cuts_us: Iterable[int], metrics: Collection[str] | None) -> None:
         self._cuts_us = sorted(set(cuts_us))
         self._packed_cuts = array("q", self._cuts_us).tobytes()
         self._metrics = metrics
@@ -60,7 +60,8 @@ class Fold:
         shape = run.stamps, group.metrics, group.types
         if (sums := self._sums.get(shape)) is None:
             columns = zip(group.metrics, group.types, strict=True)
-            widths = [WIDTH_BYTES[letter] * (1 if name in self._metrics else -1) for name, letter in columns]
+            summed = group.metrics if self._metrics is None else self._metrics
+            widths = [WIDTH_BYTES[letter] * (1 if name in summed else -1) for name, letter in columns]
             sums = self._sums[shape] = Sums(array("b", widths).tobytes(), self._packed_cuts, MAX_MAGNITUDE)
             names = len(group.stamps) + len(group.metrics)
             self._size_bytes += _SHAPE_BYTES + names * _NAME_BYTES + len(self._packed_cuts)

@@ -42,6 +42,8 @@ from switchback.ledger.records import (
     Sealed,
     Split,
     Step,
+    Totalled,
+    TotalsReported,
     Unlist,
     Upgrade,
     Withdraw,
@@ -51,6 +53,7 @@ from switchback.ledger.roster import RosterEntry
 from switchback.ledger.seal import LateNote, Missing, Report, Seal
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
+from switchback.ledger.totals import add_minutes
 from switchback.schedule.plan import BlockPlan
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.batch import Batch, checksum_of, decode_batch
@@ -125,6 +128,11 @@ class Ledger:
                 self._drop_marks(record)
             case AnswersArchived():
                 self._drop_answers(record)
+            case Totalled():
+                add_minutes(self.state.totals, record.minutes)
+                self.state.latest_us = max(self.state.latest_us, record.latest_us)
+            case TotalsReported():
+                self.state.totals = {}
         return []
 
     def deliver(self, record: Deliver, batch: Batch, planes: bytes) -> list[Report]:

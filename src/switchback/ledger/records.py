@@ -4,6 +4,7 @@ import msgspec
 
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.tally import MetricTally
+from switchback.ledger.totals import Minutes
 from switchback.schedule.plan import BlockPlan
 
 
@@ -33,7 +34,7 @@ class Join(_Record, frozen=True, tag=3):
 
 
 class Deliver(_Record, frozen=True, tag=4):
-    """A batch that the log did not have, exactly as its node made it. The fields are those of `Send`."""
+    """A new batch, as its node sent it or with no rows. The fields are those of `Send`."""
 
     batch: bytes
     shift_us: int
@@ -121,6 +122,17 @@ class PartMerged(_Record, frozen=True, tag=16):
     block: int
 
 
+class Totalled(_Record, frozen=True, tag=30):
+    """What this step's batches had outside every block. Those with nothing else are logged with no rows."""
+
+    minutes: Minutes
+    latest_us: int
+
+
+class TotalsReported(_Record, frozen=True, tag=31):
+    """The ledger's totals have moved to this step's link of reports."""
+
+
 Record = (
     Open
     | Resume
@@ -138,6 +150,8 @@ Record = (
     | Split
     | PartClosed
     | PartMerged
+    | Totalled
+    | TotalsReported
 )
 
 

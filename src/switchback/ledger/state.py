@@ -11,7 +11,9 @@ from switchback.ledger.merge import SealPart
 from switchback.ledger.roster import Roster
 from switchback.ledger.shards import END, FIRST, place_of
 from switchback.ledger.tally import Tally
+from switchback.ledger.totals import Minutes
 from switchback.schedule.plan import BlockPlan
+from switchback.spans import Span
 from switchback.wire.messages import LateAnswer
 
 
@@ -50,6 +52,8 @@ class State(msgspec.Struct, array_like=True):
     """The shard's range of stream ids."""
     parts: list[SealPart] = []
     """Of the blocks that this shard has closed, and the cluster's first shard has yet to seal."""
+    totals: Minutes = {}
+    """Of measurements outside every block. Only those that are not in the reports yet."""
 
     @property
     def is_split(self) -> bool:
@@ -57,6 +61,13 @@ class State(msgspec.Struct, array_like=True):
 
     def unsealed(self) -> list[BlockPlan]:
         return [each.plan for some in (self.parts, self.tallies) for each in some]
+
+    def blocks_us(self) -> list[Span]:
+        """The time of every block that has begun."""
+        sealed = (span for spans in self.sealed.spans.values() for span in spans)
+        return [(span.start_us, span.end_us) for span in sealed] + [
+            (p.start_us, p.end_us) for p in self.unsealed()
+        ]
 
     def holds(self, stream: str, role: str) -> bool:
         return self.start <= place_of(stream, role) < self.end

@@ -30,6 +30,7 @@ from switchback.ledger.merge import SealPart
 from switchback.ledger.records import Open, PartClosed, PartMerged, Sealed, Step
 from switchback.ledger.seal import Report
 from switchback.ledger.shards import FIRST, cluster_of, shard_name, start_of
+from switchback.ledger.totals import Minutes
 from switchback.log.parts import get_whole, needs_parts, parts_in
 from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
@@ -101,6 +102,9 @@ class Reports(msgspec.Struct, frozen=True, array_like=True):
     format: Literal[1, 2]
     previous: Ref | None
     reports: list[Report]
+    totals: Minutes = {}
+    at_us: int = 0
+    """Of its step. 0 in format 1."""
 
 
 class SealParts(msgspec.Struct, frozen=True, array_like=True):
@@ -333,6 +337,7 @@ class LogWriter:
         state_before: bytes | None,
         ready: dict[str, int] | None = None,
         parts: Sequence[SealPart] = (),
+        totals: Minutes | None = None,
     ) -> Draft:
         """`ready` and `parts` are what the cluster's other shards must know after the step."""
         encode, head = msgspec.msgpack.encode, self.head
@@ -344,7 +349,11 @@ class LogWriter:
             raise FormatError(f"a step of {len(raw[0]):,} bytes does not fit in a segment")
         if state_before is not None:
             raw += state_before, encode(Chapter(1, head.checkpoint, self._chapter, self._chapter_at_us))
-        kept = [encode(Reports(FORMAT, head.reports, reports))] if reports else []
+        kept = (
+            [encode(Reports(FORMAT, head.reports, reports, totals or {}, step.at_us))]
+            if reports or totals
+            else []
+        )
         changed = any(isinstance(record, PartClosed | PartMerged | Sealed) for record in step.records)
         if has_parts := bool(parts) and (changed or state_before is not None):
             raw.append(encode(SealParts(1, list(parts))))

@@ -41,6 +41,7 @@ class Link:
     def __init__(self, data: bytes) -> None:
         link = decode(_links, data, "reports")
         self.previous = link.previous
+        self.totals, self.at_us = link.totals, link.at_us
         self.size_bytes = len(data)
         self._reports = link.reports
         self._seals: dict[_Place, msgspec.Raw] = {}

@@ -27,6 +27,7 @@ from switchback.server.http import (
     retention,
     status,
     time,
+    totals,
 )
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.results.owners import LocalShards, Owners
@@ -86,6 +87,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *credentials.routes(core.catalog),
             *blocks.routes(core.catalog, reader, owners, scans),
             *retention.routes(core.catalog, keeper),
+            *totals.routes(core.catalog, meta, segments),
             *history.routes(core.catalog, meta),
             *backup.routes(core.catalog, meta, segments, settings.install),
             *pages.routes(core.catalog, meta, reader, owners),

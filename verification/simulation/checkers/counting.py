@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from switchback.ledger.records import Open, Totalled
 from switchback.ledger.seal import Seal
 from switchback.schedule.plan import KEPT, SLICES
 from switchback.wire.stamp import Status
@@ -24,6 +25,7 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
             if copies > 1:
                 yield f"measurement {n} is in the log of {cluster} {copies} times"
         yield from _times(evidence, log)
+        yield from _totals(cluster, log)
         late: list[tuple[Row, Seal]] = []
         for seal in log.seals:
             rows = [row for row in log.rows if seal.plan.start_us <= row.time_us < seal.plan.end_us]
@@ -40,6 +42,26 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
                 yield f"{client.name} counts a batch as acknowledged that is not logged"
             if client.cluster == cluster and not client.lineage:
                 yield from _answers(client, log, [pair for pair in late if pair[0].stream == client.stream])
+
+
+def _totals(cluster: str, log: Log) -> Iterator[str]:
+    """A measurement outside every block is in its minute's total, once. No other goes without its row."""
+    plans = [record.plan for record, _, _ in log.records if isinstance(record, Open)]
+    spans_us = {(plan.start_us, plan.end_us) for plan in plans}
+    outside = [row for row in log.rows if not any(start <= row.time_us < end for start, end in spans_us)]
+    for n in {row.n for row in log.only_totalled} - {row.n for row in outside}:
+        yield f"measurement {n} is in a block, and only its total was kept"
+    totalled: defaultdict[int, list[float]] = defaultdict(lambda: [0, 0])
+    for record, _, _ in log.records:
+        for number, minute in record.minutes.items() if isinstance(record, Totalled) else ():
+            totalled[number][0] += minute.count
+            totalled[number][1] += sum(minute.metrics["n"].parts) if "n" in minute.metrics else 0
+    for row in outside:
+        totalled[row.time_us // 60_000_000][0] -= 1
+        totalled[row.time_us // 60_000_000][1] -= row.n
+    for number, left in totalled.items():
+        if any(left):
+            yield f"minute {number} of {cluster} has {left[0]} more in its total than were outside blocks"
 
 
 def _times(evidence: Evidence, log: Log) -> Iterator[str]:

@@ -77,7 +77,7 @@ def _floored_times(evidence: Evidence, log: Log) -> Iterator[str]:
     watermarks_us: dict[tuple[str, int], int] = {}
     for _, copy, _ in log.batches:
         watermarks_us[copy.stream, copy.seq] = copy.watermark_us or 0
-        if copy.copy_of in cut:
+        if copy.groups and copy.copy_of in cut:
             exact = msgspec.msgpack.decode(cut[copy.copy_of], type=Batch)
             watermark_us = watermarks_us.get((copy.stream, copy.seq - 1), 0)
             for row, was in zip(*(rows_of(batch, 0, 0, 1 << 62) for batch in (copy, exact)), strict=True):

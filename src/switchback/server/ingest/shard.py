@@ -203,6 +203,7 @@ class Shard:
             step.apply(archived)
         share_bytes = budget_bytes // max(1, self._senders.pending)
         cost_bytes = self._take_messages(step, budget_bytes)
+        step.add_totals()
         acts, must_log = self._take_marks(step, marks), False
         if state.worked_us - self._upkeep_worked_us >= _UPKEEP_EVERY_US:
             self._upkeep_worked_us = state.worked_us
@@ -247,7 +248,9 @@ class Shard:
     ) -> Ready:
         state, draft, reports = self.ledger.state, None, step.merged_reports()
         if step.records or state_before or must_log:
-            draft = self.log.draft(Step(state.at_us, state.worked_us, step.records), reports, state_before)
+            draft = self.log.draft(
+                Step(state.at_us, state.worked_us, step.records), reports, state_before, totals=step.totals
+            )
         return Ready(
             at_us=state.at_us,
             draft=draft,

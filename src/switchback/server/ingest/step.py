@@ -7,19 +7,22 @@ complete. The answers leave the server only after it. If the commit fails, the l
 from itertools import chain
 
 import msgspec
+from msgspec.structs import replace
 
 from switchback.errors import FormatError
+from switchback.ledger.columns import runs_of, shift_of
 from switchback.ledger.dedupe import DedupeMark, answer_bytes
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.payload import unpack_payload
-from switchback.ledger.records import Deliver, Join, Leave, Record, Sealed
+from switchback.ledger.records import Deliver, Join, Leave, Record, Sealed, Totalled, TotalsReported
 from switchback.ledger.seal import LateNote, Report, Seal
+from switchback.ledger.totals import Minutes, Outside, are_due
 from switchback.schedule.plan import BlockPlan
 from switchback.server.ingest import limits
 from switchback.server.ingest.archiver import NO_ANSWERS, Archiver, OldAnswers
 from switchback.server.ingest.flow_control import window_bytes
 from switchback.server.ingest.senders import Sender
-from switchback.wire.batch import decode_batch
+from switchback.wire.batch import Batch, checksum_of, decode_batch
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Ack, Close, Closed, Hello, LateAnswer, Refuse, Send
 from switchback.wire.packing import is_allowed
@@ -57,6 +60,9 @@ class StepBuilder:
         self.reports: list[Report] = []
         self.delivered = self.late = 0
         """Measurements in new batches, and how many of those were late."""
+        self.totals: Minutes = {}
+        """For the reports."""
+        self._outside: Outside | None = None
         self._ledger = ledger
         self._archiver = archiver
         self._rounding = rounding
@@ -217,9 +223,13 @@ class StepBuilder:
             record = Deliver(
                 send.batch, send.shift_us, send.after_gap, hello.courier, send.clock_in_doubt, held_back_us
             )
-            self.records.append(record)
             sender.note_batch(batch.groups)
             self.delivered += batch.count
+            if self._is_totalled(record, batch, planes, mark):
+                copy_of = checksum_of(batch, send.batch)
+                batch, planes = replace(batch, format=2, groups=(), payload=b"", copy_of=copy_of), b""
+                record = replace(record, batch=msgspec.msgpack.encode(batch))
+            self.records.append(record)
             if notes := self._ledger.deliver(record, batch, planes):
                 self.reports += notes
                 answer = self._ledger.state.late[hello.stream][-1]
@@ -229,6 +239,29 @@ class StepBuilder:
         if len(batch.groups) > _FREE_GROUPS:
             cost_bytes += sum(1 + len(g.metrics) for g in batch.groups[_FREE_GROUPS:]) * _COLUMN_COST_BYTES
         return cost_bytes
+
+    def _is_totalled(self, record: Deliver, batch: Batch, planes: bytes, mark: DedupeMark) -> bool:
+        """Add up its rows that are outside every block. Return whether the log can do without all of them."""
+        state = self._ledger.state
+        if (outside := self._outside) is None:
+            outside = self._outside = Outside(state.blocks_us(), state.at_us)
+        shift_us = shift_of(batch, record.shift_us)
+        for group in batch.groups:
+            if group.first_us + shift_us < outside.none_from_us:
+                all_outside = outside.add(runs_of(batch, planes, shift_us, state.at_us))
+                # Rows also say how far a gap before them reaches, and whether a restore lost their blocks.
+                may_be_lost = state.restored_us is not None and any(group.stamps for group in batch.groups)
+                return all_outside and batch.seq == mark.next_seq and not may_be_lost
+        return False
+
+    def add_totals(self) -> None:
+        """Call it once, after the step's last batch."""
+        state = self._ledger.state
+        if self._outside and (minutes := self._outside.finish()):
+            self.apply(Totalled(minutes, self._outside.latest_us))
+        if are_due(state.totals, state.at_us):
+            self.totals = state.totals
+            self.apply(TotalsReported())
 
 
 def _out_of_line(hello: Hello, send: Send, seq: int, mark: DedupeMark) -> Refuse | None:
