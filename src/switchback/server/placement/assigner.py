@@ -17,9 +17,12 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.ledger.shards import cluster_of
+from switchback.schedule.versions import History
 from switchback.server.placement.assignment import MAX_SHARDS, Assignment
+from switchback.server.placement.health import HEARTBEAT_US
 from switchback.server.placement.heartbeat import Heartbeat, Member, ShardLoad
 from switchback.server.placement.load import FULL_US, SHARD_US
+from switchback.timing import seal_delay_us
 
 STARTUP_WAIT_US = 3 * SECOND_US
 """After a restart of all, for the other servers. Or the first to be ready would be given every shard."""
@@ -30,6 +33,18 @@ WORTH_MOVING_US = FULL_US // 4
 STREAMS_AT_ONCE = 1000
 """To one process, in one round, beyond the first shard."""
 _UNKNOWN = ShardLoad(0, SHARD_US, 0)
+
+
+def is_sealing(histories: Iterable[History], fleet_us: int) -> bool:
+    """Whether a move now would make a seal late, as the new owner waits for newborn nodes afresh.
+
+    Just after a block's end it would not. That leaves a round for moves in even the shortest block.
+    """
+    return any(
+        HEARTBEAT_US <= (fleet_us - each.start_us) % each.block_us < seal_delay_us(each.block_us)
+        for history in histories
+        if (each := history.experiment).start_us + each.block_us <= fleet_us < history.end_us + each.block_us
+    )
 
 
 class Assigner:
@@ -48,6 +63,7 @@ class Assigner:
         down: Collection[str],
         needed: Collection[str],
         now_us: int,
+        sealing: bool = False,
     ) -> Assignment:
         """`needed` are the shards that must have an owner even if they have no nodes."""
         live = [heartbeat for name, heartbeat in heartbeats.items() if name not in down]
@@ -77,7 +93,8 @@ class Assigner:
         in_place = all(s in listed and listed[s].process == owner.name for s, owner in plan.owners.items())
         if in_place and now_us >= self._steady_us and not new.upgrading:
             ready = {each.name for each in live if _has_its_processes(each, plan.processes())}
-            plan.send_home(ready)
+            if not sealing:
+                plan.send_home(ready)
             if not plan.has_moves:
                 plan.relieve_the_full(ready)
         owners = {shard: plan.owners[shard].name for shard in sorted(plan.owners)}

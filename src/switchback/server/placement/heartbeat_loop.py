@@ -22,7 +22,7 @@ from switchback.log.chain import SPLITS
 from switchback.metadata.store import Outcome, WatchedStore
 from switchback.server.catalog.catalog import CATALOG, Catalog, CatalogRead
 from switchback.server.fleet_time import TIME_KEYS, FleetTime
-from switchback.server.placement.assigner import Assigner
+from switchback.server.placement.assigner import Assigner, is_sealing
 from switchback.server.placement.assignment import ASSIGNMENT, Assignment, decode_assignment
 from switchback.server.placement.health import HEARTBEAT_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import SERVERS, Heartbeat, decode_heartbeat
@@ -222,7 +222,9 @@ class HeartbeatLoop:
         }
         splits = [key.removeprefix(SPLITS) for key in outcome.entries if key.startswith(SPLITS)]
         needed = self._catalog.clusters().union(splits, map(cluster_of, splits))
-        new = self._assigner.next(last, heartbeats, down, needed, self._clock.monotonic_us())
+        now = self._time.now()
+        sealing = now is not None and is_sealing(self._catalog.histories.values(), now.middle_us)
+        new = self._assigner.next(last, heartbeats, down, needed, self._clock.monotonic_us(), sealing)
         if new != last:
             put = {ASSIGNMENT: msgspec.msgpack.encode(new), ASSIGNED: b""}
             expect = {ASSIGNMENT: self._assigned_revision}
