@@ -1,7 +1,7 @@
 """Servers that die, pause, are cut off or lose the time, one fault after another under one load.
 
-The victim is always the owner of the busiest cluster, and etcd's leader too. A fault lasts until answers
-have resumed and a block has sealed everywhere in spite of it.
+The victim is always the owner of the busiest cluster, etcd's leader and the assigner. A fault lasts until
+answers have resumed and a block has sealed everywhere in spite of it.
 """
 
 from collections.abc import Callable

@@ -1,5 +1,6 @@
 """What the scenarios ask of their three servers."""
 
+import asyncio
 import contextlib
 from typing import Any
 
@@ -9,8 +10,11 @@ from switchback.api.status import ServerStatus, Status
 from switchback.cli.client import Client
 from switchback.deploy.remote import fetch, not_ready
 from switchback.errors import UnavailableError
+from switchback.metadata.etcd import EtcdMeta
 from switchback.segments.replicated.https import ROOT
 from switchback.server.fleet_time import Reading
+from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
+from switchback.server.placement.heartbeat_loop import ASSIGNED
 from verification.harness import servers
 from verification.harness.network import SERVERS
 from verification.scenarios.findings import BUSIEST
@@ -31,7 +35,7 @@ class Servers(servers.Servers):
         )
 
     def worst_to_lose(self) -> str:
-        """The owner of the busiest cluster, which this also makes etcd's leader."""
+        """The owner of the busiest cluster, which this also makes etcd's leader and the assigner."""
         owner = next((name for name, each in self.status().items() if BUSIEST in each.shards), None)
         if owner is None:
             raise UnavailableError(f"{BUSIEST} has no owner")
@@ -39,6 +43,7 @@ class Servers(servers.Servers):
         for name, state in states.items():
             if name != owner and state.get("leader") == state["header"]["member_id"]:
                 self._etcd(name, "transfer-leadership", targetID=states[owner]["header"]["member_id"])
+        asyncio.run(self._make_assigner(owner))
         return owner
 
     def etcd_answers(self) -> bool:
@@ -54,6 +59,16 @@ class Servers(servers.Servers):
         url = f"{manifest.server(name).api_url}{ROOT}/time"
         answer = fetch(self.bundle(name).tls(), url, token=manifest.server_token)
         return msgspec.json.decode(answer, type=Reading)
+
+    async def _make_assigner(self, name: str) -> None:
+        meta = EtcdMeta([self.manifest().server(name).etcd_url], self.bundle(name).tls())
+        async with contextlib.AsyncExitStack() as cleanup:
+            cleanup.push_async_callback(meta.close)
+            last = (await meta.transact(read=[ASSIGNMENT])).entries[ASSIGNMENT]
+            new = msgspec.structs.replace(decode_assignment(last.value), assigner=name)
+            put = {ASSIGNMENT: msgspec.msgpack.encode(new), ASSIGNED: b""}
+            if not (await meta.transact(expect={ASSIGNMENT: last.revision}, put=put)).succeeded:
+                raise UnavailableError("the assignment has just changed")
 
     def _etcd(self, name: str, call: str, **body: object) -> Any:
         url = f"{self.manifest().server(name).etcd_url}/v3/maintenance/{call}"
