@@ -19,7 +19,7 @@ from_debian() {
     set -- -qq -o "Dir::State::Lists=$root/apt/lists" -o "Dir::Cache=$root/apt/cache" \
         -o "Dir::Cache::Archives=$root/apt/debs" -o Debug::NoLocking=1 -o "APT::Sandbox::User=$(id -un)"
     apt-get "$@" update && apt-get "$@" install --download-only --reinstall --no-install-recommends \
-        chromium-headless-shell chromium-common fonts-dejavu-core || return 1
+        chromium-headless-shell chromium-common fonts-dejavu-core fonts-inter || return 1
     for package in "$root"/apt/debs/*.deb; do dpkg-deb -x "$package" "$root" || return 1; done
     rm -rf "$root/apt"
     echo "<fontconfig><dir>$root/usr/share/fonts</dir><cachedir>$root/fonts</cachedir></fontconfig>" >"$root/fonts.conf"

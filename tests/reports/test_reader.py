@@ -5,6 +5,7 @@ import random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from switchback.analysis.panel import Panel
 from switchback.analysis.results import results
@@ -16,6 +17,7 @@ from switchback.server.results import follower
 from switchback.server.results import reader as reader_module
 from switchback.server.results.blocks import sealed_story
 from switchback.server.results.reader import Reader
+from switchback.server.results.verdicts import basis_of
 from tests.reports.logs import Owner, history, listed
 
 
@@ -265,3 +267,21 @@ async def test_an_answer_is_worked_out_once_until_a_seal_or_a_late_note_comes(re
         await change
         await asyncio.gather(*(reader.analyze(history(), analysis) for _ in range(3)))
     assert calls == [2, 3, 3]
+
+
+@pytest.mark.parametrize("every_s", [15, 40, 85])
+async def test_a_gap_in_a_clusters_blocks_across_the_ends_of_summaries(meta, store, reader, every_s):
+    edited = history()
+    for first_block, clusters in ((2, ["b"]), (6, ["a", "b"])):
+        edited = replace(edited, horizon=first_block).extended(history(clusters=clusters).experiment, 0)
+    owners = [Owner(meta, store, cluster, replace(edited, horizon=40)) for cluster in "ab"]
+    for second in range(0, 175, 5):
+        for owner in owners:
+            await owner.step(second)
+        if second % every_s == 0:
+            await publish(meta, store)
+        for each in (reader, Reader(meta, store)):
+            await check(each, *owners)
+    assert [block.block for block in await listed(reader, clusters=["a"])] == [0, 1, 6, 7]
+    assert await sealed_story(reader, "e", "a", 3) is None
+    assert (await basis_of(edited, await reader.follower.snapshot())).key.split()[2] == "8"

@@ -26,7 +26,9 @@ def page():
     expect.set_options(timeout=60_000)
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=chromium, args=QUIET)
-        page = browser.new_page(viewport={"width": 1280, "height": 900}, ignore_https_errors=True)
+        page = browser.new_page(
+            viewport={"width": 1280, "height": 900}, ignore_https_errors=True, has_touch=True
+        )
         page.set_default_timeout(60_000)
         faults, origins = [], set()
         page.on("pageerror", lambda error: faults.append(error.message))

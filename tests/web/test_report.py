@@ -3,37 +3,26 @@
 import msgspec
 import pytest
 from msgspec.structs import replace
-from playwright.sync_api import expect
 
 from switchback.analysis.panel import Panel
 from switchback.analysis.results import results
 from switchback.api.blocks import LateStream, Story
-from switchback.api.overview import Overview
 from switchback.api.status import ServerStatus
-from switchback.ledger.seal import Doubt, Missing
+from switchback.ledger.seal import Doubt, Gone, Missing
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History
-from switchback.server.results.blocks import detail, summarize
+from switchback.server.results.blocks import detail, lost_to, summarize
 from switchback.server.results.fleet import fleet_view
 from switchback.server.results.owners import SelfReport
 from switchback.web import render
-from switchback.web.overview import Cell, findings, overview
-from tests.analysis.worlds import experiment, seals
-
-PLAN = experiment(metrics={"latency_ms": Metric("lower", (0.5, 0.99))})
-SEALS = seals(PLAN)
-HISTORY = History.begin(PLAN)
-
-
-def view_of(sealed, history=HISTORY, block=PLAN.blocks, late=None):
-    view = overview(findings(Panel.of(sealed), history), history, PLAN.start_of(block), late or {})
-    return msgspec.json.decode(msgspec.json.encode(view), type=Overview)
-
-
-def opened(page, view, folder):
-    (folder / "report.html").write_text(render.report(view), "utf-8")
-    page.goto((folder / "report.html").as_uri())
+from switchback.web.overview import Cell
+from switchback.wording import concerns
+from switchback.wording.edits import describe_halt, describe_version
+from switchback.wording.format import number, percent
+from switchback.wording.states import tell
+from tests.analysis.worlds import experiment
+from tests.web.worlds import HISTORY, PLAN, SEALS, view_of
 
 
 def test_each_past_look_is_what_results_said_then():
@@ -50,11 +39,13 @@ def test_the_grid_has_each_blocks_arm_and_state():
     plan = own[2].plan
     missing = replace(own[2], missing=(Missing("s", "n", plan.start_us, plan.end_us, "silent"),))
     lost = replace(own[3], excluded={"expired": own[3].confirmed})
-    (row, *_) = view_of([*own[:2], missing, lost], block=5, late={"cache-00": [1, 2]}).grid.rows
+    both = replace(own[4], missing=missing.missing)
+    empty = replace(own[5], roster=(), confirmed=(0,) * SLICES, metrics={})
+    (row, *_) = view_of([*own[:2], missing, lost, both, empty], block=7, late={"cache-00": [1, 4]}).grid.rows
     states, arms = zip(*(divmod(ord(letter) - ord("a"), 2) for letter in row), strict=True)
     assert list(arms) == [seal.plan.arm for seal in own]
-    names = "SEALED LATE MISSING LOST WAITING RUNNING FUTURE"
-    assert [Cell(state).name for state in states[:7]] == names.split()
+    names = "SEALED LATE MISSING LOST MISSING_AND_LATE NO_NODES WAITING RUNNING FUTURE"
+    assert [Cell(state).name for state in states[:9]] == names.split()
 
 
 def test_a_flip_takes_as_long_as_its_excluded_traffic():
@@ -70,28 +61,108 @@ def test_a_flip_takes_as_long_as_its_excluded_traffic():
     assert fleet.unconfirmed == []
 
 
-def test_trouble_is_named_in_the_story_and_the_fleet_view():
-    plan = SEALS[0].plan
-    doubts = (Doubt("<cache>", plan.start_us, plan.end_us),)
-    seal = replace(SEALS[0], excluded={"cache_unconfirmed": SEALS[0].confirmed}, doubts=doubts)
-    story = Story(
+def story_of(seal, late=0):
+    plan = seal.plan
+    return Story(
         experiment=plan.experiment,
         cluster=seal.cluster,
         block=plan.block,
         state="sealed",
         start_us=plan.start_us,
         end_us=plan.end_us,
-        seal=summarize(seal, 1234),
+        seal=summarize(seal, late),
         detail=detail(seal),
-        late=[LateStream("s", "<tardy>", 1234)],
+        late=[LateStream("s", "<tardy>", late)] * bool(late),
+        lost_to=lost_to(seal),
     )
-    html = render.page("block", story=story, arm="control", neighbours=[], now_us=0)
+
+
+def test_trouble_is_named_in_the_story_and_the_fleet_view():
+    plan = SEALS[0].plan
+    doubts = (Doubt("<cache>", plan.start_us, plan.end_us),)
+    seal = replace(SEALS[0], excluded={"cache_unconfirmed": SEALS[0].confirmed}, doubts=doubts)
+    html = render.page("block", story=story_of(seal, 1234), arm="control", neighbours=[], metrics={})
     for text in ("1,234 late measurements", "&lt;tardy&gt;", "&lt;cache&gt;", "Cache unconfirmed"):
         assert text in html
-    down = SelfReport(ServerStatus(name="s2", up=False, dir="", pids=[], problem="no answer"))
-    html = render.page("fleet", fleet=fleet_view(0, [down], [], [[seal]]))
-    for text in ("s2: no answer", "0 of 1", "50%", "&lt;cache&gt;"):
+    down = ServerStatus(name="s2", up=False, dir="", pids=[], problem="no answer")
+    fleet = fleet_view(0, [SelfReport(down)], list(concerns.of_servers([down])), [[seal]])
+    html = render.page("fleet", fleet=fleet, behind_us=1)
+    for text in ("s2 is down: no answer", "0 of 1", "50%", "&lt;cache&gt;"):
         assert text in html
+
+
+def test_a_story_says_what_its_cell_shows():
+    seal, gap = SEALS[0], Missing("s", "n", 0, 1, "silent")
+    empty = replace(seal, roster=(), confirmed=(0,) * SLICES, metrics={})
+    for shown, late, cell, label, words in [
+        (seal, 0, Cell.SEALED, "Sealed", "nobody missing and nothing late"),
+        (
+            replace(seal, missing=(gap,)),
+            3,
+            Cell.MISSING_AND_LATE,
+            "Missing and late",
+            "1 node missing and 3 late",
+        ),
+        (
+            replace(seal, excluded={"expired": seal.confirmed}),
+            0,
+            Cell.LOST,
+            "Lost",
+            "50% of its measurements",
+        ),
+        (empty, 0, Cell.NO_NODES, "No nodes", "had no node"),
+        (replace(empty, gone=(Gone("s", "n", 0),)), 0, Cell.LOST, "Lost", "last nodes vanished"),
+    ]:
+        row = view_of([shown], late={seal.cluster: [0] * bool(late)}).grid.rows[0]
+        told = tell(story_of(shown, late))
+        assert (Cell((ord(row[0]) - ord("a")) // 2), told.label) == (cell, label)
+        assert words in told.text
+
+
+def test_a_cluster_that_cannot_apply_one_arm_stays_listed_under_the_other():
+    pair = [seal for seal in SEALS if seal.cluster == "cache-00" and seal.plan.block < 2]
+    pair = [
+        replace(s, confirmed=(0,) * SLICES, excluded={"apply_failed": s.confirmed}) if s.plan.arm else s
+        for s in pair
+    ]
+    for run in (pair, pair[::-1]):
+        fleet = fleet_view(0, [], [], [run])
+        assert [(each.arm, each.share) for each in fleet.unconfirmed] == [("treatment", 1)]
+        assert "`apply_failed`" in fleet.attention[0].text
+
+
+def test_history_says_what_an_edit_changed_and_whether_it_took_effect():
+    def edited(history, first_block, **changes):
+        return replace(history, horizon=first_block).extended(replace(history.experiment, **changes), 0)
+
+    history = History.begin(experiment(treatment={"pool": 64, "on": False}))
+    history = edited(
+        history, 4, treatment={"pool": 2, "on": False}, blocks=60, weights={"cache-00": 1.0, "new": 1.0}
+    )
+    history = edited(history, 8, metrics={"latency_ms": Metric("lower", margin=0.0)})
+    history = edited(edited(history, 8, seed=2), 12, treatment={})
+    history = replace(history, halted_us=PLAN.start_of(11) + 5)
+    assert [describe_version(history, version) for version in history.versions] == [
+        "version 1, from block 0, at 1970-01-01 00:00:00 UTC",
+        "version 2, from block 4, at 1970-01-01 04:00:00 UTC: added new; "
+        "removed cache-01, cache-02, cache-03; `treatment.pool` from `64` to `2`; `duration` from `1d16h` to `2d12h`",
+        "version 3, which version 4 replaced before it took effect: `metrics.latency_ms.margin` set to `0.0`",
+        "version 4, from block 8, at 1970-01-01 08:00:00 UTC: `seed` from `1` to `2`",
+        "version 5, which never took effect, as the halt came first: "
+        "`treatment.pool` unset, from `2`; `treatment.on` unset, from `false`",
+    ]
+    assert describe_halt(history, history.halted_us).startswith("in block 11 of 60")
+
+
+def test_numbers_are_written_out():
+    assert [number(x) for x in (2.502e-05, 0.0, -0.0, -1234567.8, 12.3456)] == [
+        "0.00002502",
+        "0",
+        "0",
+        "-1,234,568",
+        "12.35",
+    ]
+    assert [percent(x) for x in (5.5, -0.1, 0.00124, 0)] == ["+550%", "-10.0%", "+0.12%", "0%"]
 
 
 @pytest.mark.parametrize("blocks", [0, 12, 14])
@@ -106,30 +177,3 @@ def test_an_early_or_halted_experiment_has_a_report(blocks, halted):
 def test_sealed_blocks_without_the_metric_are_not_called_too_few():
     html = render.report(view_of([replace(seal, metrics={}) for seal in SEALS], HISTORY, PLAN.blocks))
     assert "no valid value of latency_ms has been recorded" in html
-
-
-def test_the_file_works_alone_and_fits_a_phone(page, tmp_path):
-    opened(page, view_of(SEALS), tmp_path)
-    expect(page.locator("#verdict")).to_contain_text("Treatment is better: it lowers latency_ms by 20%")
-    expect(page.locator("#effects tbody tr")).to_have_count(3)
-    expect(page.locator("#over-time circle")).to_have_count(15)
-    expect(page.locator("#settling circle")).to_have_count(12)
-    expect(page.locator("#checks")).to_contain_text("Carry over")
-    page.set_viewport_size({"width": 360, "height": 740})
-    page.wait_for_function("() => document.documentElement.scrollWidth <= innerWidth")
-
-
-def test_a_large_grid_can_be_zoomed_and_walked(page, tmp_path):
-    opened(page, view_of([], History.begin(experiment(clusters=400, pairs=504)), block=1), tmp_path)
-    expect(page.locator(".legend")).to_contain_text("to come (402,400)")
-    assert page.locator("*").count() < 200
-    page.locator("block-grid canvas").first.click()
-    expect(page.get_by_role("button", name="Zoom out")).to_be_enabled()
-    page.mouse.move(0, 0)
-    zoom = page.get_by_role("button", name="Zoom in")
-    while zoom.is_enabled():
-        zoom.click()
-    for key in ("ArrowRight", "ArrowRight", "ArrowDown"):
-        page.locator(".viewport").press(key)
-    expect(page.locator(".readout")).to_contain_text("cache-01, block 1:")
-    expect(page.locator(".readout")).to_contain_text("running")

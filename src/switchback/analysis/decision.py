@@ -148,10 +148,10 @@ def _waiting_steps(table: Table, row: MetricResult, needed: int | None) -> list[
     left = (table.planned_pairs or 0) - table.pairs
     running = table.stage == "running" and not table.halted
     if running and left > 0:
-        steps.append(f"The end is {span(left)} away.")
+        steps.append(f"Still to be sealed: {span(left)}.")
     if needed and row.effect is None:
         short = not running or needed > left
-        steps.append(f"Run at least {span(MIN_PAIRS)}." if short else f"Numbers appear after {span(needed)}.")
+        steps.append(f"Run at least {span(MIN_PAIRS)}." if short else f"Numbers need {span(needed)} more.")
     elif needed and running:
         steps.append(f"If the estimate is right, a verdict needs about {span(needed)} from now.")
     elif needed:

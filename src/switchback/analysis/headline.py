@@ -3,7 +3,15 @@
 import numpy as np
 from msgspec.structs import replace
 
-from switchback.analysis.report import MIN_PAIRS, Conclusion, MetricResult, Results
+from switchback.analysis.report import (
+    DO_NOT_SHIP,
+    HALT,
+    KEEP_RUNNING,
+    MIN_PAIRS,
+    Conclusion,
+    MetricResult,
+    Results,
+)
 
 _LOST_UNEVENLY = "one arm lost more data than the other"
 _CARRY_OVER = "the effect had not settled when it was measured"
@@ -40,7 +48,7 @@ def announced(results: Results, conclusion: Conclusion) -> Results:
 
 def _headline(results: Results, conclusion: Conclusion) -> str:
     primary, cause = results.metrics[0], conclusion.cause
-    stop = "Halt it, and do not ship." if results.running else "Do not ship."
+    stop = HALT if results.running else DO_NOT_SHIP
     match conclusion.verdict:
         case "harmful":
             return f"{stop} Treatment is harmful: {cause}."
@@ -49,7 +57,7 @@ def _headline(results: Results, conclusion: Conclusion) -> str:
         case "withheld":
             return f"Do not ship on these numbers. The verdict is withheld because {cause}."
         case "undecided":
-            action = "Keep it running." if results.running else "Do not ship on this evidence."
+            action = KEEP_RUNNING if results.running else "Do not ship on this evidence."
             action = "Fix the recording." if results.pairs and not primary.count else action
             return f"{action} The verdict is undecided: {_open_question(results, cause)}."
     worse = " and ".join(change_of(row) for row in results.metrics[1:] if row.verdict == "worse")

@@ -7,6 +7,11 @@ import msgspec
 MIN_PAIRS = 6
 """Fewer pairs of blocks give no numbers."""
 
+KEEP_RUNNING = "Keep it running."
+HALT = "Halt it, and do not ship."
+DO_NOT_SHIP = "Do not ship."
+"""A headline may start with one of these. The first two hold only until the experiment's time is up."""
+
 Verdict = Literal["better", "worse", "harmful", "no_difference", "undecided", "withheld"]
 Basis = Literal["short_blocks", "long_holds"]
 

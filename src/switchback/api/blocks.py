@@ -150,6 +150,9 @@ class Story(msgspec.Struct, frozen=True, kw_only=True):
     seal: SealedBlock | None = None
     detail: SealDetail | None = None
     late: list[LateStream] = []
+    after_halt: bool = False
+    lost_to: Literal["exclusions", "no_nodes"] | None = None
+    """Why the analysis counts a sealed block as lost."""
 
 
 class MarkRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

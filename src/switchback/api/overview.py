@@ -3,6 +3,8 @@
 import msgspec
 
 from switchback.analysis.report import PastLook, Results
+from switchback.api.status import Standing
+from switchback.metadata.audit_trail import Event
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.views import Summary
 
@@ -18,6 +20,10 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
     summary: Summary
     experiment: Experiment
     """The version that the results are about."""
+    in_force: Experiment
+    """The version that nodes follow now, or followed last."""
+    standing: Standing
+    history: list[Event]
     results: Results
     looks: list[PastLook]
     grid: Grid

@@ -1,9 +1,32 @@
 """The JSON of `status` and `retention`."""
 
+from typing import Literal
+
 import msgspec
 
 from switchback.api.blocks import WaitingBlock
 from switchback.ledger.caches import CacheTrouble
+
+Phase = Literal["not_started", "running", "sealing", "finished", "halted", "restored"]
+"""`sealing`: its time is up, and some of its blocks are not sealed."""
+
+
+class Concern(msgspec.Struct, frozen=True):
+    kind: Literal["server", "install", "wait", "nodes", "cache", "exclusions"]
+    text: str
+    command: str = ""
+    """That mends it."""
+    urgent: bool = False
+    experiments: list[str] = []
+    """Those that it holds up or harms, if it is not about them all."""
+
+
+class Standing(msgspec.Struct, frozen=True):
+    """Where an experiment stands."""
+
+    phase: Phase
+    text: str
+    attention: list[Concern] = []
 
 
 class Storage(msgspec.Struct, frozen=True):
@@ -39,6 +62,8 @@ class ExperimentStatus(msgspec.Struct, frozen=True):
     clusters: int
     blocks: int
     ended_blocks: int
+    phase: Phase | None = None
+    progress: str = ""
 
 
 class Status(msgspec.Struct, frozen=True, kw_only=True):
@@ -51,6 +76,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     problems: list[str] = []
     notes: list[str] = []
     """Experiments' clusters that have no node, and then any nodes that no experiment covers."""
+    attention: list[Concern] = []
+    """The problems and the notes, with the servers' troubles and the overdue blocks, urgent ones first."""
 
 
 class RetentionView(msgspec.Struct, frozen=True):

@@ -21,6 +21,7 @@ from switchback.clock import SECOND_US
 from switchback.errors import InputError, NotFoundError
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.views import Summary
+from switchback.wording.states import tell
 
 _NAMES_SHOWN = 3
 
@@ -180,20 +181,12 @@ def _print_nodes(roster: Sequence[Node]) -> None:
 def _print_story(story: Story) -> None:
     say(f"Block {story.block} of {story.cluster} in {story.experiment}")
     say(f"From {format_instant(story.start_us)} to {format_instant(story.end_us)}")
+    say(tell(story).text)
     if not (story.seal and story.detail):
         if story.waiting_for:
-            say("It has ended, and waits for these streams. `switchback mark` stops the wait.\n")
-            return _print_nodes(story.waiting_for)
-        states = {
-            "future": "It has not begun.",
-            "running": "It is running.",
-            "lost": "It is lost: the install was restored from a backup that had not sealed it.",
-        }
-        return say(
-            states.get(
-                story.state, "It has ended, and waits for an earlier block, or for new nodes to register."
-            )
-        )
+            say("`switchback mark` stops the wait.\n")
+            _print_nodes(story.waiting_for)
+        return
     seal, counts = story.seal, story.seal.counts
     say(
         f"Arm {seal.arm}, version {seal.version}, sealed at {format_instant(seal.sealed_us)}\n"

@@ -93,7 +93,7 @@ class Client:
             raise InputError(f"This command needs {needed} in the client configuration.")
         if not (token.isascii() and token.isprintable()):
             raise InputError("A token in the client configuration holds a stray character. Paste it again.")
-        status, answer = self._ask_any(
+        status, answer = self.ask_any(
             method, path, None if body is None else msgspec.json.encode(body), token
         )
         if status >= 300:
@@ -111,7 +111,7 @@ class Client:
             while (line := response.readline()).endswith(b"\n"):
                 yield line
 
-    def _ask_any(self, method: str, path: str, body: bytes | None, token: str) -> tuple[int, bytes]:
+    def ask_any(self, method: str, path: str, body: bytes | None, token: str) -> tuple[int, bytes]:
         if not self._servers:
             raise InputError("`api` in the client configuration is empty. List the servers' addresses.")
         deadline = time.monotonic() + self.patience_s

@@ -18,6 +18,7 @@ from switchback.schedule.experiment import Experiment
 from switchback.schedule.files import MAX_FILE_BYTES, ExperimentFile, parse_experiment
 from switchback.schedule.versions import Version
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary
+from switchback.wording.states import phase_of, standing
 
 BAND_BLOCKS = 60
 GROUP_BLOCKS = 10
@@ -212,20 +213,7 @@ def _describe(experiment: Experiment) -> str:
 
 
 def _state(summary: Summary) -> str:
-    if loss := summary.loss:
-        return (
-            f"Ended by a restore at {format_instant(loss.restored_us)}. "
-            f"Even cut-off nodes run control by {format_instant(loss.leases_end_us)}."
-        )
-    if summary.halted_us is not None and summary.leases_end_us is not None:
-        why = f", by itself: {clean(str(summary.trip))}" if summary.trip else ""
-        return (
-            f"Halted at {format_instant(summary.halted_us)}{why}. Connected nodes run control within a "
-            f"second, and cut-off nodes by {format_instant(summary.leases_end_us)}."
-        )
-    return (
-        f"Running block {summary.block}." if summary.state == "running" else f"{summary.state.capitalize()}."
-    )
+    return clean(standing(summary, phase_of(summary, all_sealed=True)))
 
 
 def _horizon(view: ScheduleView) -> str:

@@ -7,15 +7,10 @@ from typing import Any
 import click
 import msgspec
 
+from switchback.wording.format import UNSAFE_IN_JSON
+from switchback.wording.format import clean as clean
+
 json_option = click.option("--json", "as_json", is_flag=True, help="Print only JSON.")
-
-_UNSAFE_IN_JSON = "\x7f-\x9f\u2028\u2029\u202a-\u202e\u2066-\u2069"
-_UNSAFE = re.compile(f"[\x00-\x1f\ud800-\udfff{_UNSAFE_IN_JSON}]")
-
-
-def clean(text: object) -> str:
-    """One line, with control characters spelled out."""
-    return _UNSAFE.sub(lambda match: match[0].encode("unicode_escape").decode(), str(text))
 
 
 def say(text: str = "") -> None:
@@ -30,7 +25,7 @@ def note(text: str) -> None:
 
 def print_json(value: Any) -> None:
     text = msgspec.json.format(msgspec.json.encode(value)).decode()
-    click.echo(re.sub(f"[{_UNSAFE_IN_JSON}]", lambda match: f"\\u{ord(match[0]):04x}", text).encode())
+    click.echo(re.sub(f"[{UNSAFE_IN_JSON}]", lambda match: f"\\u{ord(match[0]):04x}", text).encode())
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

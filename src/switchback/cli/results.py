@@ -1,5 +1,6 @@
 """`switchback results`, and the words for any verdict."""
 
+import contextlib
 import sys
 import textwrap
 from pathlib import Path
@@ -7,7 +8,11 @@ from pathlib import Path
 import click
 
 from switchback.analysis.report import Interval, MetricResult, Results, Verdict
+from switchback.api.status import Standing
 from switchback.cli.output import clean, json_option, note, print_json, print_table, say
+from switchback.errors import NotFoundError
+from switchback.wording import concerns
+from switchback.wording.format import percent, signed
 
 MAX_CLUSTER_ROWS = 10
 EXIT_CODES: dict[Verdict, int] = {
@@ -44,21 +49,25 @@ def results_command(name: str, detail: bool, html: Path | None, exit_code: bool,
     # Imported here so that `analyze`, which shares this module's words, does not load TLS.
     from switchback.cli.client import Client, segment
 
+    standing = None
     if html is None:
-        results = Client().get(f"/v1/experiments/{segment(name)}/results", type=Results)
+        client, root = Client(), f"/v1/experiments/{segment(name)}"
+        results = client.get(f"{root}/results", type=Results)
+        with contextlib.suppress(NotFoundError):  # A server that is still to be upgraded.
+            standing = None if as_json else client.get(f"{root}/standing", type=Standing)
     else:
         from switchback.cli.html import read_overview, write_report  # It loads the templates.
 
         view = read_overview(Client(), name)
         write_report(view, html)
         note(f"Wrote the report to {clean(html)}")
-        results = view.results
-    show(results, detail, as_json)
+        results, standing = view.results, view.standing
+    show(results, detail, as_json, standing)
     if exit_code:
         sys.exit(EXIT_CODES[results.verdict])
 
 
-def show(results: Results, detail: bool, as_json: bool) -> None:
+def show(results: Results, detail: bool, as_json: bool, standing: Standing | None = None) -> None:
     if as_json:
         print_json(results)
         return
@@ -67,8 +76,10 @@ def show(results: Results, detail: bool, as_json: bool) -> None:
     if results.effect is not None:
         line = f"Effect on {results.primary}: {number(results.effect)} {primary.unit}".rstrip()
         line += f", from {number(results.low)} to {number(results.high)}" if results.low is not None else ""
-        say(f"{clean(line)}. That is treatment minus control.")
-    paragraphs = {"Why": results.reasons, "Next": results.next_steps, "Note": results.notes}
+        withheld = "Not to be trusted. " if results.verdict == "withheld" else ""
+        say(f"{withheld}{clean(line)}. That is treatment minus control.")
+    now = [standing.text, *map(concerns.sentence, standing.attention[:MAX_CLUSTER_ROWS])] if standing else []
+    paragraphs = {"Now": now, "Why": results.reasons, "Next": results.next_steps, "Note": results.notes}
     for label, lines in (paragraphs | {"Also": results.caveats if detail else ()}).items():
         for index, line in enumerate(lines):
             _paragraph("" if index else f"{label}:", line)
@@ -89,7 +100,7 @@ def show(results: Results, detail: bool, as_json: bool) -> None:
 
 
 def number(value: float | None) -> str:
-    return "-" if value is None else f"{value:+.4g}"
+    return signed(value)
 
 
 def _paragraph(label: str, text: str) -> None:
@@ -103,8 +114,8 @@ def _range(low: float | None, high: float | None) -> str:
 def _relative(interval: Interval) -> str:
     if interval.effect is None:
         return "-"
-    ends = "" if interval.low is None else f" ({interval.low:+.2%} to {interval.high:+.2%})"
-    return f"{interval.effect:+.2%}{ends}"
+    ends = "" if interval.low is None else f" ({percent(interval.low)} to {percent(interval.high)})"
+    return f"{percent(interval.effect)}{ends}"
 
 
 def _metric_row(row: MetricResult) -> list[str]:

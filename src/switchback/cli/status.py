@@ -5,13 +5,16 @@ import os
 import click
 from msgspec.structs import replace
 
-from switchback.api.status import ServerStatus, Status
+from switchback.api.status import Concern, ServerStatus, Status
 from switchback.cli.blocks import print_waiting
 from switchback.cli.client import Client, own_config
 from switchback.cli.output import json_option, print_json, print_table, say
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import LocalServer, etcd_waits, local_servers
 from switchback.errors import UnavailableError
+from switchback.wording import concerns
+from switchback.wording.format import size
+from switchback.wording.states import LABELS
 
 ANSWER_TIMEOUT_S = 4
 PATIENCE_S = 1
@@ -34,7 +37,14 @@ def status(as_json: bool) -> None:
             if not local:
                 raise UnavailableError("\n".join([*waits, str(error)])) from error
             report = Status(servers=[], problems=[str(error)])
-    report = replace(report, servers=_joined(report.servers, local), problems=[*waits, *report.problems])
+    servers = _joined(report.servers, local)
+    told = report.attention or [Concern("install", text) for text in (*report.problems, *report.notes)]
+    attention = [
+        *(Concern("install", text, urgent=True) for text in waits),
+        *concerns.of_servers(servers if report.servers else []),
+        *(concern for concern in told if concern.kind != "server"),
+    ]
+    report = replace(report, servers=servers, problems=[*waits, *report.problems], attention=attention)
     return print_json(report) if as_json else _print(report)
 
 
@@ -42,16 +52,11 @@ def _joined(answered: list[ServerStatus], local: list[LocalServer]) -> list[Serv
     servers = {server.name: server for server in answered}
     for seen in local:
         server = servers.get(seen.name) or ServerStatus(
-            name=seen.name, up=False, dir="", pids=[], problem="it gave no answer"
+            name=seen.name, up=False, dir="", pids=[], problem="it gives no answer"
         )
         problem = server.problem if seen.up or server.up else "its server process is not running"
         servers[seen.name] = replace(server, dir=seen.dir, pids=sorted(seen.pids), problem=problem)
     return sorted(servers.values(), key=lambda server: (len(server.name), server.name))
-
-
-def _size(size_bytes: int) -> str:
-    unit = min(max(len(str(size_bytes)) - 1, 0) // 3, 5)
-    return f"{size_bytes / 1000**unit:.1f} {'kMGTP'[unit - 1]}B" if unit else f"{size_bytes} B"
 
 
 def _row(server: ServerStatus) -> tuple[object, ...]:
@@ -65,23 +70,12 @@ def _row(server: ServerStatus) -> tuple[object, ...]:
             "full" if server.storage.full else "up",
             len(server.shards),
             server.streams,
-            f"{_size(server.load_bytes_per_s)}/s",
+            f"{size(server.load_bytes_per_s)}/s",
         ),
-        *(("in S3", "-") if server.storage.bucket else map(_size, sizes)),
+        *(("in S3", "-") if server.storage.bucket else map(size, sizes)),
         "-" if server.time_error_us is None else f"{server.time_error_us / 1000:.1f} ms",
         *(pids, server.dir),
     )
-
-
-def _problems(server: ServerStatus) -> list[str]:
-    problems = [server.problem]
-    if storage := server.storage:
-        problems += [
-            storage.failure,
-            f"it knows of {storage.short_packs:,} packs that lack a copy" if storage.short_packs else "",
-            f"it knows of {_size(storage.lost_bytes)} with no good copy" if storage.lost_bytes else "",
-        ]
-    return [f"{server.name}: {problem}" for problem in problems if problem]
 
 
 def _print(report: Status) -> None:
@@ -92,19 +86,15 @@ def _print(report: Status) -> None:
     if report.experiments:
         say()
         print_table(
-            ("EXPERIMENT", "STATE", "CLUSTERS", "BLOCKS ENDED"),
+            ("EXPERIMENT", "STATE", "CLUSTERS", "PROGRESS"),
             (
-                (e.name, e.state, e.clusters, f"{e.ended_blocks:,} of {e.blocks:,}")
+                (e.name, LABELS[e.phase].lower() if e.phase else e.state, e.clusters, e.progress)
                 for e in report.experiments
             ),
         )
     print_waiting(report.waiting)
-    if problems := [
-        *(problem for server in report.servers for problem in _problems(server)),
-        *report.problems,
-        *report.notes,
-    ]:
-        say("\n" + "\n".join(problems))
+    if report.attention:
+        say("\n" + "\n".join(concerns.sentence(concern) for concern in report.attention))
 
 
 COMMANDS = [status]

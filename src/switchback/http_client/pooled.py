@@ -101,7 +101,8 @@ def _failures(whom: str) -> Iterator[None]:
     try:
         yield
     except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-        raise NotSentError(f"cannot reach {whom}: {error}") from error
+        cause = getattr(error, "os_error", error)  # aiohttp's own text names Python objects.
+        raise NotSentError(f"cannot reach {whom}: {cause}") from error
     except TimeoutError as error:
         raise UnavailableError(f"{whom} did not answer in time") from error
     except (aiohttp.ClientError, OSError) as error:

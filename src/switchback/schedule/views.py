@@ -36,6 +36,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """If a restore ended it."""
     trip: Trip | None = None
     """If it halted by itself."""
+    planned_blocks: int = 0
+    """As the experiment's file has it, whatever a halt did."""
 
     @classmethod
     def of(cls, history: History, now_us: int) -> "Summary":
@@ -57,6 +59,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             leases_end_us=history.leases_end_us,
             loss=history.loss,
             trip=history.trip,
+            planned_blocks=experiment.blocks,
         )
 
 

@@ -32,6 +32,7 @@ from switchback.server.http import (
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.results.reader import Reader
+from switchback.server.results.verdicts import Verdicts
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
 from switchback.server.worker_link import slots
@@ -90,7 +91,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *totals.routes(core.catalog, meta, segments),
             *history.routes(core.catalog, meta),
             *backup.routes(core.catalog, meta, segments, settings.install),
-            *pages.routes(core.catalog, meta, reader, owners),
+            *pages.routes(core.catalog, meta, reader, owners, Verdicts(reader, announcer.announced)),
             *status.routes(core, owners),
             *status.peer_routes(owners),
             *open_blocks.routes(),

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from switchback.analysis.report import ClusterResult, Interval, MetricResult, PastLook, SliceResult
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT
-from switchback.web import words
+from switchback.wording import format as words
 
 Estimated = Interval | MetricResult | SliceResult | ClusterResult
 

@@ -5,7 +5,7 @@ The grid has a letter for each cluster and block: `-` where the cluster takes no
 a server keeps it until either changes. `overview` adds what moves without a seal: the time, and late counts.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from enum import IntEnum
 
 import msgspec
@@ -18,8 +18,11 @@ from switchback.analysis.results import read_run, results
 from switchback.analysis.table import ran_its_arm
 from switchback.analysis.trend import past_looks
 from switchback.api.overview import Grid, Overview
+from switchback.api.status import Concern, Standing
+from switchback.metadata.audit_trail import Event
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary, schedule_view
+from switchback.wording import states
 
 MAX_GRID_CELLS = 1_000_000
 """Past this, the grid has only the latest blocks."""
@@ -34,20 +37,33 @@ class Cell(IntEnum):
     LATE = 4
     MISSING = 5
     LOST = 6
+    MISSING_AND_LATE = 7
+    AFTER_HALT = 8
+    NO_NODES = 9
+
+
+_WITH_LATE = {Cell.SEALED: Cell.LATE, Cell.NO_NODES: Cell.LATE, Cell.MISSING: Cell.MISSING_AND_LATE}
 
 
 class Findings(msgspec.Struct, frozen=True):
     results: Results
     looks: list[PastLook]
     grid: Grid
-    """With every unsealed block as FUTURE, and none as LATE."""
+    """With every unsealed block as FUTURE, and none as late."""
 
 
 def findings(panel: Panel, history: History) -> Findings:
     return Findings(results(panel, history), past_looks(read_run(panel, history)[0]), _grid(panel, history))
 
 
-def overview(found: Findings, history: History, now_us: int, late: Mapping[str, Collection[int]]) -> Overview:
+def overview(
+    found: Findings,
+    history: History,
+    now_us: int,
+    late: Mapping[str, Collection[int]],
+    attention: Sequence[Concern] = (),
+    events: Sequence[Event] = (),
+) -> Overview:
     """`late` gives each cluster's blocks that have late measurements."""
     grid, seals = found.grid, found.results.seals
     letters = _array(grid.rows)
@@ -58,13 +74,21 @@ def overview(found: Findings, history: History, now_us: int, late: Mapping[str, 
     moves = np.where(cells == Cell.FUTURE, steps, 0)
     for row, cluster in enumerate(grid.clusters):
         if late_blocks := late.get(cluster):
-            came_late = np.isin(blocks, list(late_blocks)) & (cells[row] == Cell.SEALED)
-            moves[row, came_late] = Cell.LATE - Cell.SEALED
+            came_late = np.isin(blocks, list(late_blocks))
+            for without, with_late in _WITH_LATE.items():
+                moves[row, came_late & (cells[row] == without)] = with_late - without
+    summary = Summary.of(history, now_us)
+    phase = states.phase_of(summary, not found.results.running)
     return Overview(
         now_us=now_us,
-        summary=Summary.of(history, now_us),
+        summary=summary,
         experiment=history.version_at(seals.last_block if seals else 0).experiment,
-        results=found.results,
+        in_force=history.version_at(min(states.blocks_run(summary), summary.planned_blocks - 1)).experiment,
+        standing=Standing(phase, states.standing(summary, phase), list(attention)),
+        history=list(events),
+        results=msgspec.structs.replace(
+            found.results, headline=states.headline_in(phase, found.results.headline)
+        ),
         looks=found.looks,
         grid=Grid(grid.first_block, grid.clusters, _rows(letters + 2 * moves)),
     )
@@ -81,14 +105,17 @@ def _grid(panel: Panel, history: History) -> Grid:
     tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
     first_lost = history.loss.first_blocks if history.loss else {}
     unnamed_loss = absences.switched_off() & (absences.named == 0)
+    halt_block = blocks.stop if history.halted_us is None else history.experiment.block_at(history.halted_us)
     cells = np.select(
         [
             np.array(blocks) >= np.array([[first_lost.get(cluster, blocks.stop)] for cluster in clusters]),
+            np.broadcast_to(np.array(blocks) >= halt_block, arms.shape),
             ~panel.sealed(clusters, blocks),
             np.logical_not(ran_its_arm(tallies.confirmed, tallies.excluded)) | unnamed_loss,
             absences.named > 0,
+            (absences.present == 0) & (tallies.excluded == 0),
         ],
-        [Cell.LOST, Cell.FUTURE, Cell.LOST, Cell.MISSING],
+        [Cell.LOST, Cell.AFTER_HALT, Cell.FUTURE, Cell.LOST, Cell.MISSING, Cell.NO_NODES],
         Cell.SEALED,
     )
     letters = np.where(arms == _ABSENT, _ABSENT, ord("a") + 2 * cells + (arms == ord("T")))

@@ -6,14 +6,19 @@ handler, so the content security policy can forbid both.
 
 import base64
 import hashlib
+import re
+from collections.abc import Callable
 from functools import cache
 from importlib.resources import files
 
 import jinja2
 import msgspec
+from markupsafe import Markup, escape
 
 from switchback.api.overview import Overview
-from switchback.web import charts, words
+from switchback.web import charts
+from switchback.wording import concerns, states
+from switchback.wording import format as words
 
 ASSETS = {
     "style.css": "text/css",
@@ -22,10 +27,31 @@ ASSETS = {
     "icon.svg": "image/svg+xml",
 }
 _LOCKED = "default-src 'none'; base-uri 'none'; form-action 'none'"
-POLICY = (
+_POLICY = (
     f"{_LOCKED}; frame-ancestors 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
     "connect-src 'self'"
 )
+HEADERS = {
+    "Content-Security-Policy": _POLICY,
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-store",
+}
+
+
+def _shown(value: object) -> object:
+    """A control character is spelled out, as in a terminal, so that it cannot reorder the text around it."""
+    return words.clean(value) if type(value) is str else value
+
+
+def _prose(text: str) -> Markup:
+    """A sentence that the command line prints too, where backticks stand for code."""
+    return Markup(re.sub(r"`([^`]+)`", r"<code>\1</code>", str(escape(words.clean(text)))))
+
+
+def _with_minus(write: Callable[..., str]) -> Callable[..., str]:
+    return lambda *arguments: re.sub(r"\A-", "\N{MINUS SIGN}", write(*arguments))
+
 
 _templates = jinja2.Environment(
     loader=jinja2.PackageLoader(__package__),
@@ -34,12 +60,16 @@ _templates = jinja2.Environment(
     trim_blocks=True,
     lstrip_blocks=True,
     auto_reload=False,
+    finalize=_shown,
 )
-_templates.globals.update(charts=charts, period=words.period)
+_templates.globals.update(
+    tuple=tuple, charts=charts, states=states, mark_command=concerns.mark_command, period=words.period
+)
 _templates.filters.update(
-    number=words.number,
-    signed=words.signed,
-    percent=words.percent,
+    number=_with_minus(words.number),
+    signed=_with_minus(words.signed),
+    percent=_with_minus(words.percent),
+    prose=_prose,
     counted=words.count,
     span=words.span,
     instant=words.instant,
@@ -62,7 +92,7 @@ def report(view: Overview) -> str:
     """A whole document that loads nothing."""
     style, script = asset("style.css"), asset("grid.js")
     policy = f"{_LOCKED}; style-src '{_digest(style)}'; script-src '{_digest(script)}'"
-    return page("report", view=view, served=False, style=style, script=script, policy=policy)
+    return page("report", view=view, served=False, style=Markup(style), script=Markup(script), policy=policy)
 
 
 def _digest(text: str) -> str:

@@ -10,6 +10,7 @@ from switchback.metadata.audit_trail import Act, Action, Event
 from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
 from switchback.server.catalog.catalog import Catalog
+from switchback.wording.edits import describe_halt, describe_version
 
 TRIM_EVERY_S = 60
 
@@ -39,11 +40,10 @@ def _acts_in(history: History) -> Iterator[Act]:
     name = history.name
     for version in history.versions:
         action: Action = "edit" if version.previous else "create"
-        detail = f"version {version.number}, from block {version.first_block}"
-        yield Act(version.created_us, version.author, action, name, detail)
+        yield Act(version.created_us, version.author, action, name, describe_version(history, version))
     if (halted_us := history.loss.halted_us if history.loss else history.halted_us) is not None:
-        by, why = ("switchback", str(history.trip)) if history.trip else (history.halted_by, "")
-        yield Act(halted_us, by, "halt", name, why)
+        by = "switchback" if history.trip else history.halted_by
+        yield Act(halted_us, by, "halt", name, describe_halt(history, halted_us))
 
 
 def _touching(history: History, stored: list[Act]) -> Iterator[Act]:

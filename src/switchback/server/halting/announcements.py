@@ -37,6 +37,7 @@ class WebhookEvent(msgspec.Struct, frozen=True, kw_only=True):
 class Announced(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     verdict: Verdict = "undecided"
+    headline: str = ""
     judged: str = ""
     """Stands for the history and the seals that the verdict is about."""
     halted: bool = False
@@ -65,7 +66,7 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
             return before  # The halt came while these results were worked out.
         finished = all_sealed and history.halted_us is None
         after = msgspec.structs.replace(
-            before, verdict=verdict, judged=judged, finished=finished or self.finished
+            before, verdict=verdict, headline=headline, judged=judged, finished=finished or self.finished
         )
         if finished and not self.finished:
             return after._owing("finished", history, now_us, f"{history.name} has finished. {headline}")

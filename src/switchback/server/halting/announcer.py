@@ -10,7 +10,7 @@ from functools import partial
 from typing import get_args
 
 from switchback.analysis.report import Verdict
-from switchback.analysis.results import results, sealed_everywhere
+from switchback.analysis.results import results
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.metadata.store import MetaStore
@@ -20,6 +20,7 @@ from switchback.server.halting.announcements import Announced, Announcements
 from switchback.server.halting.webhook import try_delivery
 from switchback.server.results.follower import Snapshot
 from switchback.server.results.reader import Reader
+from switchback.server.results.verdicts import basis_of
 from switchback.service.exposition import Scrape
 
 RECENT_US = 7 * 24 * 3600 * SECOND_US
@@ -42,6 +43,9 @@ class Announcer:
             tasks.create_task(_repeat(_READ_EVERY_S, self._read))
             tasks.create_task(_repeat(JUDGE_EVERY_S, self._judge_all))
             tasks.create_task(_repeat(_DELIVER_EVERY_S, partial(self._deliver_all, tasks)))
+
+    def announced(self, name: str) -> Announced:
+        return self._announcements.of(name)
 
     def add_gauges(self, scrape: Scrape) -> None:
         waiting = len(self._core.halts.uncommitted)
@@ -92,22 +96,14 @@ class Announcer:
                 await _contained(partial(self._judge, history, snapshot))
 
     async def _judge(self, history: History, snapshot: Snapshot) -> None:
-        """A verdict can change only when one more pair is sealed everywhere, or measurements come late."""
-        recent = await snapshot.recent(history.name, history.clusters())
-        end = sealed_everywhere(history, lambda cluster, _: recent.sealed_until.get(cluster, 0))
-        judged = f"{len(history.versions)} {history.halted_us} {end} {recent.late}"
-        if not recent.sealed_until or judged == self._announcements.of(history.name).judged:
+        basis = await basis_of(history, snapshot)
+        if not basis.has_seals or basis.key == self.announced(history.name).judged:
             return
         found = await self._reader.analyze(history, results)
         await self._announcements.change(
             history.name,
             lambda old: old.after_results(
-                history,
-                self._now_us(),
-                judged,
-                found.verdict,
-                found.headline,
-                all_sealed=end == history.blocks,
+                history, self._now_us(), basis.key, found.verdict, found.headline, basis.all_sealed
             ),
         )
 

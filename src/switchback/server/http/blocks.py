@@ -18,6 +18,7 @@ from switchback.errors import InputError, NotFoundError, UnavailableError
 from switchback.log.chain import Head
 from switchback.schedule.rules import suggestion
 from switchback.schedule.versions import History
+from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.http.routes import get
 from switchback.server.results.blocks import block_page, sealed_story
@@ -26,6 +27,7 @@ from switchback.server.results.reader import Reader
 from switchback.server.scans.pool import ScanPool
 from switchback.server.scans.scan import Scan
 from switchback.service.openapi import Media
+from switchback.wording.states import headline_in, phase_of
 
 T = TypeVar("T")
 
@@ -90,7 +92,10 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
 
     async def verdict(request: web.Request) -> Results:
         """The verdict, with effects, intervals and checks."""
-        return await patiently(reader.analyze(history_of(request), results))
+        history = history_of(request)
+        found = await patiently(reader.analyze(history, results))
+        phase = phase_of(Summary.of(history, catalog.known_now().middle_us), not found.running)
+        return msgspec.structs.replace(found, headline=headline_in(phase, found.headline))
 
     async def as_pilot(request: web.Request) -> Pilot:
         """The run as history to plan another from."""
@@ -144,7 +149,8 @@ async def story_of(
             f"{cluster} has no block {block} in {history.name}. `switchback schedule` lists them."
         )
     story = await patiently(sealed_story(reader, history.name, cluster, block))
-    return story or await patiently(_unsealed_story(catalog, reader, owners, history, cluster, block))
+    story = story or await patiently(_unsealed_story(catalog, reader, owners, history, cluster, block))
+    return msgspec.structs.replace(story, after_halt=story.end_us > (history.halted_us or story.end_us))
 
 
 async def _unsealed_story(

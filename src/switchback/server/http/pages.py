@@ -1,54 +1,82 @@
 """The web page. Its shell and assets hold no data and need no token. All else is under `/v1/`."""
 
 import asyncio
+from collections.abc import Iterable
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from switchback.api.overview import Overview
-from switchback.errors import NotFoundError
+from switchback.api.status import Concern, Standing
+from switchback.errors import NotFoundError, UnavailableError
 from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary, schedule_view
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.history import events
-from switchback.server.http.base import public
+from switchback.server.http.base import public, works_offline
 from switchback.server.http.blocks import patiently, story_of
 from switchback.server.http.routes import get
-from switchback.server.http.status import problems_of
-from switchback.server.results.fleet import fleet_view, latest_seals
-from switchback.server.results.owners import Owners
+from switchback.server.results.fleet import FleetView, fleet_view, latest_seals
+from switchback.server.results.owners import Owners, nodes_of
 from switchback.server.results.reader import Reader
-from switchback.web import render
+from switchback.server.results.status import BEHIND_US, status_of
+from switchback.server.results.verdicts import Verdicts, basis_of
+from switchback.web import listing, render
 from switchback.web.overview import findings, overview
-
-_HEADERS = {
-    "Content-Security-Policy": render.POLICY,
-    "X-Content-Type-Options": "nosniff",
-    "Referrer-Policy": "no-referrer",
-    "Cache-Control": "no-store",
-}
+from switchback.wording import states
 
 
-def routes(catalog: Catalog, meta: MetaStore, reader: Reader, owners: Owners) -> list[web.RouteDef]:
+def routes(
+    catalog: Catalog, meta: MetaStore, reader: Reader, owners: Owners, verdicts: Verdicts
+) -> list[web.RouteDef]:
     def now_us() -> int:
         return catalog.known_now().middle_us
 
+    async def survey(histories: Iterable[History]) -> FleetView:
+        """With the latest seals of those of the experiments that are recent."""
+        runs, reports = await asyncio.gather(
+            patiently(latest_seals(reader, histories, now_us())), owners.reports()
+        )
+        return await asyncio.to_thread(
+            fleet_view, now_us(), reports, status_of(catalog, reports).attention, runs
+        )
+
+    async def attention_to(history: History, all_sealed: bool) -> list[Concern]:
+        if all_sealed or history.halted_us is not None:
+            return []
+        found = (await survey([history])).attention
+        return [c for c in found if history.name in c.experiments or (c.urgent and not c.experiments)]
+
+    async def standing(request: web.Request) -> Standing:
+        """Where the experiment stands, and what holds it up."""
+        history = catalog.history(request.match_info["name"])
+        basis = await basis_of(history, await patiently(reader.follower.snapshot()))
+        phase = states.phase_of(summary := Summary.of(history, now_us()), basis.all_sealed)
+        return Standing(phase, states.standing(summary, phase), await attention_to(history, basis.all_sealed))
+
     async def overview_of(request: web.Request) -> Overview:
-        """The results, past looks and the grid of blocks."""
+        """The results, past looks, the grid of blocks and the history."""
         history = catalog.history(request.match_info["name"])
         found = await patiently(reader.analyze(history, findings))
-        seals = await patiently(reader.seals(history.name, history.clusters()))
-        return await asyncio.to_thread(overview, found, history, now_us(), seals.late)
+        seals, attention, done = await asyncio.gather(
+            patiently(reader.seals(history.name, history.clusters())),
+            attention_to(history, not found.results.running),
+            events(meta, catalog, history, admin=False),
+        )
+        return await asyncio.to_thread(overview, found, history, now_us(), seals.late, attention, done)
 
     async def experiments(_: web.Request) -> web.Response:
-        summaries = [Summary.of(history, now_us()) for history in catalog.histories.values()]
-        summaries.sort(key=lambda summary: (summary.state != "running", -summary.start_us))
-        return await _page("experiments", summaries=summaries, broken=dict(catalog.broken), now_us=now_us())
+        histories = sorted(catalog.histories.values(), key=lambda history: -history.end_us)
+        view, judged = await asyncio.gather(survey(histories), patiently(verdicts.of(histories)))
+        rows = []
+        for history in histories:
+            basis, brief = judged[history.name]
+            rows.append(listing.row(history, view.now_us, basis.all_sealed, brief, view.attention))
+        return await _page("experiments", rows=listing.ordered(rows), fleet=view)
 
     async def experiment(request: web.Request) -> web.Response:
-        done = await events(meta, catalog, catalog.history(request.match_info["name"]), admin=False)
-        return await _page("experiment", view=await overview_of(request), served=True, events=done)
+        return await _page("experiment", view=await overview_of(request), served=True)
 
     async def block(request: web.Request) -> web.Response:
         history = catalog.history(request.match_info["name"])
@@ -60,17 +88,32 @@ def routes(catalog: Catalog, meta: MetaStore, reader: Reader, owners: Owners) ->
             story=story,
             arm="treatment" if letter == "T" else "control",
             neighbours=_neighbours(history, cluster, number),
-            now_us=now_us(),
+            metrics=history.version_at(number).experiment.metrics,
         )
 
     async def fleet(_: web.Request) -> web.Response:
-        runs = await patiently(latest_seals(reader, list(catalog.histories.values()), now_us()))
-        reports = await owners.reports()
-        view = await asyncio.to_thread(fleet_view, now_us(), reports, problems_of(catalog, reports), runs)
-        return await _page("fleet", fleet=view)
+        return await _page("fleet", fleet=await survey(list(catalog.histories.values())), behind_us=BEHIND_US)
+
+    async def roster(request: web.Request) -> web.Response:
+        cluster = request.match_info["cluster"]
+        return await _page("roster", cluster=cluster, nodes=nodes_of(await owners.view(cluster)))
 
     async def unknown(_: web.Request) -> web.Response:
         raise NotFoundError("There is no such page.")
+
+    def page(path: str, handler: Handler) -> web.RouteDef:
+        """A page that cannot be made gives way to one that says what is down, which needs no quorum."""
+
+        @works_offline
+        async def handle(request: web.Request) -> web.StreamResponse:
+            try:
+                await catalog.read()
+                return await handler(request)
+            except UnavailableError as error:
+                status = status_of(catalog, await owners.reports())
+                return await _page("unavailable", status=status, why=str(error))
+
+        return web.get(f"/v1/pages/{path}", handle)
 
     return [
         web.get("/", _fixed(render.page("shell"), "text/html")),
@@ -78,18 +121,20 @@ def routes(catalog: Catalog, meta: MetaStore, reader: Reader, owners: Owners) ->
             web.get(f"/assets/{name}", _fixed(render.asset(name), kind))
             for name, kind in render.ASSETS.items()
         ),
+        get("/v1/experiments/{name}/standing", standing),
         get("/v1/experiments/{name}/overview", overview_of),
-        web.get("/v1/pages/experiments", experiments),
-        web.get("/v1/pages/experiments/{name}", experiment),
-        web.get("/v1/pages/experiments/{name}/clusters/{cluster}/blocks/{block:[0-9]{1,15}}", block),
-        web.get("/v1/pages/fleet", fleet),
+        page("experiments", experiments),
+        page("experiments/{name}", experiment),
+        page("experiments/{name}/clusters/{cluster}/blocks/{block:[0-9]{1,15}}", block),
+        page("clusters/{cluster}", roster),
+        page("fleet", fleet),
         web.get("/v1/pages/{other:.*}", unknown),
     ]
 
 
 def _fixed(text: str, content_type: str) -> Handler:
     async def handle(_: web.Request) -> web.Response:
-        return web.Response(text=text, content_type=content_type, headers=_HEADERS)
+        return web.Response(text=text, content_type=content_type, headers=render.HEADERS)
 
     return public(handle)
 
@@ -100,7 +145,7 @@ async def _page(name: str, /, **shown: object) -> web.Response:
     response = web.Response(
         text=html,
         content_type="text/html",
-        headers={**_HEADERS, "Switchback-Page": name},
+        headers={**render.HEADERS, "Switchback-Page": name},
         zlib_executor_size=1 << 14,
     )
     response.enable_compression()

@@ -2,10 +2,13 @@
 
 import contextlib
 from collections.abc import Collection, Iterable
+from typing import Literal
 
 import msgspec
 import numpy as np
 
+from switchback.analysis.absences import absences_of
+from switchback.analysis.table import ran_its_arm
 from switchback.api.blocks import (
     BlockPage,
     Counts,
@@ -22,6 +25,7 @@ from switchback.api.blocks import (
 )
 from switchback.ledger.histogram import bucket_bounds
 from switchback.ledger.seal import MetricSummary, Missing, Seal
+from switchback.schedule.plan import KEPT
 from switchback.server.results.reader import Reader, read_ahead
 from switchback.server.results.summaries import Line
 
@@ -72,7 +76,16 @@ async def sealed_story(reader: Reader, experiment: str, cluster: str, block: int
         seal=summarize(seal, seals.late_in(seal)),
         detail=detail(seal),
         late=[LateStream(note.stream, note.node, note.count) for note in notes],
+        lost_to=lost_to(seal),
     )
+
+
+def lost_to(seal: Seal) -> Literal["exclusions", "no_nodes"] | None:
+    confirmed, excluded = sum(seal.confirmed[KEPT]), sum(sum(each[KEPT]) for each in seal.excluded.values())
+    if not ran_its_arm(confirmed, excluded):
+        return "exclusions"
+    certain, *_ = absences_of(seal, confirmed + excluded)
+    return "no_nodes" if certain == 1 and not seal.missing else None
 
 
 def summarize(seal: Seal, late: int) -> SealedBlock:

@@ -11,20 +11,21 @@ from operator import attrgetter
 
 import msgspec
 
+from switchback.analysis.table import MAX_EXCLUDED_SHARE
 from switchback.api.blocks import Node, WaitingBlock
-from switchback.api.status import ServerStatus
+from switchback.api.status import Concern, ServerStatus
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import CACHE_UNCONFIRMED, Seal
+from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import History
 from switchback.server.results.owners import RosterSummary, SelfReport
 from switchback.server.results.reader import Reader
 from switchback.wire.stamp import Status
+from switchback.wording.format import listed
 
 RECENT_US = 24 * 3600 * SECOND_US
 """An experiment that ended before this is no news about the fleet."""
-_LATEST_BLOCKS = 3
-"""They hold a whole pair, and so a flip, except in a long hold."""
 _BETWEEN_ARMS = (Status.APPLYING.label, Status.CLOCK.label, Status.MIXED.label, CACHE_UNCONFIRMED)
 
 
@@ -41,6 +42,7 @@ class UnconfirmedBlock(msgspec.Struct, frozen=True):
     experiment: str
     cluster: str
     block: int
+    arm: str
     share: float
     """Of the measurements in the kept window."""
     reasons: list[str]
@@ -52,7 +54,7 @@ class FleetView(msgspec.Struct, frozen=True, kw_only=True):
 
     now_us: int
     servers: list[ServerStatus]
-    problems: list[str]
+    attention: list[Concern]
     rosters: list[RosterSummary]
     away: list[tuple[str, Node]]
     waiting: list[WaitingBlock]
@@ -61,15 +63,15 @@ class FleetView(msgspec.Struct, frozen=True, kw_only=True):
 
 
 async def latest_seals(reader: Reader, histories: Iterable[History], now_us: int) -> list[list[Seal]]:
-    """The last few of each cluster in each recent experiment, in order."""
+    """For each cluster in each recent experiment, those around its last flip and its last, in order."""
 
     async def of(history: History) -> list[list[Seal]]:
         seals = await reader.seals(history.name, history.clusters())
-        ends = seals.recent.sealed_until
-        lines = seals.lines(
-            {cluster: range(max(end - _LATEST_BLOCKS, 0), end) for cluster, end in ends.items()}
-        )
-        latest = [line.seal async for line in lines]
+        schedule, ends = Schedule(history), seals.recent.sealed_until
+        flips = await asyncio.to_thread(lambda: {c: _last_flip(schedule, c, ends[c]) for c in ends})
+        last = {cluster: range(max(end - 1, flips[cluster].stop), end) for cluster, end in ends.items()}
+        lines = [line.seal for wanted in (flips, last) async for line in seals.lines(wanted)]
+        latest = sorted(lines, key=attrgetter("cluster"))
         return [list(run) for _, run in groupby(latest, attrgetter("cluster"))]
 
     # Reads that wait together share one look at the heads.
@@ -77,23 +79,50 @@ async def latest_seals(reader: Reader, histories: Iterable[History], now_us: int
     return [run for runs in recent for run in runs]
 
 
+def _last_flip(schedule: Schedule, cluster: str, end_block: int) -> range:
+    """The blocks on either side of it. After a long hold, that is many blocks ago."""
+    reach = 2 * schedule.history.version_at(end_block - 1).experiment.design.hold_blocks + 3
+    arms = b"".join(run.arms for run in schedule.runs(cluster, max(end_block - reach, 0), end_block))
+    flip_block = end_block - len(arms) + len(arms.rstrip(arms[-1:]))
+    return range(max(flip_block - 1, 0), min(flip_block + 1, end_block))
+
+
 def fleet_view(
-    now_us: int, reports: Sequence[SelfReport], problems: list[str], runs: Sequence[Sequence[Seal]]
+    now_us: int, reports: Sequence[SelfReport], attention: list[Concern], runs: Sequence[Sequence[Seal]]
 ) -> FleetView:
     rosters = [roster for report in reports for roster in report.rosters]
     away = [(roster.cluster, node) for roster in rosters for node in roster.longest_away]
     flips = [flip for run in runs for flip in list(_flips(run))[-1:]]
-    unconfirmed = [block for run in runs if (block := _unconfirmed(run[-1]))]
     return FleetView(
         now_us=now_us,
         servers=[report.server for report in reports],
-        problems=[*(f"{r.server.name}: {r.server.problem}" for r in reports if r.server.problem), *problems],
+        attention=sorted([*attention, *_exclusions(runs)], key=lambda concern: not concern.urgent),
         rosters=sorted(rosters, key=lambda roster: roster.slowest.watermark_us),
         away=sorted(away, key=lambda each: -each[1].silent_us),
         waiting=sorted((block for report in reports for block in report.waiting), key=attrgetter("end_us")),
         flips=sorted(flips, key=lambda flip: -flip.unconfirmed_us),
-        unconfirmed=sorted(unconfirmed, key=lambda block: -block.share),
+        unconfirmed=_unconfirmed_in(runs),
     )
+
+
+def _exclusions(runs: Sequence[Sequence[Seal]]) -> Iterator[Concern]:
+    for each in _unconfirmed_in(runs):
+        if each.share > MAX_EXCLUDED_SHARE:
+            text = (
+                f"{each.cluster} lost {each.arm} block {each.block:,} of {each.experiment}: {each.share:.0%} "
+                f"of its measurements were excluded, as {listed(f'`{reason}`' for reason in each.reasons)}. "
+                "The logs of its nodes and agents have the cause."
+            )
+            command = f"switchback blocks {each.experiment} --cluster {each.cluster} --block {each.block}"
+            yield Concern("exclusions", text, command, True, [each.experiment])
+
+
+def _unconfirmed_in(runs: Sequence[Sequence[Seal]]) -> list[UnconfirmedBlock]:
+    """Each cluster's latest block of either arm counts, since often only one arm cannot be applied."""
+    latest = ({seal.plan.arm: seal for seal in run}.values() for run in runs)
+    found = ([block for seal in seals if (block := _unconfirmed(seal))] for seals in latest)
+    share = attrgetter("share")
+    return sorted((max(blocks, key=share) for blocks in found if blocks), key=share, reverse=True)
 
 
 def _flips(run: Sequence[Seal]) -> Iterator[Flip]:
@@ -124,5 +153,11 @@ def _unconfirmed(seal: Seal) -> UnconfirmedBlock | None:
     total = sum(sum(row[KEPT]) for row in (seal.confirmed, *seal.excluded.values()))
     share = sum(counts.values()) / max(total, 1)
     return UnconfirmedBlock(
-        seal.plan.experiment, seal.cluster, seal.plan.block, share, sorted(counts), sorted(caches)
+        seal.plan.experiment,
+        seal.cluster,
+        seal.plan.block,
+        seal.plan.arm.label,
+        share,
+        sorted(counts),
+        sorted(caches),
     )

@@ -167,7 +167,7 @@ class Owners:
                 return await self.own_report()
             try:
                 return await self._call(member, "status", SelfReport)
-            except UnavailableError as error:
+            except UnavailableError:
                 return SelfReport(
                     ServerStatus(
                         name=member.name,
@@ -175,7 +175,7 @@ class Owners:
                         dir=member.data_dir,
                         pids=[],
                         api=member.api_url,
-                        problem=str(error),
+                        problem="it gives no answer",
                     )
                 )
 

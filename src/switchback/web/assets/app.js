@@ -3,44 +3,108 @@
 "use strict";
 {
   const REFRESH_MS = 10_000;
-  const TIMEOUT_MS = 30_000;
+  const RETRY_MS = 2000;
+  const SLOW_MS = 5000;
+  const TIMEOUT_MS = 20_000;
   const [main, nav, form, problem] = ["main", "nav", "#sign-in", "#problem"].map((s) => document.querySelector(s));
-  let loading, timer;
+  const listView = { search: "", order: "rank" };
+  let loading, timer, shownPath, shownAt;
 
+  // With a page on show, any trouble means that it is out of date.
   function say(text) {
-    problem.textContent = text;
+    const stale = Boolean(text && main.firstChild);
+    problem.textContent = stale ? `${text} What is shown is out of date: it is from ${shownAt.toLocaleTimeString()}.` : text;
     problem.hidden = !text;
+    main.classList.toggle("stale", stale);
+  }
+
+  function clear() {
+    main.replaceChildren();
+    shownPath = undefined;
+    document.title = "Switchback";
   }
 
   function signOut(why) {
     loading?.abort();
     clearTimeout(timer);
     sessionStorage.removeItem("token");
-    main.replaceChildren();
+    clear();
     main.removeAttribute("aria-busy");
-    document.title = "Switchback";
     nav.hidden = true;
     form.hidden = false;
     form.token.focus();
     say(why);
   }
 
-  function show(html, refreshing) {
-    const open = refreshing ? [...main.querySelectorAll("details[open]")].map((each) => each.id) : [];
-    const top = refreshing ? scrollY : 0;
-    main.innerHTML = html;
-    for (const id of open) document.getElementById(id)?.setAttribute("open", "");
+  // Changes only what differs, so that focus, selected text, open sections and scrolling outlive a refresh.
+  function patch(parent, fresh) {
+    const key = (node) => `${node.nodeName} ${node.id ?? ""}`;
+    const wanted = [...fresh.childNodes];
+    const keys = new Set(wanted.map(key));
+    let at = parent.firstChild;
+    const drop = () => {
+      const next = at.nextSibling;
+      at.remove();
+      at = next;
+    };
+    for (const node of wanted) {
+      const kept = node.id ? [...parent.children].find((child) => key(child) === key(node)) : null;
+      while (at && (!keys.has(key(at)) || (kept && !at.id))) drop();
+      const old = kept ?? (at && key(at) === key(node) ? at : null);
+      if (old && old === at) at = at.nextSibling;
+      else parent.insertBefore(old ?? node, at);
+      if (old) update(old, node);
+    }
+    while (at) drop();
+  }
+
+  function update(old, node) {
+    if (old.nodeType !== Node.ELEMENT_NODE) {
+      if (old.data !== node.data) old.data = node.data;
+      return;
+    }
+    for (const name of old.getAttributeNames()) if (name !== "open" && !node.hasAttribute(name)) old.removeAttribute(name);
+    for (const { name, value } of node.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+    if (old.localName === "block-grid") old.refresh();
+    else patch(old, node);
+  }
+
+  function show(path, html) {
+    const fresh = Object.assign(document.createElement("template"), { innerHTML: html }).content;
+    arrangeList(fresh);
+    if (path === shownPath) patch(main, fresh);
+    else {
+      scrollTo(0, 0);
+      main.replaceChildren(fresh);
+    }
+    for (const [id, value] of Object.entries(listView)) {
+      const control = document.getElementById(id);
+      if (control && control.value !== value) control.value = value;
+    }
+    [shownPath, shownAt] = [path, new Date()];
     document.title = `${main.querySelector("h1").textContent} · Switchback`;
-    scrollTo(0, top);
   }
 
-  function refresh() {
-    const inUse = !getSelection().isCollapsed || main.querySelector(":focus-visible");
-    if (document.hidden || inUse) timer = setTimeout(refresh, 1000);
-    else load(true);
+  function arrangeList(root) {
+    const list = root.querySelector(".experiments");
+    if (!list) return;
+    const words = listView.search.toLowerCase().split(/\s+/);
+    const by = (row) => row.dataset[listView.order];
+    const rows = [...list.children].sort((a, b) => by(a).localeCompare(by(b), "en", { numeric: true }));
+    for (const row of rows) {
+      const text = `${row.textContent} ${row.dataset.clusters}`.toLowerCase();
+      row.hidden = !words.every((word) => text.includes(word));
+    }
+    list.replaceChildren(...rows);
+    root.querySelector("#no-match").hidden = rows.some((row) => !row.hidden);
   }
 
-  async function load(refreshing) {
+  async function load() {
+    const key = location.hash.match(/^#key=([\w-]+)$/); // From `switchback page`.
+    if (key) {
+      sessionStorage.setItem("token", key[1]);
+      history.replaceState(null, "", "#/");
+    }
     const token = sessionStorage.getItem("token");
     if (!token) return signOut("");
     loading?.abort();
@@ -50,10 +114,10 @@
     form.hidden = true;
     nav.hidden = false;
     for (const link of nav.querySelectorAll("a")) {
-      link.ariaCurrent = (link.hash === "#/fleet") === (path === "fleet") ? "page" : null;
+      link.ariaCurrent = (link.hash === "#/fleet") === /^(fleet|clusters)/.test(path) ? "page" : null;
     }
-    if (!refreshing) main.setAttribute("aria-busy", "true");
-    const began = performance.now();
+    if (path !== shownPath) main.setAttribute("aria-busy", "true");
+    if (problem.hidden) timer = setTimeout(say, SLOW_MS, "The server is slow to answer.");
     let failure = "";
     try {
       const response = await fetch(`v1/pages/${path}`, {
@@ -61,28 +125,39 @@
         signal: AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]),
       });
       const body = await response.text();
-      if (response.status === 401 || response.status === 403) return signOut(JSON.parse(body).error);
+      if (response.status === 401 || response.status === 403) return signOut(JSON.parse(body).error.replaceAll("`", ""));
       // A path with .. could reach JSON, in which users' text is not escaped.
-      if (response.headers.has("Switchback-Page")) show(body, refreshing);
-      else failure = response.ok ? "There is no such page." : JSON.parse(body).error;
+      if (response.headers.has("Switchback-Page")) show(path, body);
+      else failure = response.ok ? "There is no such page." : JSON.parse(body).error.replaceAll("`", "");
     } catch {
       if (signal.aborted) return;
       failure = "This server is not answering. Any other server has the same pages.";
     }
-    if (failure && !refreshing) main.replaceChildren();
-    say(failure && main.firstChild ? `${failure} What is shown is out of date.` : failure);
+    loading = undefined;
+    if (path !== shownPath) clear();
+    say(failure);
     main.removeAttribute("aria-busy");
-    // An open tab must not keep a server busy.
-    timer = setTimeout(refresh, Math.max(REFRESH_MS, 20 * (performance.now() - began)));
+    clearTimeout(timer);
+    timer = setTimeout(() => document.hidden || load(), failure ? RETRY_MS : REFRESH_MS);
   }
 
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     sessionStorage.setItem("token", form.token.value.trim());
     form.reset();
-    load(false);
+    load();
+  });
+  main.addEventListener("input", ({ target }) => {
+    listView[target.id] = target.value;
+    arrangeList(main);
+  });
+  // A hidden tab asks for nothing, so what it has is old when it comes back.
+  document.addEventListener("visibilitychange", () => {
+    if (document.hidden || !form.hidden || loading) return;
+    if (new Date() - shownAt > REFRESH_MS + SLOW_MS) say("Refreshing.");
+    load();
   });
   document.querySelector("#sign-out").addEventListener("click", () => signOut(""));
-  addEventListener("hashchange", () => load(false));
-  load(false);
+  addEventListener("hashchange", load);
+  load();
 }

@@ -11,7 +11,10 @@
     { name: "sealed", alpha: 1 },
     { name: "sealed, with late measurements", key: "late", alpha: 1, mark: "late" },
     { name: "sealed, with a node missing", key: "node missing", alpha: 1, mark: "missing" },
-    { name: "lost, to exclusions or in a restore", key: "lost", alpha: 1, mark: "lost" },
+    { name: "lost", alpha: 1, mark: "lost" },
+    { name: "sealed, with a node missing and late measurements", key: "missing and late", alpha: 1, mark: "both" },
+    { name: "after the halt", alpha: 0.12 },
+    { name: "sealed, with no node", key: "no node", alpha: 0.22, mark: "empty" },
   ];
   const SEALED = 3;
   const A = "a".charCodeAt(0);
@@ -20,68 +23,96 @@
   const MAX_DOTS = 2000; // For one state. More than that show in the bitmap by themselves.
   const LABELLED = 14;
   const MAX_HEIGHT = 478;
+  const ALL_NAMED = 60; // Up to this many clusters, every row is high enough for its name.
+  const PRINT = [680, 860];
   const FONT = "12px Inter, system-ui, sans-serif";
   const places = new Map(); // By experiment, so that a refresh or a visit to a block keeps the view.
   const dark = matchMedia("(prefers-color-scheme: dark)");
   const clamp = (value, low, high) => Math.max(low, Math.min(high, value));
 
-  function add(parent, tag, className = "") {
-    return parent.appendChild(Object.assign(document.createElement(tag), { className }));
+  function add(parent, tag, className = "", fields = {}) {
+    return parent.appendChild(Object.assign(document.createElement(tag), { className }, fields));
+  }
+
+  // Names often differ only at their ends, so the middle goes.
+  function shortened(pen, name, room) {
+    let text = name;
+    for (let kept = name.length >> 1; kept > 0 && pen.measureText(text).width > room; kept--) {
+      text = `${name.slice(0, kept - 1)}…${name.slice(-kept)}`;
+    }
+    return text;
   }
 
   class BlockGrid extends HTMLElement {
     connectedCallback() {
+      if (!places.has(this.dataset.name)) places.set(this.dataset.name, { zoom: 0, left: 0, top: 0 });
+      const place = (this.place = places.get(this.dataset.name));
+      const bar = add(this, "div", "grid-bar");
+      this.readout = add(bar, "p", "readout", { ariaLive: "polite" });
+      const button = (textContent, ariaLabel, onclick) => add(bar, "button", "", { type: "button", textContent, ariaLabel, onclick });
+      this.seeker = button("Next trouble", null, () => this.seek());
+      this.zoomers = [button("−", "Zoom out", () => this.zoom(-1)), button("+", "Zoom in", () => this.zoom(1, place.cursor))];
+      this.viewport = add(this, "div", "viewport", { tabIndex: 0, role: "application", ariaLabel: "Blocks" });
+      this.sheet = add(this.viewport, "div");
+      this.canvas = add(this.sheet, "canvas");
+      this.legend = add(this, "ul", "legend");
+      add(this, "p", "keys").textContent =
+        "Arrow keys move, ten cells with Shift. Home and End go to a row's ends, and N to the next trouble.";
+
+      const { signal } = (this.listening = new AbortController());
+      const on = (target, name, handle) => target.addEventListener(name, handle, { signal });
+      on(this.viewport, "scroll", () => {
+        if (!this.printing) Object.assign(place, { left: this.viewport.scrollLeft, top: this.viewport.scrollTop });
+        this.draw();
+      });
+      on(this.viewport, "keydown", (event) => this.press(event));
+      on(this.viewport, "focus", () => this.viewport.matches(":focus-visible") && this.moveTo(place.cursor ?? this.start()));
+      on(this.canvas, "pointermove", (event) => event.pointerType === "mouse" && this.hover(this.under(event)));
+      on(this.canvas, "pointerleave", () => this.hover(null));
+      on(this.canvas, "pointerdown", (event) => (this.touched = event.pointerType !== "mouse"));
+      on(this.canvas, "click", (event) => this.click(this.under(event)));
+      on(dark, "change", () => this.refresh());
+      for (const name of ["beforeprint", "afterprint"]) {
+        on(window, name, () => {
+          this.printing = name === "beforeprint";
+          this.classList.toggle("printing", this.printing);
+          this.refresh();
+        });
+      }
+      this.refresh();
+      this.resizes = new ResizeObserver(() => requestAnimationFrame(() => this.isConnected && this.arrange()));
+      this.resizes.observe(this);
+      if (place.opened) {
+        place.opened = false;
+        this.viewport.focus();
+        this.moveTo(place.cursor);
+      }
+    }
+
+    disconnectedCallback() {
+      this.listening.abort();
+      this.resizes.disconnect();
+      this.replaceChildren();
+    }
+
+    refresh() {
       const data = this.dataset;
       this.clusters = data.clusters.split(" ");
       this.rows = data.rows.split(" ");
       this.blocks = this.rows[0].length;
       this.first = Number(data.firstBlock);
       this.present = Number(data.present) - this.first;
-      if (!places.has(data.name)) places.set(data.name, { zoom: 0, left: 0, top: 0 });
-      this.place = places.get(data.name);
-
-      this.viewport = add(this, "div", "viewport");
-      this.sheet = add(this.viewport, "div");
-      this.canvas = add(this.sheet, "canvas");
-      this.readout = add(this, "p", "readout");
-      this.legend = add(this, "ul", "legend");
-      this.readout.ariaLive = "polite";
-      Object.assign(this.viewport, { tabIndex: 0, role: "application", ariaLabel: "Blocks. Move with the arrow keys." });
-
-      this.viewport.addEventListener("scroll", () => {
-        Object.assign(this.place, { left: this.viewport.scrollLeft, top: this.viewport.scrollTop });
-        this.draw();
-      });
-      this.canvas.addEventListener("pointermove", (event) => this.choose(this.under(event)));
-      this.canvas.addEventListener("pointerleave", () => this.choose(null));
-      this.canvas.addEventListener("click", (event) => {
-        const cell = this.under(event);
-        if (cell && Math.min(this.width, this.height) < LARGE) this.zoom(1, cell);
-        else this.open(cell);
-      });
-      this.viewport.addEventListener("keydown", (event) => this.press(event));
-      this.buttons = [...this.parentNode.querySelectorAll("[data-zoom]")];
-      for (const button of this.buttons) button.addEventListener("click", () => this.zoom(Number(button.dataset.zoom)));
-
-      this.repaint = () => {
-        this.paint();
-        this.arrange();
-      };
-      dark.addEventListener("change", this.repaint);
-      this.repaint();
-      this.resizes = new ResizeObserver(() => requestAnimationFrame(() => this.isConnected && this.arrange()));
-      this.resizes.observe(this);
-    }
-
-    disconnectedCallback() {
-      dark.removeEventListener("change", this.repaint);
-      this.resizes.disconnect();
+      this.place.cursor &&= this.within(this.place.cursor);
+      this.hovered &&= this.within(this.hovered);
+      this.paint();
+      this.arrange();
+      this.tell();
     }
 
     // What depends on the colours: the bitmap, with a pixel for each cell, and the legend.
     paint() {
       const style = getComputedStyle(this);
-      const names = [...ARMS, "card", "text", "quiet", "waiting", "late", "missing", "lost"];
+      const names = [...ARMS, "card", "text", "quiet", "waiting", "late", "missing", "lost", "both", "empty"];
       this.colours = Object.fromEntries(names.map((name) => [name, style.getPropertyValue(`--${name}`).trim()]));
       const codes = 2 * STATES.length;
       const palette = new OffscreenCanvas(codes, 1).getContext("2d");
@@ -105,6 +136,7 @@
         }
       });
       this.dots = marked.map((cells, state) => (counts[state] <= MAX_DOTS ? cells : []));
+      this.seeker.hidden = !STATES.some(({ mark }, state) => mark && counts[state]);
       this.bitmap = new OffscreenCanvas(image.width, image.height);
       this.bitmap.getContext("2d").putImageData(image, 0, 0);
 
@@ -114,7 +146,7 @@
         this.cell(Object.assign(add(item, "canvas"), { width: 28, height: 28 }).getContext("2d"), code, 0, 0, 28, 28);
         item.append(text);
       };
-      ARMS.forEach((arm, index) => entry(2 * SEALED + index, `${arm}, sealed`));
+      ARMS.forEach((arm, index) => entry(2 * SEALED + index, arm));
       STATES.forEach(({ name, key }, state) => {
         if (state !== SEALED && counts[state]) entry(2 * state + 1, `${key ?? name} (${counts[state].toLocaleString("en")})`);
       });
@@ -125,23 +157,28 @@
       const pen = this.canvas.getContext("2d");
       pen.font = FONT;
       const widest = Math.max(...this.clusters.map((name) => pen.measureText(name).width));
-      this.gutter = Math.ceil(Math.min(widest + 10, this.clientWidth / 3));
-      const fitWidth = (this.clientWidth - this.gutter - 1) / this.blocks;
-      const fitHeight = (MAX_HEIGHT - AXIS) / this.rows.length;
-      const size = this.place.zoom ? Math.min(Math.min(fitWidth, fitHeight) * 3 ** this.place.zoom, 20) : 0;
+      const named = this.rows.length <= ALL_NAMED ? AXIS + LABELLED * this.rows.length : 0;
+      const [roomWidth, roomHeight] = this.printing ? PRINT : [this.clientWidth, Math.max(MAX_HEIGHT, named)];
+      this.gutter = Math.ceil(Math.min(widest + 10, roomWidth / 3));
+      const fitWidth = (roomWidth - this.gutter - 1) / this.blocks;
+      const fitHeight = (roomHeight - AXIS) / this.rows.length;
+      const zoom = this.printing ? 0 : this.place.zoom;
+      const size = zoom ? Math.min(Math.min(fitWidth, fitHeight) * 3 ** zoom, 24) : 0;
       this.width = Math.max(size, Math.min(fitWidth, 72));
       this.height = Math.max(size, Math.min(fitHeight, 26));
-      const [out, into] = this.buttons;
-      out.disabled = !this.place.zoom;
-      into.disabled = Math.min(this.width, this.height) >= 20;
-      out.parentNode.hidden = out.disabled && into.disabled;
-      this.sheet.style.width = `${Math.floor(this.gutter + this.blocks * this.width)}px`;
-      this.sheet.style.height = `${Math.ceil(AXIS + this.rows.length * this.height)}px`;
+      const [out, into] = this.zoomers;
+      out.disabled = !zoom;
+      into.disabled = Math.min(this.width, this.height) >= 24;
+      out.hidden = into.hidden = out.disabled && into.disabled;
+      const whole = [Math.floor(this.gutter + this.blocks * this.width), Math.ceil(AXIS + this.rows.length * this.height)];
+      [this.sheet.style.width, this.sheet.style.height] = whole.map((side) => `${side}px`);
+      this.viewport.style.maxHeight = `${roomHeight + 2}px`;
       this.canvas.style.width = this.canvas.style.height = "0";
-      this.view = [Math.min(this.viewport.clientWidth, this.sheet.clientWidth), this.viewport.clientHeight];
-      [this.canvas.width, this.canvas.height] = this.view.map((side) => Math.round(side * devicePixelRatio));
+      this.view = this.printing ? whole : [Math.min(this.viewport.clientWidth, whole[0]), this.viewport.clientHeight];
+      this.density = this.printing ? 3 : devicePixelRatio;
+      [this.canvas.width, this.canvas.height] = this.view.map((side) => Math.round(side * this.density));
       [this.canvas.style.width, this.canvas.style.height] = this.view.map((side) => `${side}px`);
-      this.viewport.scrollTo(this.place.left, this.place.top);
+      this.viewport.scrollTo(...(zoom ? [this.place.left, this.place.top] : [0, 0]));
       this.draw();
     }
 
@@ -153,6 +190,7 @@
       this.place.zoom += step;
       this.arrange();
       this.viewport.scrollTo(column * this.width - halfWidth, row * this.height - halfHeight);
+      Object.assign(this.place, { left: this.viewport.scrollLeft, top: this.viewport.scrollTop });
     }
 
     cell(pen, code, x, y, width, height) {
@@ -167,6 +205,8 @@
       pen.beginPath();
       if (mark === "waiting") pen.arc(cx, cy, r, 0, 2 * Math.PI);
       else if (mark === "lost") pen.rect(cx - r, cy - r / 2, 2 * r, r);
+      else if (mark === "empty") pen.rect(cx - r / 2, cy - r / 2, r, r);
+      else if (mark === "both") for (const [dx, dy] of [[0, 1], [1, -0.8], [-1, -0.8]]) pen.lineTo(cx + dx * r, cy + dy * r);
       else if (mark === "late") for (const [dx, dy] of [[0, -1], [1, 0], [0, 1], [-1, 0]]) pen.lineTo(cx + dx * r, cy + dy * r);
       else for (const [dx, dy] of [[0, -1], [1, 0.8], [-1, 0.8]]) pen.lineTo(cx + dx * r, cy + dy * r);
       pen.closePath();
@@ -183,19 +223,22 @@
         [Math.max(0, Math.floor(-offset / size)), Math.min(count, Math.ceil((extent - offset) / size))];
       const [firstColumn, endColumn] = visible(left, width, view[0], this.blocks);
       const [firstRow, endRow] = visible(top, height, view[1], this.rows.length);
-      pen.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
+      pen.setTransform(this.density, 0, 0, this.density, 0, 0);
       pen.clearRect(0, 0, ...view);
       if (Math.min(width, height) < LARGE) {
-        pen.imageSmoothingEnabled = Math.min(width, height) * devicePixelRatio < 1;
+        pen.imageSmoothingEnabled = Math.min(width, height) * this.density < 1;
         pen.drawImage(this.bitmap, left, top, this.blocks * width, this.rows.length * height);
         const [dotWidth, dotHeight] = [Math.max(width, 4), Math.max(height, 4)];
-        this.dots.forEach((cells, state) => {
-          for (const [row, column] of cells) {
-            const [x, y] = [left + (column + 0.5) * width - dotWidth / 2, top + (row + 0.5) * height - dotHeight / 2];
-            Object.assign(pen, { fillStyle: colours.card }).fillRect(x - 1, y - 1, dotWidth + 2, dotHeight + 2);
-            Object.assign(pen, { fillStyle: colours[STATES[state].mark] }).fillRect(x, y, dotWidth, dotHeight);
-          }
-        });
+        // Every border goes under every mark, or it would cover a neighbour.
+        for (const border of [1, 0]) {
+          this.dots.forEach((cells, state) => {
+            pen.fillStyle = colours[border ? "card" : STATES[state].mark];
+            for (const [row, column] of cells) {
+              const [x, y] = [left + (column + 0.5) * width - dotWidth / 2, top + (row + 0.5) * height - dotHeight / 2];
+              pen.fillRect(x - border, y - border, dotWidth + 2 * border, dotHeight + 2 * border);
+            }
+          });
+        }
       } else {
         const gap = Math.min(width, height) < LABELLED ? 1 : 2;
         for (let row = firstRow; row < endRow; row++) {
@@ -207,17 +250,18 @@
           }
         }
       }
-      if (this.chosen) {
+      const chosen = this.hovered ?? this.place.cursor;
+      if (chosen && !this.printing) {
         Object.assign(pen, { strokeStyle: colours.text, lineWidth: 2 });
-        pen.strokeRect(left + this.chosen.column * width - 1, top + this.chosen.row * height - 1, width, height);
+        pen.strokeRect(left + chosen.column * width - 1, top + chosen.row * height - 1, width, height);
       }
 
       const every = (size, room) => [1, 2, 5, 10, 20, 50, 100, 200, 500].find((n) => n * size >= room) ?? 1000 * Math.ceil(room / size / 1000);
       Object.assign(pen, { font: FONT, textBaseline: "middle", fillStyle: colours.quiet });
       pen.clearRect(0, 0, gutter - 2, view[1]);
-      const rowStep = every(height, height < LABELLED ? 40 : 0);
+      const rowStep = Math.ceil(LABELLED / height - 0.01);
       for (let row = Math.ceil(firstRow / rowStep) * rowStep; row < endRow; row += rowStep) {
-        pen.fillText(this.clusters[row], 0, top + row * height + Math.max(height / 2, 6), gutter - 10);
+        pen.fillText(shortened(pen, this.clusters[row], gutter - 9), 0, top + row * height + Math.max(height / 2, 6));
       }
       pen.clearRect(0, 0, view[0], AXIS - 2);
       const columnStep = every(width, 44);
@@ -234,41 +278,108 @@
       return row < this.rows.length && column < this.blocks ? { row, column } : null;
     }
 
-    choose(cell) {
-      this.chosen = cell;
-      this.readout.textContent = cell ? this.describe(cell) : "";
+    within({ row, column }) {
+      return { row: clamp(row, 0, this.rows.length - 1), column: clamp(column, 0, this.blocks - 1) };
+    }
+
+    start() {
+      return this.within({ row: 0, column: this.present });
+    }
+
+    code({ row, column }) {
+      return this.rows[row].charCodeAt(column) - A;
+    }
+
+    address(cell) {
+      if (!("linked" in this.dataset) || !cell || this.code(cell) < 0) return "";
+      return `#/experiments/${this.dataset.name}/clusters/${this.clusters[cell.row]}/blocks/${this.first + cell.column}`;
+    }
+
+    hover(cell) {
+      this.hovered = cell;
+      this.tell();
+    }
+
+    tell() {
+      const cell = this.hovered ?? this.place.cursor;
+      const text = cell ? `${this.describe(cell)} ` : "Choose a block to see its state.";
+      if (this.readout.firstChild?.data !== text) {
+        this.readout.textContent = text;
+        const href = this.address(cell);
+        if (href) add(this.readout, "a", "", { href, textContent: "Open", onclick: () => (this.place.opened = true) });
+      }
       this.draw();
     }
 
-    describe({ row, column }) {
-      const code = this.rows[row].charCodeAt(column) - A;
-      const block = this.first + column;
+    describe(cell) {
+      const [code, block] = [this.code(cell), this.first + cell.column];
       const start = new Date((Number(this.dataset.startUs) + block * this.dataset.blockUs) / 1000);
       const what = code < 0 ? "not in the experiment" : `${ARMS[code & 1]}, ${STATES[code >> 1].name}`;
-      return `${this.clusters[row]}, block ${block}: ${what} · ${start.toISOString().slice(0, 19).replace("T", " ")} UTC`;
+      return `${this.clusters[cell.row]}, block ${block}: ${what} · ${start.toISOString().slice(0, 19).replace("T", " ")} UTC`;
     }
 
-    open(cell) {
-      this.choose(cell);
-      if (!cell || !("linked" in this.dataset) || this.rows[cell.row][cell.column] === "-") return;
-      location.hash = `/experiments/${this.dataset.name}/clusters/${this.clusters[cell.row]}/blocks/${this.first + cell.column}`;
+    // A finger cannot hover, so its first tap only chooses.
+    click(cell) {
+      if (!cell) return;
+      const again = cell.row === this.place.cursor?.row && cell.column === this.place.cursor?.column;
+      this.place.cursor = cell;
+      if (Math.min(this.width, this.height) < LARGE) this.zoom(1, cell);
+      else if (again || !this.touched) this.open();
+      this.hover(null);
     }
 
-    press(event) {
-      if (event.key === "Enter") return this.open(this.chosen);
-      const move = { ArrowLeft: [0, -1], ArrowRight: [0, 1], ArrowUp: [-1, 0], ArrowDown: [1, 0] }[event.key];
-      if (!move) return;
-      event.preventDefault();
-      const row = this.chosen ? clamp(this.chosen.row + move[0], 0, this.rows.length - 1) : 0;
-      const column = this.chosen ? clamp(this.chosen.column + move[1], 0, this.blocks - 1) : 0;
+    open() {
+      const address = this.address(this.place.cursor);
+      this.place.opened = Boolean(address);
+      if (address) location.hash = address;
+    }
+
+    moveTo(cell) {
+      const { row, column } = (this.place.cursor = this.within(cell));
       const { scrollLeft, scrollTop } = this.viewport;
       this.viewport.scrollTo(
         clamp(scrollLeft, (column + 1) * this.width + this.gutter - this.view[0], column * this.width),
         clamp(scrollTop, (row + 1) * this.height + AXIS - this.view[1], row * this.height),
       );
-      this.choose({ row, column });
+      this.hover(null);
+      // The readout sticks to the top of the window, so it is in sight whenever the cell is.
+      const y = this.viewport.getBoundingClientRect().top + AXIS + row * this.height - this.viewport.scrollTop;
+      scrollBy(0, y - clamp(y, this.readout.parentNode.offsetHeight + 60, innerHeight - this.height - 20));
+    }
+
+    // To the next marked cell, in order of time.
+    seek() {
+      const [rows, cursor] = [this.rows.length, this.place.cursor];
+      const [from, cells] = [cursor ? cursor.column * rows + cursor.row + 1 : 0, rows * this.blocks];
+      for (let step = 0; step < cells; step++) {
+        const at = (from + step) % cells;
+        const cell = { row: at % rows, column: Math.floor(at / rows) };
+        if (STATES[this.code(cell) >> 1]?.mark) return this.moveTo(cell);
+      }
+    }
+
+    press(event) {
+      if (event.ctrlKey || event.altKey || event.metaKey) return;
+      const { row, column } = this.place.cursor ?? this.start();
+      const [step, all] = [event.shiftKey ? 10 : 1, this.blocks];
+      const move = {
+        ArrowLeft: [0, -step], ArrowRight: [0, step], ArrowUp: [-step, 0], ArrowDown: [step, 0],
+        PageUp: [-10, 0], PageDown: [10, 0], Home: [0, -all], End: [0, all],
+      }[event.key];
+      if (move) this.moveTo({ row: row + move[0], column: column + move[1] });
+      else if (event.key === "Enter") this.open();
+      else if (event.key.toLowerCase() === "n") this.seek();
+      else return;
+      event.preventDefault();
     }
   }
 
   customElements.define("block-grid", BlockGrid);
+
+  // Paper has no sections to open.
+  addEventListener("beforeprint", () => {
+    const closed = [...document.querySelectorAll("details:not([open])")];
+    for (const each of closed) each.open = true;
+    addEventListener("afterprint", () => closed.forEach((each) => (each.open = false)), { once: true });
+  });
 }

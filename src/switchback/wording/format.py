@@ -1,27 +1,50 @@
-"""Numbers and times as the pages say them."""
+"""Numbers and times as people read them."""
 
 import math
+import re
+from collections.abc import Iterable
 from datetime import timedelta
+from decimal import Decimal
 
 from switchback.clock import SECOND_US
 from switchback.schedule.durations import EPOCH, UNITS_US, format_duration
 
-NOTHING = "\N{EN DASH}"
+NOTHING = "-"
+NAMED = 5
+UNSAFE_IN_JSON = "\x7f-\x9f\u2028\u2029\u202a-\u202e\u2066-\u2069"
+_UNSAFE = re.compile(f"[\x00-\x1f\ud800-\udfff{UNSAFE_IN_JSON}]")
 
 
-def number(value: float | None, sign: str = "") -> str:
+def clean(text: object) -> str:
+    """One line, with control characters spelled out."""
+    return _UNSAFE.sub(lambda match: match[0].encode("unicode_escape").decode(), str(text))
+
+
+def number(value: float | None, unit: str = "", sign: str = "") -> str:
     if value is None:
         return NOTHING
-    text = f"{value:{sign},.0f}" if 1000 <= abs(value) < 1e12 else f"{value:{sign}.4g}"
-    return text.replace("-", "\N{MINUS SIGN}")
+    text = f"{value + 0:{sign}.4g}"
+    if 1e-9 < abs(value) < 1e12:
+        text = f"{value:{sign},.0f}" if abs(value) >= 1000 else f"{Decimal(text):{sign},f}"
+    return f"{text} {unit}".rstrip()
 
 
-def signed(value: float | None) -> str:
-    return number(value, "+" if value else "")
+def signed(value: float | None, unit: str = "") -> str:
+    return number(value, unit, "+" if value else "")
 
 
 def percent(share: float | None) -> str:
-    return NOTHING if share is None else f"{share:+.2%}".replace("-", "\N{MINUS SIGN}")
+    if share is None:
+        return NOTHING
+    if abs(share) < 0.01:
+        return f"{signed(float(f'{100 * share:.2g}'))}%"
+    return f"{share:+,.{1 if abs(share) < 1 else 0}%}"
+
+
+def listed(names: Iterable[str]) -> str:
+    ordered = sorted(names)
+    more = len(ordered) - NAMED
+    return ", ".join(ordered[:NAMED]) + (f" and {more:,} more" if more > 0 else "")
 
 
 def count(value: int, noun: str = "") -> str:

@@ -1,0 +1,80 @@
+"""What an edit changed, and when it took effect."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import msgspec
+
+from switchback.schedule.durations import format_duration
+from switchback.schedule.experiment import Experiment
+from switchback.schedule.versions import History, Version
+from switchback.schedule.views import Summary
+from switchback.wording.format import instant, listed
+from switchback.wording.states import where_halted
+
+MAX_CHANGES = 12
+
+
+def describe_version(history: History, version: Version) -> str:
+    when = (
+        f"from block {version.first_block:,}, at {instant(version.experiment.start_of(version.first_block))}"
+    )
+    halted_us = history.halted_us
+    if halted_us is not None and halted_us <= version.experiment.start_of(version.first_block):
+        when = f"which never took effect, as the {'restore' if history.loss else 'halt'} came first"
+    elif (later := history.version_at(version.first_block)) is not version:
+        when = f"which version {later.number} replaced before it took effect"
+    text = f"version {version.number}, {when}"
+    if version.number == 1:
+        return text
+    found = list(changes(history.versions[version.number - 2].experiment, version.experiment))
+    more = [f"and {len(found) - MAX_CHANGES:,} more"] * (len(found) > MAX_CHANGES)
+    return f"{text}: {'; '.join([*found[:MAX_CHANGES], *more])}"
+
+
+def describe_halt(history: History, halted_us: int) -> str:
+    where = where_halted(msgspec.structs.replace(Summary.of(history, halted_us), halted_us=halted_us))
+    return f"{where}: {history.trip}" if history.trip else f"{where}, which put its nodes on control"
+
+
+def changes(old: Experiment, new: Experiment) -> Iterator[str]:
+    """In the words of the experiment file."""
+    for verb, names in (
+        ("added", new.weights.keys() - old.weights),
+        ("removed", old.weights.keys() - new.weights),
+    ):
+        if names:
+            yield f"{verb} {listed(names)}"
+    before, after = dict(_fields(old, new)), dict(_fields(new, old))
+    for name in before | after:
+        if name not in before or name not in after:
+            yield (
+                f"`{name}` set to `{after[name]}`"
+                if name in after
+                else f"`{name}` unset, from `{before[name]}`"
+            )
+        elif before[name] != after[name]:
+            yield f"`{name}` from `{before[name]}` to `{after[name]}`"
+
+
+def _fields(experiment: Experiment, other: Experiment) -> Iterator[tuple[str, str]]:
+    fields = msgspec.structs.asdict(experiment)
+    yield "start", instant(fields.pop("start_us"))
+    fields["duration_us"] = fields.pop("blocks") * experiment.block_us
+    fields["clusters"] = {
+        name: weight for name, weight in fields.pop("weights").items() if name in other.weights
+    }
+    fields["metrics"] = {name: msgspec.structs.asdict(one) for name, one in experiment.metrics.items()}
+    for name, value in fields.items():
+        if name.endswith("_us") and value is not None:
+            yield name.removesuffix("_us"), format_duration(value)
+        else:
+            yield from _flattened(name, value, {"metrics": 2}.get(name, 1))
+
+
+def _flattened(name: str, value: Any, depth: int) -> Iterator[tuple[str, str]]:
+    if depth and isinstance(value, Mapping):
+        for key, each in value.items():
+            yield from _flattened(f"{name}.{key}", each, depth - 1)
+    elif name.startswith(("control.", "treatment.")) or value not in (None, "", ()):
+        yield name, msgspec.json.encode(value, order="sorted").decode()

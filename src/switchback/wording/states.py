@@ -1,0 +1,130 @@
+"""Where an experiment or a block stands."""
+
+from typing import NamedTuple
+
+from switchback.analysis.report import DO_NOT_SHIP, HALT, KEEP_RUNNING
+from switchback.api.blocks import Story
+from switchback.api.status import Phase
+from switchback.schedule.plan import KEPT
+from switchback.schedule.views import Summary
+from switchback.wording.format import count, instant, span
+
+LABELS: dict[Phase, str] = {
+    "not_started": "Not started",
+    "running": "Running",
+    "sealing": "Waiting for seals",
+    "finished": "Finished",
+    "halted": "Halted",
+    "restored": "Ended by a restore",
+}
+
+
+def phase_of(summary: Summary, all_sealed: bool) -> Phase:
+    if summary.state == "halted":
+        return "restored" if summary.loss else "halted"
+    if summary.state == "finished":
+        return "finished" if all_sealed else "sealing"
+    return "running" if summary.state == "running" else "not_started"
+
+
+def headline_in(phase: Phase, headline: str) -> str:
+    """The analysis knows only the seals, so the clock may have to correct its advice."""
+    if phase == "not_started":
+        return "Nothing to decide yet. The experiment has not started."
+    if phase == "sealing":
+        return headline.replace(KEEP_RUNNING, "Wait for its last seals.", 1).replace(HALT, DO_NOT_SHIP, 1)
+    return headline
+
+
+def blocks_run(summary: Summary) -> int:
+    """How many blocks ended before the present, or before the halt."""
+    if summary.halted_us is not None:
+        return max(0, min((summary.halted_us - summary.start_us) // summary.block_us, summary.planned_blocks))
+    return summary.blocks if summary.state == "finished" else summary.block or 0
+
+
+def progress(summary: Summary, phase: Phase) -> str:
+    """A few words, for a list."""
+    if phase == "not_started":
+        return f"starts {instant(summary.start_us)}"
+    return f"{blocks_run(summary):,} of {count(summary.planned_blocks, 'block')} run"
+
+
+def standing(summary: Summary, phase: Phase) -> str:
+    """Whole sentences."""
+    if loss := summary.loss:
+        return (
+            f"Ended by a restore at {instant(loss.restored_us)}. The blocks that the backup had not sealed "
+            f"are lost. Even cut-off nodes run control by {instant(loss.leases_end_us)}."
+        )
+    if summary.halted_us is not None and summary.leases_end_us is not None:
+        why = f", by itself: {summary.trip}" if summary.trip else ""
+        return (
+            f"Halted at {instant(summary.halted_us)}, {where_halted(summary)}{why}. Connected nodes run "
+            f"control within a second, and cut-off nodes by {instant(summary.leases_end_us)}."
+        )
+    if phase == "running":
+        return f"Running block {summary.block:,} of {summary.blocks:,}, until {instant(summary.end_us)}."
+    if phase == "not_started":
+        return f"Not started. It begins at {instant(summary.start_us)}."
+    unsealed = ", but not all of its blocks are sealed" if phase == "sealing" else ""
+    return f"Its last block ended at {instant(summary.end_us)}{unsealed}."
+
+
+def where_halted(summary: Summary) -> str:
+    if (summary.halted_us or 0) < summary.start_us:
+        return "before its start"
+    if (block := blocks_run(summary)) == summary.planned_blocks:
+        return "after its last block"
+    return f"in block {block:,} of {summary.planned_blocks:,}"
+
+
+class Told(NamedTuple):
+    label: str
+    trouble: bool
+    text: str
+
+
+def tell(story: Story) -> Told:
+    """The label is that of the block's cell in the grid."""
+    if story.state == "lost":
+        text = "This block is lost: the install was restored from a backup that had not sealed it."
+        return Told("Lost", True, text)
+    if story.after_halt and not story.waiting_for:
+        return Told("After the halt", False, "The halt came before this block's end, so no estimate uses it.")
+    return _sealed(story) if story.seal else _unsealed(story)
+
+
+def _unsealed(story: Story) -> Told:
+    if story.state == "future":
+        return Told("To come", False, "This block has not begun.")
+    if story.state == "running":
+        return Told("Running", False, "This block is running.")
+    whom = "an earlier block, or for new nodes to register"
+    whom = count(len(story.waiting_for), "node") if story.waiting_for else whom
+    return Told("Waiting", True, f"This block has ended, and waits for {whom}.")
+
+
+def _sealed(story: Story) -> Told:
+    seal, detail = story.seal, story.detail
+    assert seal and detail
+    missing = len({gap.stream for gap in seal.missing})
+    sealed = (
+        f"Sealed {span(max(seal.sealed_us - seal.end_us, 0))} after it ended, with "
+        f"{count(missing, 'node') if missing else 'nobody'} missing and "
+        f"{count(seal.late, 'late measurement') if seal.late else 'nothing late'}."
+    )
+    if story.lost_to == "exclusions":
+        excluded = {reason: sum(counts[KEPT]) for reason, counts in detail.slice_excluded.items()}
+        share = sum(excluded.values()) / (sum(excluded.values()) + seal.counts.included)
+        why = f"{share:.0%} of its measurements after the washout were excluded"
+        why += f", mostly as `{max(excluded, key=excluded.__getitem__)}`"
+        return Told("Lost", True, f"This block counts as lost: {why}. {sealed}")
+    if story.lost_to == "no_nodes":
+        return Told("Lost", True, f"This block counts as lost: its cluster's last nodes vanished. {sealed}")
+    if missing or seal.late:
+        label = " and ".join(["missing"] * bool(missing) + ["late"] * bool(seal.late))
+        return Told(label.capitalize(), True, sealed)
+    if not seal.roster_size and not seal.counts.included and not seal.excluded:
+        return Told("No nodes", True, "This block is sealed, but empty: the cluster had no node.")
+    return Told("Sealed", False, sealed)
