@@ -45,7 +45,7 @@ def test_an_experiment_from_create_to_halt(world, run, file):
     assert rows["cache-02"][:4].isupper() and set(rows["cache-02"][4:]) == {"-"}
     assert rows["cache-03"][:4] == "----" and rows["cache-03"][4:].islower()
 
-    assert "cut-off nodes by 2027-02-01T01:15:01" in run("halt", "eviction").stdout
+    assert "cut-off nodes by 2027-02-01 01:15:01 UTC" in run("halt", "eviction").stdout
     assert [one["state"] for one in json.loads(run("list", "--json").stdout)] == ["halted"]
     assert "Its first 4 blocks" in run("schedule", "eviction").stdout
 

@@ -1,5 +1,7 @@
 """The report in a browser: its first screen, its grid, and on paper."""
 
+import re
+
 import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
@@ -51,7 +53,7 @@ def test_the_first_screen_says_not_to_ship_and_what_was_harmed(page, tmp_path, s
     expect(rows.last).to_be_in_viewport(ratio=1)
     expect(page.locator("#over-time circle")).to_have_count(15)
     expect(page.locator("#settling circle")).to_have_count(12)
-    assert not any(raw in page.locator("main").text_content() for raw in ("`", "e-0", "e\N{MINUS SIGN}0"))
+    assert not re.search(r"`|\de[-\N{MINUS SIGN}]0", page.locator("main").text_content())
     assert page.evaluate(FITS)
 
 

@@ -145,7 +145,8 @@ def test_history_says_what_an_edit_changed_and_whether_it_took_effect():
     assert [describe_version(history, version) for version in history.versions] == [
         "version 1, from block 0, at 1970-01-01 00:00:00 UTC",
         "version 2, from block 4, at 1970-01-01 04:00:00 UTC: added new; "
-        "removed cache-01, cache-02, cache-03; `treatment.pool` from `64` to `2`; `duration` from `1d16h` to `2d12h`",
+        "removed cache-01, cache-02, cache-03; `treatment.pool` from `64` to `2`; "
+        "`duration` from `1d16h` to `2d12h`",
         "version 3, which version 4 replaced before it took effect: `metrics.latency_ms.margin` set to `0.0`",
         "version 4, from block 8, at 1970-01-01 08:00:00 UTC: `seed` from `1` to `2`",
         "version 5, which never took effect, as the halt came first: "

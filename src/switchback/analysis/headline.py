@@ -98,6 +98,10 @@ def amount(value: float, unit: str = "", digits: int = 3) -> str:
     return f"{text} {unit}".rstrip()
 
 
+def signed(value: float) -> str:
+    return "+" * bool(value > 0) + amount(value)
+
+
 def _open_question(results: Results, cause: str) -> str:
     primary = results.metrics[0]
     if primary.effect is None and results.pairs < MIN_PAIRS:

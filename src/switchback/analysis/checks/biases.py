@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from switchback.analysis.checks import carry_over
 from switchback.analysis.checks.carry_over import largest, shown
+from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
 from switchback.analysis.launch import NOTHING, Launch
 from switchback.analysis.measure import Measure
@@ -126,7 +127,7 @@ class Biases:
         if shared is None:
             return _Finding(Check("shared", "untested", f"{assumed}, which this schedule cannot show."))
         found = f"The change also acts through something that the clusters share, by {shown(shared)}."
-        missed = f"{assumed}. An effect of {largest(shared):.3g} could be missed."
+        missed = f"{assumed}. An effect of {amount(largest(shared))} could be missed."
         passed = Check("shared", "passed", missed, bears=self.declared)
         return self._finding("shared", shared, SHARED_ERROR, found) or _Finding(passed)
 
@@ -154,10 +155,10 @@ class Biases:
         found = f"The effect takes longer than a block to settle, and moves by {shown(slow)} as it does."
         if not self.declared and (finding := self._carry_over(slow, SLOW_ERROR, found, slow)):
             return finding
-        limit = f"Carry-over of up to {self.horizon} could move the effect by {largest(slow):.3g}"
+        limit = f"Carry-over of up to {self.horizon} could move the effect by {amount(largest(slow))}"
         if self.launch.slow_apart:
             whole = self.launch.slow_in_fleet
-            most = f"{largest(whole):.3g}" if whole else "any amount"
+            most = f"{amount(largest(whole))}" if whole else "any amount"
             limit += f", and by {most} in something that the clusters share"
         blind = not (self.declared or self.launch.slow_in_fleet)
         return _Finding(Check("long_holds", "passed", f"{limit}.", bears=blind))

@@ -8,6 +8,7 @@ nearly the same state. `launch` measures that.
 import numpy as np
 
 from switchback.analysis.contrast import mean_of_others
+from switchback.analysis.headline import amount, signed
 from switchback.analysis.intervals import Estimate
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import Check
@@ -43,7 +44,7 @@ def check_slices(measure: Measure) -> Check:
     return Check(
         "carry_over",
         "passed",
-        f"No sign of carry-over after the washout, but a drift of {largest(drift):.3g} could be missed.",
+        f"No sign of carry-over after the washout, but a drift of {amount(largest(drift))} could be missed.",
     )
 
 
@@ -73,7 +74,7 @@ def check_previous_arm(measure: Measure) -> Check:
 
 
 def shown(estimate: Estimate) -> str:
-    return f"{estimate.value:+.3g} (give or take {estimate.half_width(SHOWN_ERROR):.2g})"
+    return f"{signed(estimate.value)} (give or take {amount(estimate.half_width(SHOWN_ERROR), digits=2)})"
 
 
 def largest(estimate: Estimate) -> float:

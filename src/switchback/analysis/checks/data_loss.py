@@ -15,6 +15,7 @@ from switchback.analysis.checks.by_arm import Lean, gap_by_arm
 from switchback.analysis.checks.loss_under_load import LossUnderLoad, Outages
 from switchback.analysis.checks.traffic import check_recorded, check_traffic, harmless_share
 from switchback.analysis.checks.uncounted import check_uncounted
+from switchback.analysis.headline import amount
 from switchback.analysis.intervals import Estimate, from_totals
 from switchback.analysis.measure import TOLERANCE, Measure
 from switchback.analysis.report import Check, Interval, Verdict
@@ -120,7 +121,9 @@ class DataLoss:
         # At worst, one arm lost its extremes, as many as could go unnoticed, and the rest had the opposite
         # effect.
         bound = (abs(gap.value) + 2 * gap.se + 2 * unlabelled) * reach + 2 * share * effect
-        finding = f"{share:.2%} of the data was lost or excluded, which could hide an effect of {bound:.3g}"
+        finding = (
+            f"{share:.2%} of the data was lost or excluded, which could hide an effect of {amount(bound)}"
+        )
         if bound >= room:
             return Check("hidden_effect", "failed", f"{finding}: enough to change the verdict.", _FIX_LOSS)
         return Check("hidden_effect", "passed", f"{finding}: not enough to change the verdict.")
@@ -136,8 +139,8 @@ class DataLoss:
             if lean.one_sided and hidden > edge:
                 finding = (
                     f"Outages begin mostly under {arm.label}: {lean.own:,} times against {lean.other:,}. If "
-                    f"overload caused them, they could hide an effect of {hidden:.3g}: enough to change the "
-                    "verdict."
+                    f"overload caused them, they could hide an effect of {amount(hidden)}: enough to "
+                    "change the verdict."
                 )
                 return Check("hidden_effect", self._measure.table.doubt, finding, _FIX_LOSS)
         return None

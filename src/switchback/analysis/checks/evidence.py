@@ -6,6 +6,7 @@ schedule that can see nothing proves nothing.
 
 from switchback.analysis.checks.biases import Biases
 from switchback.analysis.checks.carry_over import shown
+from switchback.analysis.headline import signed
 from switchback.analysis.intervals import Estimate
 from switchback.analysis.launch import NOTHING
 from switchback.analysis.report import Check, MetricResult, Verdict
@@ -39,7 +40,7 @@ def confirm(
     half = (settled.half_width if table.stage == "planned_end" else settled.sequence_half_width)(
         EVIDENCE_ERROR
     )
-    reach = f"from {settled.value - half:+.3g} to {settled.value + half:+.3g}"
+    reach = f"from {signed(settled.value - half)} to {signed(settled.value + half)}"
     if _room(settled, verdict, row) <= half:
         why = f"Once a full launch has settled, it could be anywhere {reach}."
         return doubt(why, _what_would_settle(biases, settled, _room(settled, verdict, row)))

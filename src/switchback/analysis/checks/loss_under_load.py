@@ -13,6 +13,7 @@ from functools import cached_property
 import numpy as np
 
 from switchback.analysis.checks.by_arm import Lean
+from switchback.analysis.headline import amount
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import Check
 from switchback.analysis.table import Flags, Floats, Schedule, ratio
@@ -86,7 +87,7 @@ class LossUnderLoad:
                     measure.table.doubt,
                     f"{arm.label.capitalize()} lost much or all of {_count(suspects)} just when the "
                     f"cluster was at its worst or busiest. If {arm.label} breaks under strain, that could "
-                    f"hide an effect of {hidden:.3g}: enough to change the verdict.",
+                    f"hide an effect of {amount(hidden)}: enough to change the verdict.",
                     "Find out whether the change or an accident lost those blocks: `switchback blocks` names "
                     "the missing nodes. Fix the cause, and run the experiment again.",
                 )
@@ -104,7 +105,7 @@ class LossUnderLoad:
             "passed",
             f"This assumes that nothing unusual happened in the {_count(blocks)} of which {owner} lost much "
             "or all. The verdict would fall if the lost measurements were worse than usual by "
-            f"{tipping:.3g}{relative}.",
+            f"{amount(tipping)}{relative}.",
             bears=tipping < harm,
         )
 

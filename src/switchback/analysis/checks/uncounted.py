@@ -9,6 +9,7 @@ repeat. A cold cache is expected in the washout, so harm there must be tenfold, 
 import numpy as np
 
 from switchback.analysis.checks.by_arm import gap_by_arm
+from switchback.analysis.headline import amount
 from switchback.analysis.measure import Measure
 from switchback.analysis.quantiles import highest_value
 from switchback.analysis.report import Check
@@ -77,7 +78,7 @@ class _Harm:
             f"Treatment did harm to {measure.name} in requests that {fate}, which no estimate counts. The "
             f"worst was block {table.first_block + worst[1]} of {table.clusters[worst[0]]}"
             f"{cause and f', where {cause}'}: {count:,.0f} such requests averaged "
-            f"{total / max(count, 1):.3g}, against control's {measure.control:.3g}."
+            f"{amount(total / max(count, 1))}, against control's {amount(measure.control)}."
         )
 
     def _usual(self) -> float:
