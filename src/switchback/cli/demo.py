@@ -145,7 +145,7 @@ def _experiment(spec: FleetSpec, start_us: int) -> Experiment:
         blocks=BLOCKS,
         seed=spec.seed,
         primary="hit",
-        metrics={"hit": Metric("higher"), "latency_ms": Metric("lower", quantiles=(0.5, 0.99))},
+        metrics={"hit": Metric("higher"), "latency_ms": Metric("lower", quantiles=(0.5, 0.99), unit="ms")},
         control={"policy": CONTROL},
         treatment={"policy": TREATMENT},
         coin="matched",  # These clusters share nothing.
