@@ -59,3 +59,33 @@ The tests passed with each of these in place.
 | "Raises hit by 0.039 (8.6%)" could be read as points. | It says "8.6% of control". |
 | Zooming into a young experiment showed only blocks to come. | The first zoom goes to the present. |
 | With a server dead, the fleet page counted "3 of 3" nodes connected, of five, and would have called every node connected. | It speaks only for the owners that answered, and names the other clusters at the top. |
+
+## Saying only what is true
+
+A review of the released page found fifteen faults, nine of which were false statements. They had three causes.
+
+| Cause | Example | What replaced it |
+|---|---|---|
+| A refresh replaced the whole page, so it had to wait while someone was using it. | With a link focused, "3 of 3 servers" stood for as long as two were dead. | A refresh now changes only the nodes that differ, and never waits. Focus, selection, scrolling and open sections outlive it with no code for any of them. |
+| The page and the commands each worked out states and sentences. | `status` named a cluster that had no node, and the page drew it as sealed. | The package `wording` has them once. The server sends concerns as data: a sentence, a command, and the experiments that they hold up. |
+| The analysis knows seals and not the clock, so that its answer can be kept. | "Finished", beside "Keep it running". | Its next steps now speak of pairs to be sealed, which is true at any time. One function corrects the headline's advice before the start and after the end. |
+
+The pause after a slow answer was 20 times its length, to spare the server. After a freeze that made ten minutes. Answers are kept until
+a seal changes them, so the multiplier protected nothing, and it is gone.
+
+The front page needs every experiment's verdict. Reading only what the announcer last wrote would lag `results` by up to 20 s, and
+analyzing them all takes a minute at tenfold. So each verdict carries the seals that it is about. One that still matches is shown,
+and any other is worked out in the background, while its row says so.
+
+For the certificate warning, the options were to install the authority in the browser, which lets its key pose as any site, to serve plain
+HTTP from the servers, which sends tokens in the clear, or to run a proxy on the reader's own machine. `switchback page` is the third.
+It also moves to another server when one dies, which a browser cannot do.
+
+| Seen in the new screenshots | Changed |
+|---|---|
+| A withheld result had an empty card where its estimate had been. | The card is left out. The settling curve stays, in grey, since its shape helps to find the cause. |
+| Thirteen passed checks hid the one that was untested. | Passed checks are folded away. |
+| Percentages had three significant digits, so "10%" stood above "10.1%". | They have one decimal from 1% to 100%. |
+| The checks' sentences still said `4.07e-06`. | They use the headline's way of writing numbers. |
+
+The tests use Chromium. Firefox was only looked at, in a screenshot of the report.

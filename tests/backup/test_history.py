@@ -45,16 +45,19 @@ def test_every_act_is_recorded_once_with_its_author(one_server, cli, tmp_path, m
     assert {(e["by"], e["by_name"]) for e in events} == {
         (first["subject"], f"Ada <ops> (admin {first['subject']})")
     }
-    assert [(e["action"], e["detail"].partition(", from")[0]) for e in events] == [
-        ("create", "version 1"),
+    assert [(e["action"], e["detail"]) for e in events] == [
+        ("create", "version 1, which never took effect, as the halt came first"),
         ("mark", "missing: web-1"),
         ("mark", "gone: <b>"),
-        ("edit", "version 2"),
+        (
+            "edit",
+            "version 2, which never took effect, as the halt came first: `duration` from `10h` to `13h20m`",
+        ),
         ("retention", "keep for 30d"),
         ("credentials", "issued charts (reader aaaaaaaaaaaa)"),
         ("credentials", "replaced charts (reader aaaaaaaaaaaa) with bbbbbbbbbbbb"),
         ("credentials", "revoked charts (reader bbbbbbbbbbbb)"),
-        ("halt", ""),
+        ("halt", "before its start, which put its nodes on control"),
     ]
     own = json.loads(cli("history", "eviction", "--json").stdout)
     assert own == [event for event in events if event["action"] not in ("retention", "credentials")]
