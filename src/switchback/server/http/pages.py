@@ -43,7 +43,10 @@ def routes(
         )
 
     async def attention_to(history: History, all_sealed: bool) -> list[Concern]:
-        if all_sealed or history.halted_us is not None:
+        if history.halted_us is not None:
+            found = status_of(catalog, await owners.reports()).attention
+            return [concern for concern in found if history.name in concern.experiments]
+        if all_sealed:
             return []
         found = (await survey([history])).attention
         return [c for c in found if history.name in c.experiments or (c.urgent and not c.experiments)]
