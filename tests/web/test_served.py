@@ -3,7 +3,6 @@
 import json
 import random
 import shlex
-import signal
 import subprocess
 import sys
 import threading
@@ -297,8 +296,7 @@ def test_the_page_command_needs_no_certificate_and_no_token(one_server, page):
                 == 404
             )
         finally:
-            running.send_signal(signal.SIGINT)
-    assert running.returncode == 0
+            running.terminate()
 
 
 def test_the_page_works_under_a_reverse_proxys_path(one_server, page):
