@@ -30,15 +30,17 @@ from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import MAX_SERVERS
+from switchback.server.placement.workers import PROCESSES_VARIABLE
 
 _REAL = {"block": 1200, "precision": "0.1%", "seconds": 72, "settle": 12, "boundary": 30}
-_TENFOLD = {**_REAL, "clusters": 400, "experiments": 10, "nodes": 30_000, "rate": 20e6, "ramp": 30}
-_FIFTYFOLD = {**_TENFOLD, "nodes": 100_000, "rate": 100e6, "ramp": 60, "seconds": 52, "boundary": 20}
-_FIFTYFOLD |= {"servers": 5, "processes": 14, "reuse": 50}
+_LARGE = {**_REAL, "clusters": 400, "experiments": 10}
+_TENFOLD = {**_LARGE, "nodes": 30_000, "rate": 20e6, "ramp": 30, "servers": 5, "cores": 4}
+_FIFTYFOLD = {**_LARGE, "nodes": 100_000, "rate": 100e6, "ramp": 45, "servers": 8, "server_processes": 4}
+_FIFTYFOLD |= {"processes": 12, "reuse": 50, "seconds": 52, "boundary": 20}
 ROWS = {
     "farepath": {**_REAL, "cores": 2},
     "workers": {**_REAL, "cores": 2, "nodes": 24_000, "ramp": 30, "processes": 4},
-    "tenfold": {**_TENFOLD, "processes": 6, "reuse": 10},
+    "tenfold": {**_TENFOLD, "processes": 6, "reuse": 10, "settle": 40, "boundary": 60, "seconds": 100},
     "fiftyfold": _FIFTYFOLD,
     "fiftyfold-kill": {**_FIFTYFOLD, "kill": 14, "boundary": 35, "seconds": 62},
     "catch-up": {**_REAL, "cores": 2, "backlog": 600, "processes": 4, "boundary": 15, "seconds": 60},
@@ -166,6 +168,7 @@ def parser(description: str) -> argparse.ArgumentParser:
     bulk.add_load_options(parser)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--cores", type=int, default=0, help="pin each server to this many")
+    parser.add_argument("--server-processes", type=int, help="for each server; by default the load decides")
     parser.add_argument("--together", action="store_true", help="pin all servers to the same cores")
     parser.add_argument(
         "--kill", type=int, default=0, help="the last server, this many seconds into the load"
@@ -188,6 +191,8 @@ def installed(options: argparse.Namespace) -> Iterator[Install]:
     with tempfile.TemporaryDirectory() as folder:
         install = Install(options.keep or folder, pinned(options.cores, options.together))
         os.environ[CONFIG_VARIABLE] = str(install.config_path)
+        if options.server_processes:
+            os.environ[PROCESSES_VARIABLE] = str(options.server_processes)
         install.up(options.servers)
         try:
             yield install
