@@ -10,6 +10,7 @@ import logging
 import os
 import signal
 import sys
+from collections.abc import Coroutine
 from pathlib import Path
 
 import msgspec
@@ -21,19 +22,24 @@ from switchback.server.settings import STANDBY_VARIABLE, ServerSettings
 from switchback.service.logs import add_fields, start_logging
 
 
-async def _serve_until_signalled(settings: ServerSettings) -> None:
-    from switchback.server.app import serve  # loads numpy, so it must follow the settings in `main`
-    from switchback.server.halting.standby import stand_by
-    from switchback.server.worker import work
-
-    gc.freeze()
-    command = [sys.executable, "-m", "switchback.server", sys.argv[1]]
+def _role(settings: ServerSettings) -> Coroutine[None, None, None]:
+    """Each imports only what it needs. All load numpy, which must follow the settings in `main`."""
     if STANDBY_VARIABLE in os.environ:
-        serving = asyncio.create_task(stand_by(settings))
-    else:
-        serving = asyncio.create_task(
-            work(settings, int(sys.argv[2])) if sys.argv[2:] else serve(settings, command)
-        )
+        from switchback.server.halting.standby import stand_by
+
+        return stand_by(settings)
+    if sys.argv[2:]:
+        from switchback.server.worker import work
+
+        return work(settings, int(sys.argv[2]))
+    from switchback.server.app import serve
+
+    return serve(settings, [sys.executable, "-m", "switchback.server", sys.argv[1]])
+
+
+async def _serve_until_signalled(settings: ServerSettings) -> None:
+    serving = asyncio.create_task(_role(settings))
+    gc.freeze()
     for number in signal.SIGTERM, signal.SIGINT:
         asyncio.get_running_loop().add_signal_handler(number, serving.cancel)
     with contextlib.suppress(asyncio.CancelledError):

@@ -2,11 +2,13 @@
 
 A move costs a handshake for each node, and delays the shard's seals. So a shard stays where it is, unless:
 
-- its owner is dead or unable. It goes to its default owner, whom its nodes call first, if that has room.
+- its owner is dead or unable. It goes to its default owner, whom its nodes call first, unless that would
+  need more than a whole core.
 - it is away from its default server, which has room. That fills a server that is new, or has come back.
 - its owner has too much to do. It goes to a process with much less, on the same server if there is one.
 
-The last two wait until the servers have been the same for a while, and move a few thousand nodes at a time.
+The last two wait until the servers have been the same for a while, keep away from the ends of blocks, and
+move a few thousand nodes at a time.
 """
 
 import math
@@ -26,7 +28,7 @@ from switchback.timing import seal_delay_us
 
 STARTUP_WAIT_US = 3 * SECOND_US
 """After a restart of all, for the other servers. Or the first to be ready would be given every shard."""
-STEADY_AFTER_US = 10 * SECOND_US
+STEADY_AFTER_US = 20 * SECOND_US
 ROOM_US = FULL_US * 4 // 5
 """A process has room for a shard that leaves it below this. The margin stops moves to and fro."""
 WORTH_MOVING_US = FULL_US // 4
@@ -40,11 +42,14 @@ def is_sealing(histories: Iterable[History], fleet_us: int) -> bool:
 
     Just after a block's end it would not. That leaves a round for moves in even the shortest block.
     """
-    return any(
-        HEARTBEAT_US <= (fleet_us - each.start_us) % each.block_us < seal_delay_us(each.block_us)
-        for history in histories
-        if (each := history.experiment).start_us + each.block_us <= fleet_us < history.end_us + each.block_us
-    )
+    for history in histories:
+        start_us, block_us = history.experiment.start_us, history.experiment.block_us
+        since_us, delay_us = (fleet_us - start_us) % block_us, seal_delay_us(block_us)
+        ending = start_us <= fleet_us < history.end_us and block_us - since_us < min(delay_us, block_us // 10)
+        ended = start_us + block_us <= fleet_us < history.end_us + block_us
+        if ending or (ended and HEARTBEAT_US <= since_us < delay_us):
+            return True
+    return False
 
 
 class Assigner:
@@ -52,7 +57,6 @@ class Assigner:
         """`starting` if this server has not been able to take shards since it started."""
         self._name = name
         self._loads: dict[str, ShardLoad] = {}
-        self._able_servers: set[str] = set()
         self._steady_us = 0
         self._waits_until_us = math.inf if starting else 0
 
@@ -76,8 +80,9 @@ class Assigner:
             return replace(
                 new, members={n: replace(m, able=False) for n, m in members.items()}, owners=owners
             )
-        if self._able_servers != (able := {member.server for member in members.values() if member.able}):
-            self._able_servers, self._steady_us = able, now_us + STEADY_AFTER_US
+        able, were_able = ({m.server for m in each.members.values() if m.able} for each in (new, last))
+        if were_able and able != were_able:
+            self._steady_us = now_us + STEADY_AFTER_US
         if not able:
             return new
 
@@ -96,7 +101,7 @@ class Assigner:
             if not sealing:
                 plan.send_home(ready)
             if not plan.has_moves:
-                plan.relieve_the_full(ready)
+                plan.relieve(ready, 2 * FULL_US if sealing else FULL_US)
         owners = {shard: plan.owners[shard].name for shard in sorted(plan.owners)}
         return replace(new, owners=owners, processes=plan.processes())
 
@@ -142,19 +147,22 @@ class _Plan:
         heirs = [member for member in self._assignment.succession(shard) if member.able]
         if last and not last.self_assigning:
             heirs.sort(key=lambda member: member.self_assigning)
-        return self._with_room(shard, heirs[0], FULL_US)
+        return self._with_room(shard, heirs[0], 2 * FULL_US)
 
-    def relieve_the_full(self, ready: Collection[str]) -> None:
-        """A process keeps its largest shard, and waits for its own server's workers to start."""
+    def relieve(self, ready: Collection[str], limit_us: int) -> None:
+        """A process keeps its largest shard, and waits for its own server's workers to start.
+
+        It then evens out with them, since a shard of a growing fleet is cheaper to move early.
+        """
         for giver in sorted(self._able, key=lambda member: -self._work_us[member.name]):
-            if self._work_us[giver.name] <= FULL_US or giver.server not in ready:
+            if self._work_us[giver.name] <= limit_us or giver.server not in ready:
                 continue
             shards = [shard for shard, owner in self.owners.items() if owner.name == giver.name]
             for shard in sorted(shards, key=lambda shard: (-self._loads[shard].work_us, shard))[1:]:
                 least_gap_us = max(WORTH_MOVING_US, self._loads[shard].work_us * 3 // 2)
                 for taker in self._idlest(giver.server), self._idlest():
                     gap_us = self._work_us[giver.name] - self._work_us[taker.name]
-                    if self._work_us[giver.name] > ROOM_US and gap_us >= least_gap_us:
+                    if gap_us >= least_gap_us and (taker.server == giver.server or self._is_full(giver)):
                         self._move(shard, taker)
                         break
 
@@ -174,6 +182,9 @@ class _Plan:
             by_server[owner.server] += self._loads[shard].work_us
         needed, last = max(by_server.values(), default=0) / ROOM_US, self._assignment.processes
         return last if last - 1.5 < needed <= last else max(1, math.ceil(needed))
+
+    def _is_full(self, member: Member) -> bool:
+        return self._work_us[member.name] > FULL_US
 
     def _move(self, shard: str, taker: Member) -> None:
         if self._arriving[taker.name] < STREAMS_AT_ONCE:

@@ -12,9 +12,9 @@ from switchback.timing import BATCH_INTERVAL_US
 
 FULL_US = 500_000
 """What a process should carry at most. The rest of its core is for backlogs and a dead server's shards."""
-SHARD_US = FULL_US // 100
-STREAM_US = FULL_US // 10_000
-_MEASUREMENTS_PER_US = 20
+SHARD_US = FULL_US // 400
+STREAM_US = FULL_US // 12_500
+_MEASUREMENTS_PER_US = 30
 _WINDOW_US = 3 * BATCH_INTERVAL_US
 UNUSED_AFTER_US = 600 * SECOND_US
 

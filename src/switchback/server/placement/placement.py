@@ -30,6 +30,8 @@ from switchback.server.placement.membership import Membership
 from switchback.server.placement.workers import Report
 from switchback.wire.messages import Hello, Redirect, Refuse, Welcome
 
+_CLAIMS_AT_ONCE = 8
+"""Each needs a connection to etcd, and a hundred handshakes at once would all time out."""
 _REPLAYS_AT_ONCE = 4
 _AFTER_FAULT_S = 5
 _FAULT_SHOWN_US = 60 * SECOND_US
@@ -66,6 +68,7 @@ class Placement:
         self._claims_due = asyncio.Event()
         self._released_us: dict[str, int] = {}
         """Since the last heartbeat."""
+        self._claiming = asyncio.Semaphore(_CLAIMS_AT_ONCE)
         self._replays = asyncio.Semaphore(_REPLAYS_AT_ONCE)
 
     @property
@@ -203,7 +206,10 @@ class Placement:
     async def _claim(self, shard: OwnedShard) -> None:
         began_us = self._clock.monotonic_us()
         try:
-            writer = await LogWriter.claim(self._meta, shard.cluster, self._membership.name)
+            async with self._claiming:
+                if self._health.own() <= Health.DOUBTED:
+                    raise UnavailableError("the assignment may be out of date")
+                writer = await LogWriter.claim(self._meta, shard.cluster, self._membership.name)
         except UnavailableError as error:
             log.warning("cannot claim the shard of %s: %s", shard.cluster, error, extra=_about(shard))
             self.release(shard)
