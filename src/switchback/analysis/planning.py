@@ -30,6 +30,8 @@ from switchback.schedule.rules import MAX_BLOCKS, MAX_DURATION_US
 TARGET_POWER = 0.8
 CHECKS_PASSED = 0.94
 """The share of sound experiments that no check stops."""
+CHECKS_PASSED_WITHOUT_HOLDS = 0.9
+"""With no holds to measure it, a chance sign of carry-over stops the verdict too."""
 SCHEDULES = 24
 HELD_SCHEDULES = 6
 HELD_RUN = 28
@@ -294,8 +296,9 @@ def _bias_variances(
 
 
 def _power(effect: float, short: Estimate, bias: Estimate | None) -> float:
+    passed = CHECKS_PASSED_WITHOUT_HOLDS if bias is None or bias is NOTHING else CHECKS_PASSED
     if not short.se:
-        return CHECKS_PASSED
+        return passed
     missed = float(nctdtr(short.df, min(effect / short.se, 30.0), -stdtrit(short.df, FINAL_ERROR / 2)))
     missed = 0.0 if math.isnan(missed) else missed
     confirmed = 1.0
@@ -303,7 +306,7 @@ def _power(effect: float, short: Estimate, bias: Estimate | None) -> float:
         # The short blocks' effect at evenly spaced quantiles of the runs in which it is clear of zero.
         found = effect + short.se * ndtri(missed + (1 - missed) * np.linspace(0.005, 0.995, 100))
         confirmed = float(ndtr((found - short.plus(bias).half_width(EVIDENCE_ERROR)) / bias.se).mean())
-    return CHECKS_PASSED * (1 - missed) * confirmed
+    return passed * (1 - missed) * confirmed
 
 
 def _detectable(short: Estimate, bias: Estimate | None) -> float:
