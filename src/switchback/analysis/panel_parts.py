@@ -36,7 +36,7 @@ _STUCK = (
 """Reasons that may mean treatment in a control block. Every other unconfirmed node runs control."""
 _COUNT_UNITS = 1024
 """Scaled counts are rounded to whole 1,024ths, so that their sums are exact in any order."""
-_NO_BUCKETS = np.zeros((2, 2, 0))
+_NO_BUCKETS = np.zeros((2, 0))
 
 _Buckets = tuple[Integers, Floats]
 
@@ -71,7 +71,7 @@ class MetricPart(msgspec.Struct, frozen=True, array_like=True):
     rows: Rows
     buckets: list[int]
     pairs: dict[int, bytes]
-    """Counts by short or held, arm, and the first so many of `buckets`."""
+    """Counts by arm, and the first so many of `buckets`."""
 
 
 class PanelPart(msgspec.Struct, frozen=True, array_like=True):
@@ -84,7 +84,7 @@ class PanelPart(msgspec.Struct, frozen=True, array_like=True):
 
 
 class PairHistograms:
-    """One metric's histograms by pair, short or held, and arm. A bucket gets a column when first seen."""
+    """One metric's histograms by short pair and arm. A bucket gets a column when first seen."""
 
     def __init__(self) -> None:
         self._columns: dict[int, int] = {}
@@ -98,19 +98,19 @@ class PairHistograms:
             return np.array([columns.setdefault(key, len(columns)) for key in buckets], np.int64)
 
     def add(self, pair: int, blocks: list[tuple[Arm, _Buckets | None]]) -> None:
-        merged, held = self._of(pair), blocks[0][0] == blocks[1][0]
+        if blocks[0][0] == blocks[1][0]:
+            return
+        merged = self._of(pair)
         sizes = np.array([buckets[1].sum() if buckets else 0.0 for _, buckets in blocks])
-        for (arm, buckets), scale in zip(blocks, (1.0, 1.0) if held else pair_scales(sizes), strict=True):
+        for (arm, buckets), scale in zip(blocks, pair_scales(sizes), strict=True):
             if buckets:
-                merged[int(held), arm][buckets[0]] += (
-                    np.rint(scale * _COUNT_UNITS * buckets[1]) / _COUNT_UNITS
-                )
+                merged[arm][buckets[0]] += np.rint(scale * _COUNT_UNITS * buckets[1]) / _COUNT_UNITS
 
     def merge(self, part: MetricPart, sign: int) -> None:
         columns = self.columns(part.buckets)
         for pair, data in part.pairs.items():
-            counts = np.frombuffer(data, "<f8").reshape(2, 2, -1)
-            self._of(pair)[:, :, columns[: counts.shape[2]]] += sign * counts
+            counts = np.frombuffer(data, "<f8").reshape(2, -1)
+            self._of(pair)[:, columns[: counts.shape[1]]] += sign * counts
 
     def as_part(self, rows: Rows) -> MetricPart:
         pairs = {pair: counts.astype("<f8").tobytes() for pair, counts in self._pairs.items()}
@@ -118,19 +118,19 @@ class PairHistograms:
 
     def over(self, pairs: range) -> Histograms:
         keys = np.array(list(self._columns), np.int64)
-        counts = np.zeros((len(pairs), 2, 2, len(keys)))
+        counts = np.zeros((len(pairs), 2, len(keys)))
         for row, pair in enumerate(pairs):
             if (merged := self._pairs.get(pair)) is not None:
-                counts[row, :, :, : merged.shape[2]] = merged
-        used = np.flatnonzero(counts.any(axis=(0, 1, 2)))
+                counts[row, :, : merged.shape[1]] = merged
+        used = np.flatnonzero(counts.any(axis=(0, 1)))
         order = used[np.argsort(keys[used])]
-        return Histograms(keys[order], counts[:, 0][:, :, order], counts[:, 1][:, :, order])
+        return Histograms(keys[order], counts[:, :, order])
 
     def _of(self, pair: int) -> Floats:
         merged = self._pairs.setdefault(pair, _NO_BUCKETS)
-        if merged.shape[2] < len(self._columns):
-            self._pairs[pair] = np.zeros((2, 2, len(self._columns)))
-            self._pairs[pair][:, :, : merged.shape[2]] = merged
+        if merged.shape[1] < len(self._columns):
+            self._pairs[pair] = np.zeros((2, len(self._columns)))
+            self._pairs[pair][:, : merged.shape[1]] = merged
         return self._pairs[pair]
 
 

@@ -28,9 +28,7 @@ def merge_blocks(keys: Integers, counts: Floats, schedule: Schedule) -> Histogra
     sizes = counts.sum(axis=3, dtype=np.float64)
     on_arm = schedule.arms.reshape(clusters, -1, 2, 1) == np.arange(2)
     short = on_arm * (pair_scales(sizes) * schedule.short[:, :, None])[..., None]
-    held = on_arm * ~schedule.short[:, :, None, None] * 1.0
-    merged = (np.einsum("cpba,cpbk->pak", scales, counts, optimize=True) for scales in (short, held))
-    return Histograms(keys, *merged)
+    return Histograms(keys, np.einsum("cpba,cpbk->pak", short, counts, optimize=True))
 
 
 def pair_scales(sizes: Floats) -> Floats:

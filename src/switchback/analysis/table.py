@@ -106,7 +106,6 @@ class Histograms:
 
     keys: Integers
     short: Floats
-    held: Floats
 
 
 class Totals(NamedTuple):
@@ -198,8 +197,7 @@ class Table:
                 each.counts[blocks],
                 each.sums[blocks],
                 each.metric,
-                (whole := each.histograms)
-                and Histograms(whole.keys, whole.short[:pairs], whole.held[:pairs]),
+                (whole := each.histograms) and Histograms(whole.keys, whole.short[:pairs]),
                 cut(each.invalid),
                 cut_totals(each.excluded),
                 cut_totals(each.washout),
