@@ -71,3 +71,6 @@ A slow effect in something shared can be seen only against the noise of the whol
 half of the runs. We chose to decide, and to state the limit. [Calibration](../docs/calibration.md) has the worlds in which that choice gives more than 10% wrong verdicts.
 
 The regressions made the analysis of 400 clusters several times slower.
+
+Shocks that hit the whole fleet at once are the other weak spot, since they go straight into the pairs on the fleet's toss. With such deploys and incidents a 1% gain is found in only 62% of runs, mostly because
+the short blocks' interval holds zero. The matched pairs would see it, but their interval is not one for a launch. We have not tried letting them decide, with the fleet's pairs as evidence only.

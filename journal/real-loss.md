@@ -65,3 +65,8 @@ clusters then looks like twenty. Deaths stay by toss, since a treatment may kill
 A whole interval for each death would now overstate the loss about twofold, so a death costs half of it. Seals of format 1 keep the one second at which their
 nodes reported. Since every node also reports just after a block's end, a death seldom crosses that end, and the middle dating moves only the deaths whose last report
 fell within that window.
+
+## One outage in a hold
+
+Under the mixed coin, a round is one toss for each match, so an outage that took the treated half of the fleet counted as twenty events again. With four outages a run, `loss` withheld 4% of
+2% gains, and only 88% were `better`. Its error is now the larger of those by toss and by time. On new seeds, `loss` withheld 0.5%, and 91% were `better`.
