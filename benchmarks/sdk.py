@@ -1,6 +1,6 @@
 """CPU that the SDK costs its process, background thread included, against a real server and beside its peer.
 
-    pip install -e '.[bench]' && python benchmarks/sdk.py [--seconds 10] [WORD ...]
+    pip install -e '.[bench]' && python benchmarks/sdk.py [--seconds 20] [WORD ...]
 
 Words choose cases by name. Each case runs in a new process, on new data, and serves what is due every 50 ms.
 A request is begin, arm, and record with three values, unless the name says otherwise. Its loop counts too.
@@ -29,9 +29,9 @@ EXPERIMENT = """
 name = "{name}"
 clusters = ["{cluster}", "{cluster}-twin"]
 start = {start}
-block = "1m"
+block = "20m"
 washout = "1s"
-duration = "4h"
+duration = "2d"
 seed = 1
 primary = "latency_ms"
 arms = {{ control = {{ {name} = "lru" }}, treatment = {{ {name} = "lfu" }} }}
@@ -40,6 +40,7 @@ metrics = {{ latency_ms = {{ better = "lower" }}, hit = {{ better = "higher" }} 
 TEN = [f"bench-{number}" for number in range(10)]
 METRICS = [f"metric_{number}" for number in range(100)]
 TICK_S = 0.05
+WARM_UP_S = 10
 START_UP = """
 import time
 began = time.perf_counter()
@@ -138,7 +139,7 @@ def pace(work: Callable, fleet: list, requests: list, per_tick: int, seconds: fl
 
 
 def measure(case: Case, seconds: float) -> str:
-    """A second of warming up leaves as many rows uncut at the start as there are at the end."""
+    """With whole intervals, as many rows are uncut at the start as at the end."""
     per_tick = round(case.rate * TICK_S)
     requests = [case.draw() for _ in range(max(20_011, 21 * per_tick))]
     work, fleet, join_s = case.work, [], time.process_time()
@@ -150,11 +151,11 @@ def measure(case: Case, seconds: float) -> str:
         fleet = [switchback.connect(case.cluster) for _ in range(case.nodes)]
         assert all(node.wait_ready(30) and node.begin().stamps for node in fleet)
     join_s = time.process_time() - join_s
-    pace(work, fleet or [None], requests, per_tick, 1)
+    pace(work, fleet or [None], requests, per_tick, WARM_UP_S)
     work_s, others_s = pace(work, fleet or [None], requests, per_tick, seconds)
     assert all(asyncio.run(close_all(fleet)))
     each = per_tick * round(seconds / TICK_S)
-    assert all(node.stats().acknowledged == each + per_tick * round(1 / TICK_S) for node in fleet)
+    assert all(node.stats().acknowledged == each + per_tick * round(WARM_UP_S / TICK_S) for node in fleet)
     if not each:
         idle_us, join_ms = others_s / case.nodes / seconds * 1e6, join_s / case.nodes * 1e3
         return f"{idle_us:6.0f} us a node a second, and {join_ms:.1f} ms to join"
@@ -190,7 +191,7 @@ def main() -> None:
     from switchback.deploy.install import Install
 
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("words", nargs="*", default=[""])
     options = parser.parse_args()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -44,4 +44,4 @@ def test_a_long_block_has_no_spike_at_its_end():
         for node in range(3000)
         for time_us in cuts_us(node / 3000, [blocks(1200)], 1150, 1250)[1:]
     )
-    assert max(by_second.values()) < 300 * 4 / 3
+    assert max(by_second.values()) <= 300 * 1.25 + 1

@@ -20,7 +20,7 @@ COMMIT_TICK_US = SECOND_US
 """The longest that a batch which can wait does wait, before its commit begins."""
 NEWBORN_WAIT_US = 3 * SECOND_US
 """Once the network heals, a node must have said hello within this time: sealing waits no longer for it."""
-SEAL_COMMIT_US = 1_250_000
+SEAL_COMMIT_US = SECOND_US
 """For the last report to reach the ledger, and the seal to reach its readers."""
 SOONEST_SEAL_US = 5 * SECOND_US
 OVERDUE_US = COMMIT_TICK_US + 400_000
@@ -75,7 +75,7 @@ def next_batch_us(last_us: int, phase: float, interval_us: int, experiments: Ite
 
 assert FIRST_INTERVAL_US <= BATCH_INTERVAL_US
 assert report_window_us(0) > 0
-# In blocks of 20 minutes, the rate of messages rises by less than a third after a block's end.
-assert report_window_us(1200 * SECOND_US) > BATCH_INTERVAL_US * 3 // 4
+# In blocks of 20 minutes, the rate of messages rises by a quarter at most after a block's end.
+assert report_window_us(1200 * SECOND_US) >= BATCH_INTERVAL_US * 4 // 5
 # A healthy commit draws no Ping, and a node that gives up on its server has two seconds for the next.
 assert COMMIT_TICK_US < OVERDUE_US <= FAILOVER_US - PING_TIMEOUT_US - 2 * SECOND_US

@@ -12,10 +12,10 @@ from switchback.agent.apps.signed_stamps import SignedStamps, Signer
 from switchback.agent.cache.actuator import ActuatorError, Lookups, Reading
 from switchback.agent.cache.command import Command
 from switchback.agent.cache.observer import IN_FLIGHT_US, MAX_WAITING_LOOKUPS, CacheObserver, Look
-from switchback.agent.stream import AgentSpool
 from switchback.errors import InputError
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.records import Origin
+from switchback.node.spool.spool import Spool
 from switchback.node.stamper import Choice, Decision
 from switchback.wire.stamp import Arm, Stamp, Status
 
@@ -174,13 +174,13 @@ def test_a_bad_call_is_explained(measurements, words):
 )
 def test_a_receipt_stands_unless_its_batch_certainly_never_existed(tmp_path, got_to, boot, retry):
     (path := tmp_path / "spool").mkdir()
-    spool = AgentSpool(DiskFolder(path), Origin("0" * 32, "n", "app", "1", 0, 0))
-    spool.cut_rows([], witnessed(), 0)
+    spool = Spool(DiskFolder(path), Origin("0" * 32, "n", "app", "1", 0, 0))
+    spool.cut_rows([], 0, True)
     receipts = Receipts(tmp_path / "receipts", "1")
     calls = [("a", b"1"), ("a", b"1"), ("a", b"2")]
     assert receipts.claim(calls, path, 1, NOW) == ["new", "duplicate", "conflict"]
     if got_to != "claim":
-        spool.cut_rows(to_rows(sort({}).table), witnessed(), 0)
+        spool.cut_rows(to_rows(sort({}).table), 0, True)
     if got_to == "settle":
         receipts.settle()
     heir = Receipts(tmp_path / "receipts", boot)

@@ -213,7 +213,7 @@ async def test_an_owner_that_has_been_slow_gets_longer_until_it_is_quick_again()
         world.platform.commit_s, world.delay_s = 0.1, 0.001
         await asyncio.sleep(25)
         world.set("paused", world.owner)
-        world.owner = node.stream._link.dialer._order[1]
+        world.owner = node.stream.link.dialer._order[1]
         node.record()
         assert await node.stream.flush(3)
 
@@ -250,7 +250,7 @@ async def test_every_node_says_hello_within_the_grace_after_a_heal(outage, third
 async def test_a_stall_of_our_own_is_not_taken_for_silence():
     with World() as world:
         node = await world.ready_node()
-        world.delay_s, world.platform.tick_s = 0.02, 0
+        world.delay_s = 0.02
         calls = world.calls
         for _ in range(200):
             await asyncio.sleep(world.random.random())

@@ -6,6 +6,8 @@ import sys
 
 import pytest
 
+from switchback.clock import SECOND_US
+from switchback.timing import FAILOVER_US
 from switchback.wire.messages import Close
 from tests.node.processes import python, run
 from tests.waiting import until
@@ -50,6 +52,23 @@ def work():
     assert process.returncode == -signal.SIGTERM
     assert platform.values() in (list(range(returned + 1)), list(range(returned + 2)))
     assert closes(platform) == [Close()]
+
+
+@pytest.mark.parametrize(("ending", "returncode"), [("", 0), ("signal.raise_signal(15)", -15)])
+def test_the_default_wait_outlasts_the_loss_of_a_server(platform, spools, ending, returncode):
+    program = f"""
+node = switchback.connect("cache-01")
+assert node.wait_ready(90)
+print(flush=True)
+input()
+node.begin().record(n=0)
+{ending}"""
+    with subprocess.Popen(python(program), stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        platform.commit_s = FAILOVER_US / SECOND_US
+        process.communicate(b"\n")
+    assert (process.returncode, platform.values(), closes(platform)) == (returncode, [0], [Close()])
+    assert not list(spools.glob("*/*/*"))
 
 
 def test_a_node_that_another_thread_connected_closes_too(platform):

@@ -221,7 +221,7 @@ class Node:
         return Node(self.install, self._fleet, self.client.cluster, rate=self._rate, clone_of=self)
 
     def _take_memory_of(self, other: "Node") -> None:
-        spool, link, evidence = self.spool, self.stream._link, self.install.evidence
+        spool, link, evidence = self.spool, self.stream.link, self.install.evidence
         page = spool.progress.page, spool.progress.read_bytes
         self.folder.files = {
             name: file for name, file in self.folder.files.items() if name.startswith("page")
@@ -232,12 +232,12 @@ class Node:
         spool.backlog = copy.deepcopy(other.spool.backlog, {id(other.folder): self.folder})
         spool.origin, spool.progress = other.spool.origin, copy.copy(other.spool.progress)
         spool.progress.page, spool.progress.read_bytes = page
-        link.born_us, link.acked_seq = other.stream._link.born_us, other.stream._link.acked_seq
-        link.grant, link.introduced = other.stream._link.grant, True
-        if fix := other.stream._link.fix:
+        link.born_us, link.acked_seq = other.stream.link.born_us, other.stream.link.acked_seq
+        link.grant, link.introduced = other.stream.link.grant, True
+        if fix := other.stream.link.fix:
             link.fix_keeper.fix = fix
             spool.see_fix(fix)
-        self.stream._learn(other.stream._grant_state._replace(applied=None))
+        self.stream._learn(other.stream.grant_state._replace(applied=None))
         uncut = Table()
         for each in other.stream.recorder._pages():
             each.read_into(uncut, consume=False)

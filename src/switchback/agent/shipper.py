@@ -1,4 +1,4 @@
-"""Cutting the agent's batches: once a second, and sooner when record calls are waiting for their answer."""
+"""Cutting the agent's batches: when any node would, and when record calls are waiting for their answer."""
 
 import asyncio
 import contextlib
@@ -13,13 +13,15 @@ from switchback.agent.cache.observer import CacheObserver, Observations
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
-from switchback.wire.limits import BATCH_INTERVAL_US
+from switchback.timing import next_batch_us
 
 RECORD_WINDOW_US = 5 * SECOND_US
 """The watermark stays this far behind, to give clients time to batch."""
 MAX_WAITING_BYTES = 16 << 20
 _CALL_OVERHEAD_BYTES = 1024
 _BETWEEN_CUTS_S = 0.01
+_LOOK_US = 100_000, SECOND_US
+"""The least and the most between two looks at a watermark, which moves in steps as the cache is polled."""
 
 
 class _Call(NamedTuple):
@@ -41,6 +43,8 @@ class Shipper:
         self._waiting_bytes = 0
         self._wanted = stream.cut_wanted
         self._stopping = False
+        self._cut_us = 0
+        self._phase = stream.link.random.random()
 
     async def submit(self, call: str, digest: bytes, table: Table, size_bytes: int) -> Outcome:
         """Return once the measurements are in the spool, or are known to have been there."""
@@ -61,33 +65,43 @@ class Shipper:
     async def run(self) -> None:
         while not self._stopping:
             await asyncio.sleep(_BETWEEN_CUTS_S)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(BATCH_INTERVAL_US / SECOND_US - _BETWEEN_CUTS_S):
-                    await self._wanted.wait()
+            while (wait_us := self._until_due_us()) > 0 and not self._wanted.is_set():
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(min(max(wait_us, _LOOK_US[0]), _LOOK_US[1]) / SECOND_US):
+                        await self._wanted.wait()
             await self._cut(last=False)
         await self._cut(last=True)
+
+    def _until_due_us(self) -> int:
+        """The watermark lags, so it is not the time that must pass a block's end, but the watermark."""
+        link, now = self._stream.link, self._stream.now()
+        if not (now and self._stream.has_room):
+            return SECOND_US
+        experiments = link.grant.experiments if link.grant else ()
+        last_us = self._stream.spool.progress.watermark_us or 0
+        due_us = next_batch_us(last_us, self._phase, link.interval_us, experiments)
+        return min(due_us - self._watermark_us(now.low_us), self._cut_us + link.interval_us - now.low_us)
+
+    def _watermark_us(self, now_us: int) -> int:
+        watermark_us = now_us - (RECORD_WINDOW_US if self._receipts else 0)
+        return min(watermark_us, self._observer.settled_us) if self._observer else watermark_us
 
     async def _cut(self, last: bool) -> None:
         self._wanted.clear()
         calls, self._calls, self._waiting_bytes = self._calls, [], 0
-        spool, now = self._stream.spool, self._stream.now()
+        now = self._stream.now()
         outcomes: list[Outcome] = []
-        if now and spool.has_room:
+        if now and self._stream.has_room:
             outcomes = await self._claim(calls, now.low_us)
             merged: Table = defaultdict(list)
             for call, outcome in zip(calls, outcomes, strict=False):
                 if outcome == "new":
                     for shape, rows in call.table.items():
                         merged[shape] += rows
-            watermark_us = now.low_us - (RECORD_WINDOW_US if self._receipts and not last else 0)
-            if self._observer and not last:
-                watermark_us = min(watermark_us, self._observer.settled_us)
-            spool.cut_rows(
-                to_rows(merged), self._observer.take() if self._observer else Observations(), watermark_us
-            )
+            seen, self._cut_us = self._observer.take() if self._observer else Observations(), now.low_us
+            self._stream.cut(to_rows(merged), seen, now.low_us if last else self._watermark_us(now.low_us))
             if self._receipts and outcomes:
                 self._receipts.settle()
-            self._stream.link.poke(hurry=spool.debt_seq == spool.progress.next_seq - 1)
         for index, call in enumerate(calls):
             call.answer.set_result(outcomes[index] if outcomes else None)
 

@@ -21,10 +21,14 @@ import signal
 from collections.abc import Callable
 from typing import Any, NoReturn
 
+from switchback.clock import SECOND_US
 from switchback.node import _process
+from switchback.timing import FAILOVER_US
 
 POLITE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
-DEADLINE_S = 3
+EXIT_TIMEOUT_S = FAILOVER_US // SECOND_US + 2
+"""The disk may be about to go, so closing outlasts the loss of a server. Docker kills after 10 s."""
+DEADLINE_S = EXIT_TIMEOUT_S + 1
 """A signal takes effect after this long even if the streams have not closed, as when C code keeps the GIL."""
 _LOCKING_MODULES = ("switchback.node.spool.recorder", "switchback.node.child")
 

@@ -14,7 +14,7 @@ from switchback.wire.messages import ExperimentGrant
 
 MACHINE_PATH = Path("/etc/switchback/halt")
 """For every user and spool folder, and for services that have a /var/tmp of their own."""
-POLL_S = 0.5
+POLL_S = 0.8
 
 _log = logging.getLogger("switchback")
 
@@ -22,35 +22,33 @@ _log = logging.getLogger("switchback")
 class HaltFile:
     def __init__(self, spool_dir: str | os.PathLike[str] | None) -> None:
         self.path = spool_root(spool_dir) / "switchback-halt"
-        self._seen = False
+        self.seen = False
+        self._names = bytes(self.path), bytes(MACHINE_PATH)
 
     def present(self) -> bool:
         """Anyone can write to /var/tmp, so a file there counts only if root or this user made it."""
-        if os.access(self.path, os.F_OK):
+        if os.access(self._names[0], os.F_OK):
             with contextlib.suppress(OSError):
                 if self.path.lstat().st_uid in (0, os.geteuid()):
                     return True
-        return os.access(MACHINE_PATH, os.F_OK)
+        return os.access(self._names[1], os.F_OK)
 
     def check(self) -> bool:
         """Like `present`, and says so when the answer changes."""
-        seen, self._seen = self._seen, self.present()
-        if self._seen and not seen:
+        seen, self.seen = self.seen, self.present()
+        if self.seen and not seen:
             _log.warning("Every experiment is halted here until %s and %s are gone.", self.path, MACHINE_PATH)
-        elif seen and not self._seen:
+        elif seen and not self.seen:
             _log.warning("The halt file is gone, so experiments resume here.")
-        return self._seen
+        return self.seen
 
-    async def watch(self, on_change: Callable[[bool], None], phase: float = 0) -> None:
-        """Call `on_change` at once and after each change, until cancelled.
-
-        `phase` is the part of a second at which the thread wakes anyway.
-        """
-        loop, last = asyncio.get_running_loop(), None
+    async def watch(self, on_change: Callable[[bool], None]) -> None:
+        """Call `on_change` at once and after each change, until cancelled."""
+        last = None
         while True:
             if (present := self.check()) != last:
                 on_change(last := present)
-            await asyncio.sleep(POLL_S - (loop.time() - phase) % POLL_S)
+            await asyncio.sleep(POLL_S)
 
 
 def halted(experiments: Iterable[ExperimentGrant]) -> tuple[ExperimentGrant, ...]:

@@ -7,11 +7,10 @@ from pathlib import Path
 from typing import Protocol
 
 from switchback.node import _process, _request, unpatched
-from switchback.node.exits import ExitWatch
+from switchback.node.exits import EXIT_TIMEOUT_S, ExitWatch
 from switchback.node.runtime import Runtime
 from switchback.node.uwsgi import adapt_to_uwsgi, keeps_the_gil
 
-EXIT_TIMEOUT_S = 2.0
 FORK_WAIT_S = 0.25
 
 _FORKED_WITHOUT_EXEC = 0x40
@@ -111,7 +110,7 @@ class NodeProcess:
             node._start_for_exit()
         if self._runtime and self.nodes:
             with contextlib.suppress(TimeoutError):
-                self._runtime.run(self._close_nodes(), 2 * EXIT_TIMEOUT_S)
+                self._runtime.run(self._close_nodes(), EXIT_TIMEOUT_S + 1)
 
 
 def is_forked_worker() -> bool:

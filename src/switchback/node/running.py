@@ -12,7 +12,6 @@ from typing import Any, Literal, NamedTuple
 
 from switchback.clock import Clock
 from switchback.config import ClientConfig
-from switchback.node.halt_file import HaltFile
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Connection
 from switchback.node.process import process
@@ -77,8 +76,7 @@ class RunningStream:
 
     def _start_on_loop(self, runtime: Runtime) -> None:
         self.runtime = runtime
-        halt_file = HaltFile(self._spools.parent.parent)
-        self._watching = asyncio.create_task(halt_file.watch(self.stream.on_halt_file, runtime.phase))
+        self._stop_watching = runtime.watch_halt_file(self._spools.parent.parent, self.stream.on_halt_file)
         self.stream.start()
         runtime.join_search(self._spools, self._link_config)
 
@@ -113,5 +111,5 @@ class RunningStream:
     def _leave(self) -> None:
         if self.open and self.runtime:
             self.open = False
-            self._watching.cancel()
+            self._stop_watching()
             self.runtime.leave_search(self._spools)

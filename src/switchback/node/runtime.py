@@ -14,13 +14,15 @@ import ssl
 import threading
 from collections import Counter
 from collections.abc import Callable, Coroutine
+from math import inf
 from pathlib import Path
-from random import Random
+from time import monotonic
 from typing import Any, TypeVar
 
 from switchback.config import ClientConfig
 from switchback.node import _process, unpatched
 from switchback.node.green_log import GreenLog
+from switchback.node.halt_file import POLL_S, HaltFile
 from switchback.node.link import tls
 from switchback.node.link.config import LinkConfig
 from switchback.node.spool.folder import DiskFolder
@@ -33,25 +35,47 @@ OnFlip = Callable[[str, str, Settings], object]
 
 
 class _Selector(unpatched.DefaultSelector):
-    """Holds `busy` except while it waits, so that a fork can pick a moment outside OpenSSL and its locks."""
+    """Holds `busy` except while it waits, so that a fork can pick a moment outside OpenSSL and its locks.
+
+    It also looks for halt files while it waits. A turn of the loop for each look would cost a quiet node
+    more than all its batches do.
+    """
 
     def __init__(self) -> None:
         super().__init__()
         self.busy = unpatched.Lock()
         self.busy.acquire()
+        self.halt_files: dict[HaltFile, list[Callable[[bool], None]]] = {}
+        """With whom to tell of a change."""
+        self._look_s = 0.0
 
     def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+        now_s = monotonic()
+        end_s = inf if timeout is None else now_s + timeout
         self.busy.release()
         try:
-            return super().select(timeout)
+            while True:
+                if now_s >= self._look_s:
+                    self._look_s = now_s + POLL_S
+                    for halt_file in self.halt_files:
+                        if halt_file.present() != halt_file.seen:
+                            asyncio.get_running_loop().call_soon(self.tell, halt_file)
+                            end_s = now_s
+                events = super().select(min(end_s, self._look_s) - now_s)
+                if events or (now_s := monotonic()) >= end_s:
+                    return events
         finally:
             self.busy.acquire()
+
+    def tell(self, halt_file: HaltFile) -> None:
+        present = halt_file.check()
+        for on_change in self.halt_files.get(halt_file, ()):
+            on_change(present)
 
 
 class Runtime:
     def __init__(self, on_wake: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """`on_wake` runs once a byte is written to `wake_descriptor`, as a signal's handler can do."""
-        self.phase = Random().random()
         self._contexts: dict[str, ssl.SSLContext] = {}
         self._searches: dict[Path, asyncio.Task[None]] = {}
         self._searchers: Counter[Path] = Counter()
@@ -59,7 +83,7 @@ class Runtime:
             self._pipe = woken, self.wake_descriptor = os.pipe()
             for descriptor in self._pipe:
                 undo.callback(os.close, descriptor)
-            selector = undo.enter_context(_Selector())
+            selector = self._selector = undo.enter_context(_Selector())
             self.busy = selector.busy
             for spare in os.pipe():  # A loop that finds no room for its own pair prints a traceback.
                 os.close(spare)
@@ -92,11 +116,27 @@ class Runtime:
             self._contexts[config.authority] = config.tls()
         return await tls.open_tls(self._contexts[config.authority], address)
 
+    def watch_halt_file(self, spool_dir: Path, on_change: Callable[[bool], None]) -> Callable[[], None]:
+        """Call `on_change` at once, and after each change until the result is called."""
+        watched, new = self._selector.halt_files, HaltFile(spool_dir)
+        halt_file = next((each for each in watched if each.path == new.path), new)
+        if halt_file.present() != halt_file.seen:
+            self._selector.tell(halt_file)
+        watched.setdefault(halt_file, []).append(on_change)
+        on_change(halt_file.seen)
+
+        def stop() -> None:
+            watched[halt_file].remove(on_change)
+            if not watched[halt_file]:
+                del watched[halt_file]
+
+        return stop
+
     def join_search(self, spools: Path, link_config: LinkConfig) -> None:
         """Look for orphans in `spools` for as long as a node of this process uses it."""
         self._searchers[spools] += 1
         if spools not in self._searches:
-            self._searches[spools] = self.loop.create_task(adopt_orphans(spools, link_config, self.phase))
+            self._searches[spools] = self.loop.create_task(adopt_orphans(spools, link_config))
 
     def leave_search(self, spools: Path) -> None:
         self._searchers[spools] -= 1

@@ -15,7 +15,8 @@ from switchback.config import ClientConfig, load_config
 from switchback.errors import InputError
 from switchback.node._request import StampSetBase
 from switchback.node.child import Child
-from switchback.node.process import EXIT_TIMEOUT_S, is_forked_worker, process
+from switchback.node.exits import EXIT_TIMEOUT_S
+from switchback.node.process import is_forked_worker, process
 from switchback.node.request import RequestSource
 from switchback.node.running import NodeOptions, RunningStream
 from switchback.node.runtime import OnFlip

@@ -12,12 +12,11 @@ from functools import partial
 
 import msgspec
 
-from switchback.clock import SECOND_US, Fix, Interval
+from switchback.clock import SECOND_US, Fix
 from switchback.node.flipper import Apply, Flipper, without_treatments
-from switchback.node.halt_file import halted
+from switchback.node.grant_holder import GrantHolder
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import FIRST_BACKOFF_S
-from switchback.node.link.link import Link
 from switchback.node.pacer import Pacer
 from switchback.node.parent import Children
 from switchback.node.request import RequestSource, StampSet
@@ -28,11 +27,10 @@ from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, Choice, GrantState, decide
 from switchback.node.warnings import Warnings
 from switchback.wire.batch import Dropped
-from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.stamp import Status
 
 PAGE_LASTS_US = 8 * SECOND_US
-PAGE_CUTS = 5
+PAGE_CUTS = 3.5
 NEXT_PAGE_BYTES = 512 << 10
 """A full page's successor lasts for that time and that many cuts, and is at least this large."""
 SHORTEST_SAMPLE_US = 50_000
@@ -55,7 +53,7 @@ class Stats(msgspec.Struct, frozen=True):
     """Recorded, and in no batch yet."""
 
 
-class Stream:
+class Stream(GrantHolder):
     def __init__(
         self,
         link_config: LinkConfig,
@@ -67,21 +65,17 @@ class Stream:
     ) -> None:
         """Requests can begin at `source` from now on. `call_soon` reaches the loop from their threads."""
         clock = link_config.clock
-        self.spool = spool
+        super().__init__(link_config, spool)
         self.recorder = Recorder(spool.new_page(0), lambda: call_soon(self.cut))
         self.children: Children | None = None
         self._source = source
         self._call_soon = call_soon
         self._notices = notices
-        self._granted: tuple[ExperimentGrant, ...] = ()
-        self._halted_here = False
         self._pin = StampSet((), {}, self.recorder, source._clock, source)
-        self._clock = clock
-        self._link = Link(link_config, spool, self, spool.origin.born_us)
-        self._pacer = Pacer(self._link, clock, self._tick)
+        self._pacer = Pacer(self.link, clock, self._tick)
         self._owes_heartbeat = False
-        self._warnings = Warnings(self._link)
-        self._flipper = apply and Flipper(apply, lambda: self._grant_state, self._on_applied, clock, notices)
+        self._warnings = Warnings(self.link)
+        self._flipper = apply and Flipper(apply, lambda: self.grant_state, self._on_applied, clock, notices)
         self._changed = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
         self._closing: asyncio.Task[bool] | None = None
@@ -91,7 +85,7 @@ class Stream:
         spool.cut(Table(), None, even_if_empty=False)
 
     def start(self) -> None:
-        self._tasks.append(asyncio.create_task(self._link.run()))
+        self._tasks.append(asyncio.create_task(self.link.run()))
         if self._flipper:
             self._tasks.append(asyncio.create_task(self._flipper.run()))
         self._pacer.start()
@@ -102,7 +96,7 @@ class Stream:
             return
         with contextlib.suppress(OSError):  # Then each child starts a stream of its own.
             children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry))
-            children.board.post(self._grant_state)
+            children.board.post(self.grant_state)
             self.children = children
             self._call_soon(children.beat)
 
@@ -122,7 +116,7 @@ class Stream:
 
     async def _vanish(self) -> bool:
         self.stop()
-        self._learn(self._grant_state._replace(experiments=()))
+        self._learn(self.grant_state._replace(experiments=()))
         self.spool.progress.ended = True
         self.recorder.take(last=True)
         self.recorder.page.memory.close()
@@ -131,37 +125,26 @@ class Stream:
         return False
 
     def on_fix(self, fix: Fix) -> None:
-        self.spool.progress.offset_us = fix.offset_us
-        self._learn(self._grant_state._replace(fix=fix))
+        super().on_fix(fix)
         self._pacer.review()
 
-    def on_grant(self, grant: Grant) -> None:
+    def _learn_grant(self) -> None:
         if not self._closing:
-            self._granted = grant.experiments
-            self._learn_grant(self._clock.monotonic_us())
+            super()._learn_grant()
             self._pacer.review()
-
-    def on_halt_file(self, present: bool) -> None:
-        self._halted_here = present
-        if not self._closing:
-            self._learn_grant(self._grant_state.granted_us)
-
-    def _learn_grant(self, granted_us: int) -> None:
-        experiments = halted(self._granted) if self._halted_here else self._granted
-        self._learn(self._grant_state._replace(experiments=experiments, granted_us=granted_us))
 
     def on_ack(self, next_seq: int) -> None:
         if self.children:
             self.children.post_answers()
-        if self._owes_heartbeat and self._link.caught_up:
+        if self._owes_heartbeat and self.link.caught_up:
             self._tick()
         self._changed.set()
 
     def _on_applied(self, applied: Mapping[str, Choice | Status]) -> None:
-        self._learn(self._grant_state._replace(applied=applied))
+        self._learn(self.grant_state._replace(applied=applied))
 
     def _learn(self, grant_state: GrantState) -> None:
-        self._grant_state = grant_state
+        super()._learn(grant_state)
         self.repin = partial(self._repin, grant_state, self._flipper.mark if self._flipper else b"")
         self._source._follow(self.repin)
         if self.children:
@@ -183,7 +166,7 @@ class Stream:
 
     def _tick(self) -> None:
         """While it cannot send, an idle node piles up no empty batches. It makes one when it can."""
-        self._owes_heartbeat = not self._link.caught_up
+        self._owes_heartbeat = not self.link.caught_up
         self.cut(heartbeat=not self._owes_heartbeat)
 
     def _bytes_per(self, span_us: int) -> int:
@@ -198,11 +181,11 @@ class Stream:
             self._warnings.review_losses(recorder)
             return
         now_us = self._clock.monotonic_us()
-        fix = self._grant_state.fix
+        fix = self.grant_state.fix
         old_page, old_number, next_page = recorder.page, progress.page, None
-        cut_bytes = min(self._bytes_per(self._link.interval_us), CUT_BYTES)
+        cut_bytes = min(self._bytes_per(self.link.interval_us), CUT_BYTES)
         if not (last or recorder.has_room(cut_bytes * 5 // 4)):
-            wanted_bytes = max(self._bytes_per(PAGE_LASTS_US), PAGE_CUTS * cut_bytes, NEXT_PAGE_BYTES)
+            wanted_bytes = max(self._bytes_per(PAGE_LASTS_US), int(PAGE_CUTS * cut_bytes), NEXT_PAGE_BYTES)
             next_page = spool.new_page(old_number + 1, wanted_bytes)
             progress.page += 1
         table, dropped = recorder.take(next_page, last=last)
@@ -219,17 +202,13 @@ class Stream:
         if next_page or last:
             old_page.memory.close()
             spool.remove_page(old_number)
-        self._link.poke(hurry=hurry)
+        self.link.poke(hurry=hurry)
         self._warnings.review(self._pin.arms.copy(), now_us)
         self._warnings.review_losses(recorder)
         self._changed.set()
 
-    def now(self) -> Interval | None:
-        fix = self._grant_state.fix
-        return fix.at(self._clock.monotonic_us()) if fix else None
-
     def stats(self) -> Stats:
-        spool, link = self.spool, self._link
+        spool, link = self.spool, self.link
         counts = [spool.acknowledged, spool.late, spool.dropped]
         of_children = self.children.answered_rows if self.children else 0
         for index, count in enumerate(counts):  # A loss that could be either's counts as this process's.
@@ -251,30 +230,30 @@ class Stream:
         return condition()
 
     async def wait_ready(self, timeout_s: float | None) -> bool:
-        return await self._until(self._ready, timeout_s)
+        return await self._until(self._applied, timeout_s)
 
     async def wait_first_answer(self, timeout_s: float) -> bool:
         """Until there is a grant, or a call to a server has failed."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                while not (self.informed or self._link.dialer.problem):
+                while not (self.informed or self.link.dialer.problem):
                     await self._until(lambda: self.informed, FIRST_BACKOFF_S)
         return self.informed
 
     @property
     def informed(self) -> bool:
         """Whether it knows what to give a request. For any thread."""
-        return bool(self._closing or (self._grant_state.granted_us and self._grant_state.fix))
+        return bool(self._closing or (self.grant_state.granted_us and self.grant_state.fix))
 
-    def _ready(self) -> bool:
-        if self._closing or not (self._link.grant and self._grant_state.fix):
+    def _applied(self) -> bool:
+        if self._closing or not self.ready:
             return False
-        decisions, _ = decide(self._grant_state, self._clock.monotonic_us())
+        decisions, _ = decide(self.grant_state, self._clock.monotonic_us())
         unready = (Status.APPLYING, Status.APPLY_FAILED, Status.EXPIRED)
         return not any(stamp and stamp.status in unready for stamp, _, _ in decisions.values())
 
     async def flush(self, timeout_s: float | None) -> bool:
-        link, entries = self._link, self.spool.backlog.entries
+        link, entries = self.link, self.spool.backlog.entries
         # A batch that has gone already may be waiting for the commit tick. An empty one asks for the commit.
         unhurried = any(entry.count and entry.seq >= link.hurried_seq for entry in entries.values())
         self.cut(heartbeat=unhurried and link.caught_up, hurry=True)
@@ -293,26 +272,17 @@ class Stream:
 
     async def _close(self, timeout_s: float | None) -> bool:
         self._warnings.review(self._pin.arms.copy(), self._clock.monotonic_us())
-        self._learn(self._grant_state._replace(experiments=()))
+        self._learn(self.grant_state._replace(experiments=()))
         if self._flipper:
             self._flipper.end()
-        self.cut(heartbeat=self._grant_state.fix is not None, last=True)
-        sending = self._tasks[0]
-        unheard_of = not (self._link.introduced or self.spool.backlog.entries)
-        if unheard_of:
-            sending.cancel()
-        await asyncio.wait(self._tasks, timeout=timeout_s)
-        finished = unheard_of or (sending.done() and not sending.exception())
-        self.stop()
-        await asyncio.wait(self._tasks)
+        self.cut(heartbeat=self.grant_state.fix is not None, last=True)
+        self._pacer.stop()
+        finished = await self._deliver(self._tasks, timeout_s)
         self._warnings.review_losses(self.recorder)
-        if finished:
-            self.spool.folder.destroy()
-        else:
+        if not finished:
             _log.warning(
                 "Stream %s is left in its spool, for the next node here to deliver (%s).",
                 self.spool.origin.stream,
-                self._link.dialer.problem or "no server answered in time",
+                self.link.dialer.problem or "no server answered in time",
             )
-            self.spool.folder.release()
         return finished

@@ -1,4 +1,4 @@
-"""The limits that a server enforces on nodes, and the timings that both sides rely on."""
+"""The limits that a server enforces on nodes."""
 
 import re
 from typing import Annotated
@@ -23,10 +23,6 @@ MAX_EXPERIMENTS = 64
 MAX_STREAMS = 20_000
 """On one cluster's roster at once, with those that an unsealed block will name as missing."""
 
-BATCH_INTERVAL_US = 1_000_000
-"""A connected node sends a batch this often, with or without measurements."""
-RECONNECT_GRACE_US = 3_000_000
-"""Once the network heals, a node must have said hello within this time: sealing waits no longer for it."""
 MAX_GUARD_US = 1_000_000
 
 NAME_PATTERN = r"\A[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}\Z"

@@ -38,7 +38,7 @@ async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> N
         report = CacheReport(
             retired_us=now.high_us if retire else None, state=replace(state, at_us=now.high_us)
         )
-        stream.spool.cut_rows((), Observations(report), now.low_us)
+        stream.cut((), Observations(report), now.low_us)
     if not (await stream.close(sending, TIMEOUT_S if now else 0) and now):
         raise UnavailableError(f"No server confirmed it: {stream.link.dialer.problem}. Try again.")
     if not stream.first_state:

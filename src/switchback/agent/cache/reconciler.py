@@ -154,7 +154,7 @@ class Reconciler:
             worst = next((trouble for trouble in get_args(Trouble) if trouble in texts), None)
             detail, debt = texts[worst][:MAX_DETAIL_CHARACTERS] if worst else "", self._debt.encode()
             self._observer.state = CacheState(now.low_us, worst, detail, debt)
-            if debt != self._stream.spool.debt:
+            if debt != self._stream.debt:
                 self._stream.cut_wanted.set()
 
     def _note_unaffected(self) -> None:

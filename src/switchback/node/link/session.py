@@ -28,8 +28,8 @@ RENEW_INTERVAL_US = 55 * SECOND_US
 LONGEST_TIMEOUT_US = 4 * SECOND_US
 UPLOAD_US_PER_BYTE = 8
 """A Ping queues behind a batch. Allow for a link as slow as a megabit a second."""
-STUCK_US = 10 * SECOND_US
-"""A server that answers Pings and nothing else for this long is left too."""
+STUCK_PINGS = 8
+"""A server whose Ack has drawn this many is left, though it answers them."""
 FIRST_CREDIT_BYTES = 32 << 10
 
 Ending = wire.Closed | wire.Redirect | wire.Refuse
@@ -56,7 +56,7 @@ class Session:
         """Since when an answer to Hello, Send or Close has been owed. Never, if none is."""
         self._renew_us = self._ride_renew_us = FOREVER_US
         self._pongs = QUICK_PINGS - 1 if link.fix else 0
-        self._pinged_us = self._vague_pongs = 0
+        self._pinged_us = self._vague_pongs = self._overdue_pings = 0
         self._pinged_seq: int | None = None
         """The next batch to be cut when the last Ping was sent, until that is answered."""
         link.hurried_seq = link.spool.progress.next_seq
@@ -89,7 +89,7 @@ class Session:
         if (ahead and link.sender is Sender.OWNER) or spool.contradicts(ack):
             return wire.Refuse("forked", "the server has a batch that was not cut here")
         spool.answer(ack)
-        self._credit_bytes = ack.credit_bytes
+        self._credit_bytes, self._overdue_pings = ack.credit_bytes, 0
         while self._flying and self._flying[0][0] < ack.next_seq:
             self._flying_bytes -= self._flying.popleft()[1]
         self._waiting_us = now_us if self._flying or self._closing else FOREVER_US
@@ -137,7 +137,7 @@ class Session:
 
     @property
     def stuck(self) -> bool:
-        return self._heard_us - self._waiting_us > STUCK_US
+        return self._overdue_pings >= STUCK_PINGS
 
     @property
     def passed_on(self) -> bool:
@@ -150,9 +150,12 @@ class Session:
         return min(self.silent_us, self._next_ping_us, self._renew_us)
 
     @property
+    def _overdue_us(self) -> int:
+        return max(self._waiting_us, self._heard_us) + OVERDUE_US
+
+    @property
     def _next_ping_us(self) -> int:
-        overdue_us = max(self._waiting_us, self._heard_us) + OVERDUE_US
-        return min(self._ping_us, overdue_us) if self.silent_us == FOREVER_US else FOREVER_US
+        return min(self._ping_us, self._overdue_us) if self.silent_us == FOREVER_US else FOREVER_US
 
     def to_send(self, now_us: int) -> list[wire.Message]:
         link, messages = self._link, list[wire.Message]()
@@ -169,6 +172,7 @@ class Session:
             self._renew_within(OVERDUE_US, now_us)
         if now_us >= self._next_ping_us or (messages and now_us + link.interval_us >= self._ping_us):
             messages.insert(0, wire.Ping(now_us))
+            self._overdue_pings += now_us >= self._overdue_us
             self._ping_us = now_us + max(PING_INTERVAL_US, link.interval_us + SECOND_US // 2)
             self._pinged_us, self._pinged_seq = now_us, link.spool.progress.next_seq
             self.silent_us = min(self.silent_us, now_us + max(0, upload_us) + self._timeout_us)

@@ -32,6 +32,8 @@ __all__ = [
 
 SPOOL_VARIABLE = "SWITCHBACK_SPOOL"
 SEARCH_INTERVAL_S = 3.0
+ALONE_INTERVAL_S = 10.0
+"""While no other process has a spool here, so that only one which is yet to start can leave an orphan."""
 THOROUGH_EVERY = 20
 MAX_ADOPTIONS = 32
 """At once, for one cluster in one process."""
@@ -41,7 +43,6 @@ IN_USE_S = 15
 ABANDONED_S = 7 * 24 * 3600
 """One that could not be finished is deleted once it has not changed for this long."""
 
-_EARLY_S = 0.0001
 _log = logging.getLogger("switchback")
 _SPOOL_NAME = re.compile(r"([0-9]+)-([0-9a-f]{32})")
 
@@ -72,20 +73,17 @@ def new_folder(spools: Path, stream: str) -> Folder:
     return folder
 
 
-async def adopt_orphans(spools: Path, link_config: LinkConfig, phase: float = 0) -> None:
-    """Search and adopt until cancelled. `phase` is the part of a second at which the thread wakes anyway."""
-    loop = asyncio.get_running_loop()
+async def adopt_orphans(spools: Path, link_config: LinkConfig) -> None:
+    """Search and adopt until cancelled."""
     search = _Search(spools, link_config)
     try:
         for number in count():
             crowded = search.look(thorough=number % THOROUGH_EVERY == 0)
             await _recount(spools.parent)
-            if not crowded:
-                # A moment early, or else the cut's timer would come first and leave this one to wake again.
-                pause_s = SEARCH_INTERVAL_S - (loop.time() - phase + _EARLY_S) % 1
+            if crowded:
+                await asyncio.sleep(SEARCH_INTERVAL_S / 5 * link_config.random.uniform(0.5, 1))
             else:
-                pause_s = SEARCH_INTERVAL_S / 5 * link_config.random.uniform(0.5, 1)
-            await asyncio.sleep(pause_s)
+                await asyncio.sleep(ALONE_INTERVAL_S if search.alone else SEARCH_INTERVAL_S)
     except asyncio.CancelledError:
         for task in search.adoptions:
             task.cancel()
@@ -106,6 +104,7 @@ async def finish_orphans(spools: Path, link_config: LinkConfig) -> None:
 class _Search:
     def __init__(self, spools: Path, link_config: LinkConfig) -> None:
         self.adoptions: dict[asyncio.Task[None], DiskFolder] = {}
+        self.alone = False
         self._spools = spools
         self._link_config = link_config
         self._left: dict[str, float] = {}
@@ -114,6 +113,7 @@ class _Search:
     def look(self, thorough: bool, without: Set[str] = frozenset()) -> bool:
         """True if it could take no more."""
         by_process = _spools_by_process(self._spools, without)
+        self.alone = not by_process
         self._left = {name: self._left[name] for names in by_process for name in names if name in self._left}
         for names in by_process:
             # A process's streams die together, so one lock usually tells for all of them.

@@ -9,6 +9,7 @@ before, so the server's last batch shows whose stream it has. The clone that fin
 """
 
 import contextlib
+from collections.abc import Sequence
 from zlib import crc32
 
 import msgspec
@@ -23,6 +24,7 @@ from switchback.node.spool.records import Cut, Origin, Progress, SpooledBatch
 from switchback.node.stamper import FOREVER_US
 from switchback.wire.batch import Dropped, Rows, decode_batch, encode_batch
 from switchback.wire.messages import Ack, ExperimentGrant
+from switchback.wire.vouch import CacheReport
 
 DEFAULT_SPOOL_BYTES = 512 << 20
 MIN_SPOOL_BYTES = 64 << 10
@@ -90,23 +92,35 @@ class Spool:
         if progress.shared_until_us and (shared := keep_between(table, progress.shared_until_us, FOREVER_US)):
             self.dropped += shared
             self.declare(Dropped(self.origin.born_us, progress.shared_until_us, shared))
-        floor_us = progress.watermark_us or 0
-        parts = list(split(to_columns(table, offset_us, floor_us, self.origin.float32), self._batch_bytes))
-        held_us = final_us = None
+        groups = to_columns(table, offset_us, progress.watermark_us or 0, self.origin.float32)
+        self.cut_rows(groups, low_us, even_if_empty)
+
+    def cut_rows(
+        self,
+        groups: list[Rows],
+        low_us: int | None,
+        even_if_empty: bool,
+        lost: Sequence[Dropped] = (),
+        cache: CacheReport | None = None,
+    ) -> None:
+        """All in one record of the log. The last batch moves the watermark, and has `lost` and `cache`."""
+        progress, offset_us = self.progress, self._offset_us
+        parts, held_us, final_us = list(split(groups, self._batch_bytes)), None, None
         if progress.offset_us is not None:
-            held_us, final_us = floor_us, max(floor_us, low_us or 0)
+            held_us = progress.watermark_us or 0
+            final_us = max(held_us, low_us or 0)
         batches: list[SpooledBatch] = []
         room_bytes = self.backlog.room_bytes
         for index, part in enumerate(parts):
-            watermark_us = final_us if index == len(parts) - 1 else held_us
-            batch = self._encode(part, watermark_us, offset_us)
+            last = index == len(parts) - 1
+            batch = self._encode(part, final_us, lost, cache) if last else self._encode(part, held_us)
             room_bytes -= len(batch.data)
             if room_bytes < 0:
                 self._drop([rows for rest in parts[index:] for rows in rest], offset_us)
                 break
-            batches.append(self.numbered(batch, watermark_us))
+            batches.append(self._append(batch, final_us if last else held_us))
         if (even_if_empty and not batches) or (progress.ended and progress.dropped):
-            batches.append(self.numbered(self._encode([], final_us, offset_us), final_us))
+            batches.append(self._append(self._encode([], final_us, lost, cache), final_us))
         self.log(batches)
 
     def log(self, batches: list[SpooledBatch]) -> None:
@@ -125,26 +139,27 @@ class Spool:
     def _batch_bytes(self) -> int:
         return min(BATCH_BYTES, self._share_bytes)
 
-    def _encode(self, part: list[Rows], watermark_us: int | None, offset_us: int) -> SpooledBatch:
-        progress = self.progress
-        declared = []
+    def _encode(
+        self,
+        part: list[Rows],
+        watermark_us: int | None,
+        lost: Sequence[Dropped] = (),
+        cache: CacheReport | None = None,
+    ) -> SpooledBatch:
+        progress, offset_us = self.progress, self._offset_us
+        seq, follows, floor_us = progress.next_seq, progress.checksum, progress.watermark_us or 0
         if dropped := progress.dropped:
-            from_us = max(dropped.from_us + offset_us, progress.watermark_us or 0)
-            declared.append(Dropped(from_us, max(dropped.to_us + offset_us, from_us + 1), dropped.count))
-        data = encode_batch(self.origin.stream, progress.next_seq, watermark_us, part, declared)
-        count = sum(len(rows.times_us) for rows in part)
-        return SpooledBatch(progress.next_seq, count, watermark_us is None, data)
+            from_us = max(dropped.from_us + offset_us, floor_us)
+            lost = *lost, Dropped(from_us, max(dropped.to_us + offset_us, from_us + 1), dropped.count)
+        batch = decode_batch(encode_batch(self.origin.stream, seq, watermark_us, part, lost))
+        batch = msgspec.structs.replace(batch, follows=follows, cache=cache)
+        data = msgspec.msgpack.encode(batch)
+        dating = progress.fix and dating_of(batch, progress.fix, self.grants)
+        return SpooledBatch(seq, batch.count, watermark_us is None, data, follows, floor_us, dating)
 
-    def numbered(self, batch: SpooledBatch, watermark_us: int | None) -> SpooledBatch:
+    def _append(self, batch: SpooledBatch, watermark_us: int | None) -> SpooledBatch:
         """Make it the stream's next batch."""
-        progress, decoded = self.progress, decode_batch(batch.data)
-        batch = msgspec.structs.replace(
-            batch,
-            data=msgspec.msgpack.encode(msgspec.structs.replace(decoded, follows=progress.checksum)),
-            follows=progress.checksum,
-            floor_us=progress.watermark_us or 0,
-            dating=progress.fix and dating_of(decoded, progress.fix, self.grants),
-        )
+        progress = self.progress
         progress.next_seq += 1
         progress.watermark_us, progress.dropped, progress.checksum = watermark_us, None, crc32(batch.data)
         return batch

@@ -1,0 +1,66 @@
+"""What the SDK's stream and the agent's share: a spool, its link, and the grant and fleet time it brings."""
+
+import asyncio
+
+from switchback.clock import Fix, Interval
+from switchback.node.halt_file import halted
+from switchback.node.link.config import LinkConfig
+from switchback.node.link.link import Link
+from switchback.node.spool.spool import Spool
+from switchback.node.stamper import GrantState
+from switchback.wire.messages import Grant
+
+
+class GrantHolder:
+    def __init__(self, link_config: LinkConfig, spool: Spool) -> None:
+        self.spool = spool
+        self.link = Link(link_config, spool, self, spool.origin.born_us)
+        self.grant_state = GrantState()
+        self.halted_here = False
+        self._clock = link_config.clock
+
+    @property
+    def ready(self) -> bool:
+        return bool(self.link.grant and self.grant_state.fix)
+
+    def now(self) -> Interval | None:
+        fix = self.grant_state.fix
+        return fix.at(self._clock.monotonic_us()) if fix else None
+
+    def on_fix(self, fix: Fix) -> None:
+        self.spool.progress.offset_us = fix.offset_us
+        self._learn(self.grant_state._replace(fix=fix))
+
+    def on_grant(self, grant: Grant) -> None:
+        self._learn_grant()
+
+    def on_halt_file(self, present: bool) -> None:
+        self.halted_here = present
+        self._learn_grant()
+
+    def on_ack(self, next_seq: int) -> None:
+        pass
+
+    def _learn_grant(self) -> None:
+        granted = self.link.grant.experiments if self.link.grant else ()
+        experiments = halted(granted) if self.halted_here else granted
+        self._learn(self.grant_state._replace(experiments=experiments, granted_us=self.link.granted_us))
+
+    def _learn(self, grant_state: GrantState) -> None:
+        self.grant_state = grant_state
+
+    async def _deliver(self, tasks: list[asyncio.Task[None]], timeout_s: float | None) -> bool:
+        """End `tasks`, of which the first runs the link, and let go of the spool. True if nothing is left."""
+        sending, unheard_of = tasks[0], not (self.link.introduced or self.spool.backlog.entries)
+        if unheard_of:
+            sending.cancel()
+        await asyncio.wait(tasks, timeout=timeout_s)
+        finished = unheard_of or (sending.done() and not sending.exception())
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+        if finished:
+            self.spool.folder.destroy()
+        else:
+            self.spool.folder.release()
+        return finished
