@@ -77,8 +77,8 @@ async def _run_named(
     options: Options, watchdog: Watchdog, membership: Membership, spools: Path | None = None
 ) -> None:
     """All that goes on under one name: the agent's own, or that of a server in the deployment it follows."""
-    spools = cluster_spools_path(options.state_dir, options.config.authority, options.cluster)
-    state_dir = StateDir(spools / f"agent-{hashlib.sha256(options.name.encode()).hexdigest()[:16]}")
+    cluster_dir = cluster_spools_path(options.state_dir, options.config.authority, options.cluster)
+    state_dir = StateDir(cluster_dir / f"agent-{hashlib.sha256(options.name.encode()).hexdigest()[:16]}")
     target, watch = options.target, None
     while not membership.stop.is_set():
         with contextlib.ExitStack() as holding:
