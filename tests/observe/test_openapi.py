@@ -11,8 +11,8 @@ import msgspec
 
 import switchback
 import switchback.server.http
+from switchback.api.credentials import token_hash
 from switchback.log.chain import HEADS, decode_head
-from switchback.server.catalog.credentials import token_hash
 from tests.agent.rig import Agent
 from tests.observe.asking import DescribedApi
 from tests.waiting import until

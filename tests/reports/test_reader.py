@@ -5,20 +5,26 @@ import random
 
 import msgspec
 import pytest
+from blake3 import blake3
 from msgspec.structs import replace
 
 from switchback.analysis.panel import Panel
+from switchback.analysis.panel_parts import PartBuilder
 from switchback.analysis.results import results
 from switchback.errors import UnavailableError
-from switchback.ledger.seal import LateNote
+from switchback.ledger.seal import LateNote, Member, MetricSummary, Missing, Seal
 from switchback.log.chain import HEADS, Head, Reports
+from switchback.log.reports import read_link
+from switchback.schedule.plan import BlockPlan
 from switchback.server.results import blocks as reports_blocks
 from switchback.server.results import follower
 from switchback.server.results import reader as reader_module
 from switchback.server.results.blocks import sealed_story
 from switchback.server.results.reader import Reader
+from switchback.server.results.summaries import SUMMARIES, Line
 from switchback.server.results.verdicts import basis_of
-from tests.reports.logs import Owner, history, listed
+from switchback.wire.stamp import Arm
+from tests.reports.logs import Owner, S, history, listed
 
 
 @pytest.fixture(autouse=True)
@@ -180,10 +186,12 @@ async def test_a_new_server_reads_no_seal_that_is_summarized(meta, store, a, b):
         await a.run(4)
         await b.run(4)
         await publish(meta, store)
-    await late(a, "s0", 3, 2)
-    for ref in store.segments:
-        if ref.pack == "kept" and store.segments[ref][0] == 0x93 and ref != a.log.head.reports:
+    for ref in (a.log.head.reports, b.log.head.reports):
+        while ref:
+            link = await read_link(store, ref)
             store.hidden.add(ref)
+            ref = link.previous
+    await late(a, "s0", 3, 2)
     assert len(store.hidden) >= 40
     found = await check(Reader(meta, store), a, b)
     assert found.late.control + found.late.treatment == 2
@@ -285,3 +293,20 @@ async def test_a_gap_in_a_clusters_blocks_across_the_ends_of_summaries(meta, sto
     assert [block.block for block in await listed(reader, clusters=["a"])] == [0, 1, 6, 7]
     assert await sealed_story(reader, "e", "a", 3) is None
     assert (await basis_of(edited, await reader.follower.snapshot())).key.split()[2] == "8"
+
+
+def test_the_format_is_raised_when_a_summary_comes_to_hold_something_else():
+    """If this fails, summaries that servers have stored no longer fit. Raise a `FORMAT`, then update this."""
+    plan = BlockPlan("e", 0, 1, Arm.CONTROL, 0, 1200 * S, 300 * S, S, 1800 * S, ("x",))
+    counts, builder, lines = tuple(range(100, 113)), PartBuilder(), []
+    metrics = {"x": MetricSummary(600, 1.5, (3, 9), (200, 400), counts, (0.25,) * 13, (1,) * 13)}
+    for block, reason in enumerate(("applying", "expired", "mixed", "cache_unconfirmed")):
+        gaps = (Missing("s", "n", 400 * S, 1200 * S, ("silent", "dropped")[block % 2], block),)
+        own = replace(plan, block=block, arm=Arm(block % 2))
+        seal = Seal(
+            "a", own, 0, (1,), (Member("s", "n", "app"),), gaps, counts, {reason: (block,) * 13}, metrics
+        )
+        builder.add(seal, seal.digest())
+        lines.append(Line.of(seal))
+    stored = blake3(msgspec.msgpack.encode((builder.build(), lines))).hexdigest(8)
+    assert (SUMMARIES, stored) == ("summaries/1.1", "b19c37e5ee35dd02")

@@ -9,9 +9,9 @@ from pathlib import Path
 
 from aiohttp import web
 
+from switchback.api.credentials import token_hash
 from switchback.config import ClientConfig
 from switchback.deploy import certificates
-from switchback.server.catalog.credentials import token_hash
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import Halts
 from switchback.server.http import base, credentials, experiments

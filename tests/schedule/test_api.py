@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
-from switchback.server.catalog.credentials import token_hash
+from switchback.api.credentials import token_hash
 from switchback.server.http import base
 from tests.schedule.served import FIRST_TOKENS, SERVER_TOKEN, TOKENS, application
 from tests.schedule.world import S, experiment

@@ -6,9 +6,10 @@ import msgspec
 import pytest
 import zstandard
 
+from switchback.api.credentials import token_hash
 from switchback.clock import SECOND_US
 from switchback.log.chain import LogWriter
-from switchback.server.catalog.credentials import Credential, token_hash
+from switchback.server.catalog.credentials import Credential
 from switchback.server.ingest import admission, step
 from switchback.server.ingest.senders import Senders
 from switchback.server.ingest.shard import Shard

@@ -14,10 +14,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 import switchback
+from switchback.api.credentials import token_hash
 from switchback.cli.client import Client
 from switchback.deploy.install import Install
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.server.catalog.credentials import token_hash
 
 TOKEN = "not-a-secret"
 SECOND_US = 1_000_000

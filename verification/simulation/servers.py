@@ -8,6 +8,7 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 
+from switchback.api.credentials import token_hash
 from switchback.ledger.seal import Seal
 from switchback.log.chain import HEADS, Chapter, Reports
 from switchback.log.parts import parts_in
@@ -15,7 +16,6 @@ from switchback.metadata.transaction import Transaction
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.transport import Replica
 from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
-from switchback.server.catalog.credentials import token_hash
 from switchback.server.core import ServerCore
 from switchback.server.fleet_time import Reading
 from switchback.server.ingest.connection import Connection

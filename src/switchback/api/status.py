@@ -5,7 +5,11 @@ from typing import Literal
 import msgspec
 
 from switchback.api.blocks import WaitingBlock
+from switchback.clock import SECOND_US
 from switchback.ledger.caches import CacheTrouble
+
+JUMP_US = SECOND_US
+"""Wall clocks that are this close to fleet time agree with it."""
 
 Phase = Literal["not_started", "running", "sealing", "finished", "halted", "restored"]
 """`sealing`: its time is up, and some of its blocks are not sealed."""
@@ -86,3 +90,10 @@ class RetentionView(msgspec.Struct, frozen=True):
     """Raw measurements that were stored earlier may be gone."""
     problem: str
     limits_keep_raw: bool = False
+
+
+class Jump(msgspec.Struct, frozen=True):
+    """Of fleet time."""
+
+    from_us: int
+    by_us: int

@@ -2,11 +2,11 @@
 
 import click
 
+from switchback.api.status import JUMP_US, Jump
 from switchback.cli.client import Client
 from switchback.cli.output import json_option, print_json, say
 from switchback.clock import SECOND_US
 from switchback.schedule.durations import format_duration, format_instant
-from switchback.server.fleet_time import JUMP_US, Jump
 
 
 @click.command()

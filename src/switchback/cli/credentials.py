@@ -9,12 +9,7 @@ from typing import get_args
 import click
 import msgspec
 
-from switchback.cli.client import Client, segment
-from switchback.cli.output import json_option, note, print_json, print_table, say
-from switchback.config import ClientConfig
-from switchback.errors import InputError, UnavailableError
-from switchback.schedule.durations import format_duration, format_second, parse_duration_us
-from switchback.server.catalog.credentials import (
+from switchback.api.credentials import (
     DEFAULT_GRACE_US,
     ID_DIGITS,
     CredentialView,
@@ -22,6 +17,11 @@ from switchback.server.catalog.credentials import (
     new_token,
     token_hash,
 )
+from switchback.cli.client import Client, segment
+from switchback.cli.output import json_option, note, print_json, print_table, say
+from switchback.config import ClientConfig
+from switchback.errors import InputError, UnavailableError
+from switchback.schedule.durations import format_duration, format_second, parse_duration_us
 
 out_option = click.option(
     "--out",

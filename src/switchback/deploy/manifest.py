@@ -8,13 +8,13 @@ from typing import Self
 import msgspec
 from msgspec.structs import replace
 
+from switchback.api.credentials import new_token, token_hash
 from switchback.config import ClientConfig, load_config
 from switchback.deploy.bundle import Bundle, Machine, Server
 from switchback.deploy.certificates import Identity, issue, new_authority
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError
 from switchback.segments.bucket import Bucket
-from switchback.server.catalog.credentials import new_token, token_hash
 from switchback.wire.addresses import address_of
 
 MAX_SERVERS = 64

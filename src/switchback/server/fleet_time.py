@@ -21,6 +21,7 @@ from statistics import median_low
 
 import msgspec
 
+from switchback.api.status import JUMP_US, Jump
 from switchback.clock import DRIFT_PPM, SECOND_US, Fix, Interval, ServerClock, observe
 from switchback.errors import UnavailableError
 from switchback.metadata.store import MetaStore, Outcome
@@ -39,7 +40,6 @@ _ASK_TIMEOUT_US = 500_000
 _READING_LASTS_US = 2_500_000
 _STEER_PPM = DRIFT_PPM // 2
 _AGREE_US = 250_000
-JUMP_US = SECOND_US
 _HOLD_DIVISOR = 20
 LONGEST_HOLD_US = 20 * SECOND_US
 LONGEST_OUTAGE_US = 24 * 3600 * SECOND_US
@@ -58,13 +58,6 @@ class Reading(msgspec.Struct, frozen=True):
     """It reaches neither the metadata store nor its peers, though they may reach it."""
     down: tuple[str, ...] = ()
     """The servers that have been found dead. One that cannot read the metadata store learns it here."""
-
-
-class Jump(msgspec.Struct, frozen=True):
-    """Of fleet time."""
-
-    from_us: int
-    by_us: int
 
 
 AskTime = Callable[[Peer], Awaitable[Reading]]

@@ -5,47 +5,28 @@ or stretching at that strength. A revoked credential stays on record, so that ne
 a server's first tokens can bring it back.
 """
 
-import hashlib
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from fnmatch import fnmatchcase
-from typing import Annotated, Literal
 
 import msgspec
 
-from switchback.clock import SECOND_US, Interval
+from switchback.api.credentials import (
+    DEFAULT_GRACE_US,
+    ID_DIGITS,
+    CredentialView,
+    Role,
+    State,
+    TokenHash,
+    token_hash,
+)
+from switchback.clock import Interval
 from switchback.errors import FormatError, InputError, NotFoundError
 
 FORMAT = 1
 MAX_CREDENTIALS = 1000
 """That work at one time."""
-ID_DIGITS = 12
-DEFAULT_GRACE_US = 86_400 * SECOND_US
 MAX_GRACE_US = 90 * DEFAULT_GRACE_US
-
-Role = Literal["node", "reader", "halt", "admin"]
-State = Literal["active", "expiring", "expired", "revoked"]
-TokenHash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
-
-
-def new_token() -> str:
-    return "swb_" + secrets.token_urlsafe(32)
-
-
-def token_hash(token: str) -> str:
-    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
-
-
-class CredentialView(msgspec.Struct, frozen=True):
-    """What the API shows of a credential."""
-
-    id: str
-    role: Role
-    state: State
-    clusters: tuple[str, ...]
-    label: str
-    created_us: int
-    expires_us: int | None
 
 
 class Credential(msgspec.Struct, frozen=True, kw_only=True):

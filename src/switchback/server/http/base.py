@@ -17,9 +17,10 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from switchback.api.credentials import token_hash
 from switchback.errors import FormatError, InputError, NotFoundError, SwitchbackError, UnavailableError
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.catalog.credentials import Credential, token_hash
+from switchback.server.catalog.credentials import Credential
 from switchback.service.bodies import read_body
 from switchback.service.http import json_response
 

@@ -6,19 +6,12 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from switchback.api.credentials import DEFAULT_GRACE_US, ID_DIGITS, CredentialView, Role, TokenHash
 from switchback.errors import InputError
 from switchback.schedule.durations import format_duration
 from switchback.schedule.rules import MAX_CLUSTERS
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.catalog.credentials import (
-    DEFAULT_GRACE_US,
-    ID_DIGITS,
-    MAX_GRACE_US,
-    Credential,
-    CredentialView,
-    Role,
-    TokenHash,
-)
+from switchback.server.catalog.credentials import MAX_GRACE_US, Credential
 from switchback.server.http.base import caller, require_admin
 from switchback.server.http.routes import get, post
 from switchback.wire.limits import NAME_PATTERN

@@ -5,11 +5,12 @@ import logging
 import msgspec
 from aiohttp import web
 
+from switchback.api.status import JUMP_US, Jump
 from switchback.errors import InputError, UnavailableError
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
 from switchback.server.core import Core
-from switchback.server.fleet_time import JUMP_US, Jump, Reading
+from switchback.server.fleet_time import Reading
 from switchback.server.http.base import caller
 from switchback.server.http.routes import get, post
 from switchback.service.http import json_response

@@ -1,0 +1,36 @@
+"""The JSON of `credentials`, and the tokens that a client makes for itself."""
+
+import hashlib
+import secrets
+from typing import Annotated, Literal
+
+import msgspec
+
+from switchback.clock import SECOND_US
+
+ID_DIGITS = 12
+DEFAULT_GRACE_US = 86_400 * SECOND_US
+
+Role = Literal["node", "reader", "halt", "admin"]
+State = Literal["active", "expiring", "expired", "revoked"]
+TokenHash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+
+
+def new_token() -> str:
+    return "swb_" + secrets.token_urlsafe(32)
+
+
+def token_hash(token: str) -> str:
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+class CredentialView(msgspec.Struct, frozen=True):
+    """What the API shows of a credential."""
+
+    id: str
+    role: Role
+    state: State
+    clusters: tuple[str, ...]
+    label: str
+    created_us: int
+    expires_us: int | None
