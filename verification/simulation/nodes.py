@@ -102,8 +102,8 @@ class _Spool(Spool):
     client: Client
     evidence: Evidence
 
-    def numbered(self, batch: SpooledBatch, watermark_us: int | None) -> SpooledBatch:
-        batch = super().numbered(batch, watermark_us)
+    def _append(self, batch: SpooledBatch, watermark_us: int | None) -> SpooledBatch:
+        batch = super()._append(batch, watermark_us)
         self.evidence.sent.append(batch.data)  # A copy of the spool may send it, with no witness.
         return batch
 
