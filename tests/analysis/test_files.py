@@ -249,7 +249,8 @@ def test_a_plan_for_a_duration_gives_the_smallest_effect_and_the_disk(answer: Ca
     assert week["measurements"] == pytest.approx(
         7 * 24 * 12 * 20_000 * (1 + 1 / 2 + 1 / 3 + 1 / 4), rel=0.001
     )
-    assert week["disk_bytes"] == pytest.approx(5.5 * week["measurements"])
+    assert week["disk_bytes"] == pytest.approx(7.3 * week["measurements"])
+    assert week["disk_bytes_with_precision"] == pytest.approx(2 * week["measurements"])
 
 
 @pytest.mark.parametrize("name", ["Total", "cahce-01"])

@@ -44,7 +44,8 @@ async def test_a_retention_frees_full_disks_and_every_block_seals_whole(servers,
     """All that was stored is in one pack, which also has the checkpoint, and the one block is running."""
     world = await started(servers)
     machines = list(world.install.machines.values())
-    world.node("a"), world.node("a"), world.node("b")
+    for cluster in "aab":  # Enough that measurements fill the disk, and not checkpoints.
+        world.node(cluster, rate=40)
     experiment = world.experiment("e", ["a", "b"], block_us=150 * SECOND_US, blocks=2)
     assert await world.users.write("create", experiment)
     await asyncio.sleep(100)
@@ -78,7 +79,7 @@ async def test_on_a_full_disk_a_mark_seals_and_nobody_goes_missing_by_silence():
     experiment = world.experiment("e", [CLUSTER], blocks=100, missing_after_us=90 * SECOND_US)
     assert await world.users.write("create", experiment)
     dead.socket.abort()
-    await asyncio.sleep(9)
+    await asyncio.sleep(11)
     disk = world.install.machines["s1"].disk
     disk.others_bytes = disk.total_bytes * 95 // 100
     await asyncio.sleep(120)
@@ -136,6 +137,30 @@ async def test_a_block_that_waits_for_a_dead_node_holds_back_only_its_own_cluste
     await mark_gone(world, dead.stream)
     await world.all_seal()
     assert all(seal.counts["included"] for seal in seals(world)[1:])
+
+
+@simulated
+async def test_a_stuck_block_and_a_restart_do_not_disturb_keep_raw_in_the_next_cluster(caplog):
+    world = await started(1)
+    machine = world.install.machines["s1"]
+    keep_house(machine)
+    world.node("other"), world.node(CLUSTER)
+    dead = await RawClient.join(world)
+    dead.socket.abort()
+    fields = {"blocks": 200, "missing_after_us": 72 * HOUR_US, "keep_raw_us": KEEP_US}
+    assert await world.users.write("create", world.experiment("e", [CLUSTER, "other"], **fields))
+    await asyncio.sleep(30)
+    since_us, before = true_us(), set(machine.disk.cache)
+    await asyncio.sleep(20)
+    mine = await packs_of(machine, "other") - before
+    await asyncio.sleep(120)
+    assert mine and not mine & set(machine.disk.cache)
+    assert policy_of(world).period_at(since_us) < policy_of(world).own[KEEP_US // SECOND_US]
+    machine.server.process.kill()
+    machine.start()
+    await asyncio.sleep(10)
+    await replay(machine, [])
+    assert "damaged or gone" not in caplog.text
 
 
 async def clocked():

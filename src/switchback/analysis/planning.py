@@ -36,10 +36,11 @@ SCHEDULES = 24
 HELD_SCHEDULES = 6
 HELD_RUN = 28
 """The noise of holds is measured on a run this many times as long as the change may take to settle."""
-BYTES_PER_MEASUREMENT = 5.5
-"""One copy of a time, a float32 and two flags, from nodes with several hundred requests a second.
+BYTES_PER_MEASUREMENT = 7.3
+BYTES_WITH_PRECISION = 2.0
+"""One copy of a time, a latency and two flags, from nodes with several hundred requests a second.
 
-The stand-in fleet takes less, because it records in bursts and their times compress. Real arrivals do not.
+The latency is an exact float64 in the first, and has a precision of 0.1% in the second.
 """
 
 
@@ -77,6 +78,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     measurements: int
     disk_bytes: int
     """For one copy of the raw measurements."""
+    disk_bytes_with_precision: int
     history_pairs: int
     weights: list[float]
     """Each cluster's share of the traffic."""
@@ -155,6 +157,7 @@ def plan(counts: Floats, sums: Floats, row_us: int, question: Question) -> Plan:
         level=float(sums.sum() / counts.sum()),
         measurements=round(measurements),
         disk_bytes=round(measurements * BYTES_PER_MEASUREMENT),
+        disk_bytes_with_precision=round(measurements * BYTES_WITH_PRECISION),
         history_pairs=history_pairs,
         weights=shares.tolist(),
     )

@@ -7,6 +7,7 @@ import msgspec
 from switchback.api.blocks import WaitingBlock
 from switchback.clock import SECOND_US
 from switchback.ledger.caches import CacheTrouble
+from switchback.schedule.forecast import DiskForecast
 
 JUMP_US = SECOND_US
 """Wall clocks that are this close to fleet time agree with it."""
@@ -82,6 +83,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """Experiments' clusters that have no node, and then any nodes that no experiment covers."""
     attention: list[Concern] = []
     """The problems and the notes, with the servers' troubles and the overdue blocks, urgent ones first."""
+    disk: DiskForecast | None = None
 
 
 class RetentionView(msgspec.Struct, frozen=True):

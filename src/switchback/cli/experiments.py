@@ -18,6 +18,7 @@ from switchback.schedule.experiment import Experiment
 from switchback.schedule.files import MAX_FILE_BYTES, ExperimentFile, parse_experiment
 from switchback.schedule.versions import Version
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary
+from switchback.wording.disk import outlook
 from switchback.wording.states import phase_of, standing
 
 BAND_BLOCKS = 60
@@ -27,13 +28,15 @@ _FILE_FIELDS = {"weights": "clusters", "blocks": "duration", "control": "arms", 
 _NODE_SWITCH = "To halt the nodes of one machine with no server, create the file /etc/switchback/halt on it."
 
 file_argument = click.argument("file", type=click.File("rb"))
+force_option = click.option("--force", is_flag=True, help="Go ahead even if the disks are forecast to fill.")
 
 
 @click.command()
 @file_argument
 @click.option("--check", is_flag=True, help="Only check the file. Needs no server.")
+@force_option
 @json_option
-def create(file: BinaryIO, check: bool, as_json: bool) -> None:
+def create(file: BinaryIO, check: bool, force: bool, as_json: bool) -> None:
     """Create an experiment from a TOML file, or from standard input with -."""
     read = _read(file)
     experiment = read.experiment
@@ -48,22 +51,25 @@ def create(file: BinaryIO, check: bool, as_json: bool) -> None:
         else:
             say(f"{experiment.name} is valid: {_describe(experiment)}")
         return
-    change = _submit("/v1/experiments", read, file)
+    change = _submit("/v1/experiments", read, file, force)
     if as_json:
         print_json(change)
     elif change.changed:
         say(f"Created {change.name}: {_describe(experiment)}")
+        if change.disk:
+            say(outlook(change.disk))
     else:
         say(f"{change.name} already exists with this content, as version {change.version}. Nothing changed.")
 
 
 @click.command()
 @file_argument
+@force_option
 @json_option
-def edit(file: BinaryIO, as_json: bool) -> None:
+def edit(file: BinaryIO, force: bool, as_json: bool) -> None:
     """Give an experiment a new version, from its first block that is not frozen. FILE is the whole file."""
     read = _read(file)
-    change = _submit(f"/v1/experiments/{segment(read.experiment.name)}/edit", read, file)
+    change = _submit(f"/v1/experiments/{segment(read.experiment.name)}/edit", read, file, force)
     when = f"block {change.first_block}, at {format_instant(change.effective_us)}"
     if as_json:
         print_json(change)
@@ -183,14 +189,14 @@ def _read(file: BinaryIO) -> ExperimentFile:
     return read
 
 
-def _submit(path: str, read: ExperimentFile, file: BinaryIO) -> Change:
+def _submit(path: str, read: ExperimentFile, file: BinaryIO, force: bool) -> Change:
     client = Client()
     fields = msgspec.to_builtins(read.experiment)
     if not read.names_coin:
         del fields["coin"]
     body = {"experiment": fields, "request": secrets.token_hex(16), "webhook": read.webhook}
     try:
-        return client.post(path, body, type=Change)
+        return client.post(path, body | ({"force": True} if force else {}), type=Change)
     except NotFoundError as error:
         raise NotFoundError(f"{file.name}: {error} To make a new one, use `switchback create`.") from error
     except InputError as error:

@@ -4,24 +4,34 @@ import math
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import get_args
+from urllib.parse import urlencode
 
 import click
 import msgspec
 import numpy as np
 
 from switchback.analysis import pilot
-from switchback.analysis.planning import BYTES_PER_MEASUREMENT, Plan, Question, recommend
+from switchback.analysis.planning import (
+    BYTES_PER_MEASUREMENT,
+    BYTES_WITH_PRECISION,
+    Plan,
+    Question,
+    recommend,
+)
 from switchback.analysis.table import Floats
 from switchback.analysis_files.grid import read_grid
+from switchback.api.totals import TotalsView
 from switchback.cli.client import Client, segment
 from switchback.cli.options import read_duration_us
 from switchback.cli.output import json_option, print_json, print_table, say
 from switchback.errors import InputError
 from switchback.schedule.assignment import Coin
-from switchback.schedule.durations import UNITS_US, format_duration
-from switchback.schedule.experiment import DEFAULT_COIN, Metric
+from switchback.schedule.durations import UNITS_US, format_duration, format_second
+from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Metric
+from switchback.spans import minus, union
 
 DEFAULT_BLOCK_US = UNITS_US["h"]
+_HISTORY_MINUTES = 5
 _DEFAULT_ADVICE = (
     "History cannot show carry-over, so these are the default lengths. "
     "Plan again from a pilot before you shorten them."
@@ -49,6 +59,10 @@ class _Past:
 @click.option(
     "--from", "name", metavar="NAME", help="Plan from this A/A run or pilot on the servers, not a file."
 )
+@click.option(
+    "--history", "metric", metavar="METRIC", help="Plan from what nodes recorded outside experiments."
+)
+@click.option("--cluster", "clusters", multiple=True, help="With --history: only this cluster. May repeat.")
 @click.option(
     "--effect", metavar="SIZE", help="The smallest effect worth finding: 0.5 in the metric's units, or 2%."
 )
@@ -103,6 +117,8 @@ class _Past:
 def plan_command(
     file: Path | None,
     name: str | None,
+    metric: str | None,
+    clusters: tuple[str, ...],
     effect: str | None,
     duration_us: int | None,
     history_block_us: int | None,
@@ -119,12 +135,26 @@ def plan_command(
     FILE is CSV or Parquet with the columns cluster, block, count and sum, and optionally slice and arm.
     With neither --effect nor --duration, it shows what 14 days can find.
     """
-    if file and not name:
+    if [bool(file), bool(name), bool(metric)].count(True) != 1:
+        raise InputError(
+            "Give either a FILE of history, --history with a metric that nodes record, "
+            "or --from with the name of an experiment."
+        )
+    if clusters and not metric:
+        raise InputError("--cluster goes with --history.")
+    if file:
         past = _from_file(file, history_block_us, washout_slices)
-    elif name and not file:
+    elif name:
         past = _from_pilot(Client().get(f"/v1/experiments/{segment(name)}/pilot", type=pilot.Pilot))
     else:
-        raise InputError("Give either a FILE of history, or --from with the name of an experiment.")
+        lengths_us = (block_us or 0, (block_us or 0) // 2 if washout_us is None else washout_us)
+        minutes = (
+            1
+            if any(length_us % (_HISTORY_MINUTES * MINUTE_US) for length_us in lengths_us)
+            else _HISTORY_MINUTES
+        )
+        query = {"metric": metric, "cluster": clusters, "minutes": minutes}
+        past = _from_totals(Client().get(f"/v1/totals?{urlencode(query, doseq=True)}", type=TotalsView))
 
     notes = [past.advice] if block_us is None and washout_us is None else []
     if washout_us is None:
@@ -179,6 +209,27 @@ def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> 
     return _Past(grid.clusters, counts, sums, step_us, planned_us, planned_us // 2, _DEFAULT_ADVICE)
 
 
+def _from_totals(totals: TotalsView) -> _Past:
+    """The longest stretch with no experiment on any cluster. The first and last steps are not whole."""
+    start_us, step_us = totals.start_us, totals.step_us
+    counts, sums = np.array(totals.counts, float), np.array(totals.sums)
+    last = int(np.flatnonzero(counts.sum(axis=0))[-1])
+    busy = union(
+        ((from_us - start_us) // step_us, -((start_us - to_us) // step_us))
+        for from_us, to_us in totals.experiments_us
+    )
+    first, end = max(minus(union([(1, last)]), busy), key=lambda span: span[1] - span[0], default=(0, 0))
+    if first == end:
+        raise InputError(
+            f"The servers have no {format_duration(step_us)} of history in which none of these clusters had "
+            "an experiment. Let the nodes record for a day or more, or choose clusters with --cluster."
+        )
+    when = f"{format_second(start_us + first * step_us)} to {format_second(start_us + end * step_us)}"
+    advice = f"This history runs from {when}. {_DEFAULT_ADVICE}"
+    clusters, block_us = tuple(totals.clusters), DEFAULT_BLOCK_US
+    return _Past(clusters, counts[:, first:end], sums[:, first:end], step_us, block_us, block_us // 2, advice)
+
+
 def _from_pilot(found: pilot.Pilot) -> _Past:
     counts, sums = np.array(found.counts), np.array(found.sums)
     past = _Past(found.clusters, counts, sums, found.step_us, found.block_us, found.washout_us, found.advice)
@@ -223,12 +274,15 @@ def _show(plan: Plan, weights: dict[str, float], notes: list[str], hold_us: int 
     relative = (
         f" ({plan.detectable / abs(plan.level):.2%} of the mean, {plan.level:.4g})" if plan.level else ""
     )
+    rounded_gb = plan.disk_bytes_with_precision / 1e9
     rows = [
         ["duration", f"{format_duration(plan.duration_us)}: {plan.pairs:,} pairs of blocks"],
         ["long holds", format_duration(plan.hold_us) if plan.hold_us else "none"],
         ["smallest effect found", f"{plan.detectable:.3g}{relative}, with 80% power"],
         ["disk", f"{plan.disk_bytes / 1e9:,.3f} GB for each copy of {plan.measurements:,} measurements"],
-        ["", f"at {BYTES_PER_MEASUREMENT} bytes each; more with over three metrics, or with quiet nodes"],
+        ["", f"at {BYTES_PER_MEASUREMENT} bytes each, for an exact latency and two flags"],
+        ["", f'or {rounded_gb:,.3f} GB, at {BYTES_WITH_PRECISION}, if the latency has precision = "0.1%"'],
+        ["", "`create` forecasts it from what your nodes really send"],
     ]
     if plan.power is not None:
         rows.insert(2, [f"power for {plan.effect:.3g}", f"{plan.power:.0%}"])

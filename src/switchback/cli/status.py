@@ -13,6 +13,7 @@ from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import LocalServer, etcd_waits, local_servers
 from switchback.errors import UnavailableError
 from switchback.wording import concerns
+from switchback.wording.disk import outlook
 from switchback.wording.format import size
 from switchback.wording.states import LABELS
 
@@ -92,6 +93,8 @@ def _print(report: Status) -> None:
                 for e in report.experiments
             ),
         )
+    if report.disk and not report.disk.full_at_us:
+        say(f"\n{outlook(report.disk)}")
     print_waiting(report.waiting)
     if report.attention:
         say("\n" + "\n".join(concerns.sentence(concern) for concern in report.attention))

@@ -81,11 +81,13 @@ class Retention:
         self._seen = -1, 0
         """The last period, and when this server first saw it, on its monotonic clock."""
         self._period_us = LONGEST_PERIOD_US
+        self.last_read = Policy()
         self.problem = ""
         """Why this server's last round failed."""
 
     async def policy(self) -> Policy:
-        return policy_in(await self._meta.transact(read=[RETENTION]))
+        self.last_read = policy_in(await self._meta.transact(read=[RETENTION]))
+        return self.last_read
 
     async def keep_for(
         self, keep_us: int | None, done: Sequence[audit_trail.Act] = (), limits_own: bool = False
@@ -115,6 +117,7 @@ class Retention:
         """Begin a period if one is due, learn what it needs, and let the oldest expire."""
         outcome = read or await self._meta.transact(read=[RETENTION])
         policy, now = policy_in(outcome), self._now()
+        self.last_read = policy
         if now is None:
             return
         policy = self._with_lanes(policy, now.high_us)

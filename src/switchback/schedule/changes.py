@@ -14,6 +14,7 @@ from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.experiment import MINUTE_US, Experiment
+from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.grants import frozen, lease_us
 from switchback.schedule.rules import check_sealing_rate, refuse, with_like_arms
 from switchback.schedule.versions import History, Loss, Trip, Version
@@ -38,6 +39,7 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     blocks: int
     end_us: int
     webhook_changed: bool = False
+    disk: DiskForecast | None = None
 
     @classmethod
     def of(cls, version: Version, changed: bool) -> "Change":

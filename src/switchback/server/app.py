@@ -30,6 +30,7 @@ from switchback.server.http import (
     totals,
 )
 from switchback.server.process import Process, identity, open_bucket
+from switchback.server.results.disk_forecast import Forecaster
 from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.results.reader import Reader
 from switchback.server.results.verdicts import Verdicts
@@ -76,6 +77,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         keeper = Retention(
             meta, segments, core.time.now, SystemClock().monotonic_us, lambda: core.catalog.histories.values()
         )
+        forecaster = Forecaster(core.catalog, owners, keeper)
         scans = ScanPool(segments, meta, keeper, settings.data / "segments")
         cleanup.push_async_callback(scans.close)
 
@@ -84,7 +86,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *metrics.routes(core, meta, process.transport, segments.health, announcer.add_gauges),
             *time.routes(core),
             *pack_routes,
-            *experiments.routes(core.catalog, core.halts, halt_disk),
+            *experiments.routes(core.catalog, core.halts, halt_disk, forecaster),
             *credentials.routes(core.catalog),
             *blocks.routes(core.catalog, reader, owners, scans),
             *retention.routes(core.catalog, keeper),
@@ -92,7 +94,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *history.routes(core.catalog, meta),
             *backup.routes(core.catalog, meta, segments, settings.install),
             *pages.routes(core.catalog, meta, reader, owners, Verdicts(reader, announcer.announced)),
-            *status.routes(core, owners),
+            *status.routes(core, owners, forecaster),
             *status.peer_routes(owners),
             *open_blocks.routes(),
         ]

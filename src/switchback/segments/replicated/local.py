@@ -39,6 +39,11 @@ PROBE_BYTES = 4096
 log = logging.getLogger(__name__)
 
 
+def reserve_bytes(total_bytes: int) -> int:
+    """What raw measurements must leave free."""
+    return min(MAX_RESERVE_BYTES, total_bytes // 10)
+
+
 class LocalPacks:
     def __init__(self, name: str, disk: Disk, run: str) -> None:
         self.name = name
@@ -194,7 +199,7 @@ class LocalPacks:
             space = await self._disk.space()
         self._measured_s = asyncio.get_running_loop().time()
         self.free_bytes = space.free_bytes
-        self._reserve_bytes = min(MAX_RESERVE_BYTES, space.total_bytes // 10)
+        self._reserve_bytes = reserve_bytes(space.total_bytes)
         self.full |= self.free_bytes < self._reserve_bytes
 
     async def save(self) -> None:
@@ -238,7 +243,9 @@ class LocalPacks:
     def _lose(self, pack: str, where: Spans) -> None:
         copy = self.copy(pack)
         if lost := spans.common(copy.good, where):
-            log.warning("%s: %d bytes of %s are damaged or gone", self.name, spans.length(lost), pack)
+            # At a start, the index may still list packs that have expired. Health shows any that have not.
+            level = logging.WARNING if self._opened or packs.kind_of(pack) == "kept" else logging.DEBUG
+            log.log(level, "%s: %d bytes of %s are damaged or gone", self.name, spans.length(lost), pack)
             self._set(pack, Copy(spans.minus(copy.good, lost), spans.union(copy.damaged, lost)))
 
     def _set(self, pack: str, copy: Copy) -> None:

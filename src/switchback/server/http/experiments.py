@@ -14,6 +14,7 @@ from switchback.schedule import rules
 from switchback.schedule.assignment import Coin
 from switchback.schedule.changes import Change
 from switchback.schedule.experiment import DEFAULT_COIN, Experiment
+from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.versions import History
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary, schedule_view
 from switchback.server.catalog.catalog import Catalog
@@ -21,6 +22,7 @@ from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts
 from switchback.server.http.base import caller, open_to_halt_role, works_offline
 from switchback.server.http.routes import get, post
+from switchback.server.results.disk_forecast import Forecaster
 
 
 class SubmittedExperiment(Experiment, frozen=True, kw_only=True):
@@ -36,6 +38,8 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The same on every try of one request."""
     webhook: str | None = None
     """Where to post the experiment's events. An edit removes it with "", and keeps it with null."""
+    force: bool = False
+    """Go ahead even if the disks are forecast to fill."""
 
 
 class _Window(msgspec.Struct, frozen=True):
@@ -44,7 +48,9 @@ class _Window(msgspec.Struct, frozen=True):
     blocks: int | None = None
 
 
-def routes(catalog: Catalog, halts: Halts, disk: HaltDisk) -> list[web.RouteDef]:
+def routes(
+    catalog: Catalog, halts: Halts, disk: HaltDisk, forecaster: Forecaster | None = None
+) -> list[web.RouteDef]:
     def now_us() -> int:
         return catalog.known_now().middle_us
 
@@ -55,6 +61,10 @@ def routes(catalog: Catalog, halts: Halts, disk: HaltDisk) -> list[web.RouteDef]
         fields = msgspec.structs.asdict(body.experiment)
         fields["coin"] = fields["coin"] or (stored.experiment.coin if stored else DEFAULT_COIN)
         return Experiment(**fields)
+
+    async def forecast(experiment: Experiment, force: bool) -> DiskForecast | None:
+        rules.check(experiment)
+        return await forecaster.admit(experiment, force) if forecaster else None
 
     async def listing(request: web.Request) -> Listing:
         """Every experiment."""
@@ -77,7 +87,9 @@ def routes(catalog: Catalog, halts: Halts, disk: HaltDisk) -> list[web.RouteDef]
     async def create(request: web.Request, body: Submission) -> Change:
         """Create an experiment."""
         experiment = submitted(body)
-        return await catalog.create(experiment, caller(request).id, body.request, body.webhook or "")
+        found = None if experiment.name in catalog.histories else await forecast(experiment, body.force)
+        change = await catalog.create(experiment, caller(request).id, body.request, body.webhook or "")
+        return msgspec.structs.replace(change, disk=found)
 
     async def edit(request: web.Request, body: Submission) -> Change:
         """Change the blocks that no grant covers yet."""
@@ -85,7 +97,10 @@ def routes(catalog: Catalog, halts: Halts, disk: HaltDisk) -> list[web.RouteDef]
             raise InputError(
                 "The experiment's `name` differs from the one in the path. A name cannot change."
             )
-        return await catalog.edit(submitted(body), caller(request).id, body.request, body.webhook)
+        experiment = submitted(body)
+        found = await forecast(experiment, body.force) if experiment.name in catalog.histories else None
+        change = await catalog.edit(experiment, caller(request).id, body.request, body.webhook)
+        return msgspec.structs.replace(change, disk=found)
 
     @works_offline
     @open_to_halt_role

@@ -8,16 +8,18 @@ from switchback.segments.replicated.https import ROOT
 from switchback.server.core import Core
 from switchback.server.http.base import caller, read_json, works_offline
 from switchback.server.http.routes import get, post
+from switchback.server.results.disk_forecast import Forecaster
 from switchback.server.results.owners import Owners, nodes_of
 from switchback.server.results.status import status_of
 from switchback.service.http import json_response
 
 
-def routes(core: Core, owners: Owners) -> list[web.RouteDef]:
+def routes(core: Core, owners: Owners, forecaster: Forecaster) -> list[web.RouteDef]:
     @works_offline
     async def status(_: web.Request) -> Status:
         """The servers, the experiments, and the blocks that wait."""
-        return status_of(core.catalog, await owners.reports())
+        reports = await owners.reports()
+        return status_of(core.catalog, reports, forecaster.as_it_stands(reports))
 
     async def nodes(request: web.Request) -> list[Node]:
         """A cluster's roster."""

@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Iterator
 
 from switchback.server.ingest.flow_control import BASE_BYTES
+from switchback.server.ingest.traffic import Meter
 from switchback.wire.batch import Group
 from switchback.wire.messages import Close, Hello, Send
 
@@ -23,6 +24,7 @@ class Sender:
         self.queued_bytes = 0
         self.credit_bytes = BASE_BYTES
         self.welcomed = False
+        self.meter = Meter()
         self.groups: tuple[Group, ...] = ()
         """Of its latest batch."""
 

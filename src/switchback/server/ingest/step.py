@@ -224,7 +224,12 @@ class StepBuilder:
                 send.batch, send.shift_us, send.after_gap, hello.courier, send.clock_in_doubt, held_back_us
             )
             sender.note_batch(batch.groups)
-            self.delivered += batch.count
+            self.delivered += (count := batch.count)
+            state = self._ledger.state
+            span_us = (
+                min(batch.watermark_us or 0, state.at_us) - state.roster.streams[hello.stream].watermark_us
+            )
+            sender.meter.add(batch, count, len(send.batch), max(0, span_us))
             if self._is_totalled(record, batch, planes, mark):
                 copy_of = checksum_of(batch, send.batch)
                 batch, planes = replace(batch, format=2, groups=(), payload=b"", copy_of=copy_of), b""

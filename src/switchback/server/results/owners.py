@@ -6,6 +6,8 @@ which asks its worker if need be.
 
 import asyncio
 import contextlib
+import os
+import shutil
 import ssl
 from collections.abc import Callable, Iterator
 from itertools import groupby
@@ -17,14 +19,18 @@ import psutil
 
 from switchback.api.blocks import Marked, MarkRequest, Node, WaitingBlock
 from switchback.api.status import ServerStatus, Storage
+from switchback.clock import boot_id
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.ledger.caches import CacheTrouble
+from switchback.schedule.forecast import Traffic
 from switchback.segments.replicated.disks import DiskHealth
 from switchback.segments.replicated.https import ROOT
+from switchback.segments.replicated.local import reserve_bytes
 from switchback.server.core import Core
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.shard import ShardView
+from switchback.server.ingest.traffic import traffic_of
 from switchback.server.placement.heartbeat import Member
 
 T = TypeVar("T")
@@ -52,6 +58,11 @@ class SelfReport(msgspec.Struct, frozen=True):
     caches: list[CacheTrouble] = []
     faults: list[str] = []
     """Of shards, as sentences."""
+    traffic: list[Traffic] = []
+    device: str = ""
+    """The same for servers that share a disk."""
+    room_bytes: int = 0
+    """For raw measurements."""
 
 
 class LocalShards:
@@ -76,6 +87,7 @@ class LocalShards:
 
     async def report(self) -> SelfReport:
         shards, waiting, streams, load = [], list[WaitingBlock](), 0, 0.0
+        traffic: list[Traffic] = []
         rosters, caches = list[RosterSummary](), list[CacheTrouble]()
         for cluster, shard in sorted(self._core.placement.shards.items()):
             with contextlib.suppress(UnavailableError):
@@ -84,6 +96,9 @@ class LocalShards:
                 waiting += _first_waiting(view)
                 rosters += [_roster_summary(view)] if view.streams else []
                 caches += shard.cache_troubles()
+                traffic.append(
+                    traffic_of(view.cluster, [each.meter for each in shard.senders.by_stream.values()])
+                )
                 streams += sum(stream.connected for stream in view.streams)
                 load += shard.load_bytes_per_s
             await asyncio.sleep(0)
@@ -104,7 +119,13 @@ class LocalShards:
             time_error_us=now and (now.high_us - now.low_us + 1) // 2,
             storage=msgspec.convert(self._health(), Storage, from_attributes=True) if self._health else None,
         )
-        return SelfReport(server, waiting, rosters, caches, self._core.placement.faults())
+        device, room_bytes = "", 0
+        if server.storage and not server.storage.bucket:
+            device, total_bytes = await asyncio.to_thread(_disk_of, self.identity.data_dir)
+            room_bytes = max(0, server.storage.free_bytes - reserve_bytes(total_bytes))
+        return SelfReport(
+            server, waiting, rosters, caches, self._core.placement.faults(), traffic, device, room_bytes
+        )
 
     def _shard(self, cluster: str) -> OwnedShard:
         if cluster not in self._core.placement.shards:
@@ -157,6 +178,9 @@ class Owners:
             [roster for part in parts for roster in part.rosters],
             [cache for part in parts for cache in part.caches],
             [fault for part in parts for fault in part.faults],
+            [shard for part in parts for shard in part.traffic],
+            own.device,
+            own.room_bytes,
         )
 
     async def reports(self) -> list[SelfReport]:
@@ -215,6 +239,15 @@ class Owners:
             return msgspec.json.decode(answer, type=shape)
         except msgspec.DecodeError as error:
             raise UnavailableError(f"{server.name} sent a malformed answer: {error}") from error
+
+
+def _disk_of(data_dir: str) -> tuple[str, int]:
+    """A name for the disk that holds the segments, and its size."""
+    try:
+        folder = os.path.join(data_dir, "segments")
+        return f"{boot_id() or data_dir} {os.stat(folder).st_dev}", shutil.disk_usage(folder).total
+    except OSError:  # Its health shows that.
+        return data_dir, 0
 
 
 def _footprint(data_dir: str) -> tuple[str, list[int]]:

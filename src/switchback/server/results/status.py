@@ -11,6 +11,7 @@ from switchback.api.blocks import WaitingBlock
 from switchback.api.status import Concern, ExperimentStatus, Status
 from switchback.ledger.caches import CacheTrouble
 from switchback.ledger.shards import cluster_of
+from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
@@ -18,6 +19,7 @@ from switchback.server.catalog.restore_state import UNFINISHED
 from switchback.server.results.owners import RosterSummary, SelfReport
 from switchback.wire.vouch import Trouble
 from switchback.wording import concerns, states
+from switchback.wording.disk import MAKE_ROOM, outlook
 from switchback.wording.format import listed, span
 
 BEHIND_US = 3 * timing.BATCH_INTERVAL_US
@@ -32,7 +34,7 @@ _CACHE_WORDS = {
 _HARMLESS_NOW = "no_agent", "down"
 
 
-def status_of(catalog: Catalog, reports: Sequence[SelfReport]) -> Status:
+def status_of(catalog: Catalog, reports: Sequence[SelfReport], disk: DiskForecast | None = None) -> Status:
     now_us = now.middle_us if (now := catalog.now()) else None
     servers = [report.server for report in reports]
     served = {cluster_of(shard) for server in servers for shard in server.shards}
@@ -44,6 +46,8 @@ def status_of(catalog: Catalog, reports: Sequence[SelfReport]) -> Status:
         key=lambda each: (rank(each.trouble), each.cluster, each.cache),
     )
     problems = [*_problems(catalog, reports, served), *(c for c in map(_of_cache, caches) if c.urgent)]
+    if disk and disk.full_at_us:
+        problems.append(Concern("install", f"{outlook(disk)} {MAKE_ROOM}", urgent=True))
     notes = [concern for concern in map(_of_cache, caches) if not concern.urgent]
     experiments, delays = [], []
     if now_us is not None:
@@ -59,6 +63,7 @@ def status_of(catalog: Catalog, reports: Sequence[SelfReport]) -> Status:
         caches=caches,
         problems=list(map(concerns.sentence, problems)),
         notes=list(map(concerns.sentence, notes)),
+        disk=disk,
         attention=sorted(attention, key=lambda concern: not concern.urgent),
     )
 
