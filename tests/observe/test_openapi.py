@@ -50,6 +50,9 @@ def test_the_server(one_server, tmp_path):
         switchback.connect("a", spool_dir=tmp_path / "a") as a,
         switchback.connect("b", spool_dir=tmp_path / "b") as b,
     ):
+        assert a.wait_ready(60)
+        a.begin().record(x=1)
+        assert a.flush(60) and api.ask("GET", "/v1/totals", query="metric=x")[1]["sums"][0][0] == 1
         nodes, experiment = (a, b), until(created)
         until(has_a_pilot)
         for method, path in sorted(api.operations):
