@@ -48,7 +48,9 @@ def serve(nodes: list[Node], rate: float, seconds: float) -> int:
     while (elapsed_s := time.monotonic() - began_s) < seconds:
         for node in random.choices(nodes, k=math.ceil(elapsed_s * rate * len(nodes)) - count):
             latency_ms = random.lognormvariate(0.7, 0.6)
-            node.begin().record(latency_ms=latency_ms, hit=random.random() < 0.55, error=random.random() < 0.002)
+            node.begin().record(
+                latency_ms=latency_ms, hit=random.random() < 0.55, error=random.random() < 0.002
+            )
             count += 1
         time.sleep(0.0001)
     return count
