@@ -137,3 +137,21 @@ async def test_a_slow_round_trip_does_not_pass_for_a_check_of_the_clock():
         world.delay_s = 0.001
         assert await node.stream.flush(5)
         assert [sent.clock_in_doubt for _, sent in sends(world) if decode_batch(sent.batch).count] == [True]
+
+
+@pytest.mark.parametrize(("frozen_us", "in_doubt"), [(0, False), (300_000, True)])
+@pytest.mark.parametrize("lived_s", [0.2, 35])
+@simulated
+async def test_a_killed_node_s_last_rows_are_doubted_for_a_freeze_and_not_for_drift(
+    lived_s, frozen_us, in_doubt
+):
+    with World() as world:
+        long_blocks(world)
+        node = await world.ready_node(clock=SimulatedClock(0, 400))
+        await node.serve(lived_s)
+        node.record()
+        node.crash()
+        await asyncio.sleep(15)
+        node.clock.hold_back(frozen_us)
+        await node.adopt()
+        assert sends(world)[-1][1].clock_in_doubt == in_doubt

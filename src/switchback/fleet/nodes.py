@@ -20,13 +20,14 @@ from switchback.fleet.report import LostNode
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.turnover import Cause
 from switchback.fleet.witness import Diary, Witness
+from switchback.timing import BATCH_INTERVAL_US
 
 COUNTERS = ("recorded", "acknowledged", "late", "dropped")
 POLL_S = 0.05
 SPOOL_BYTES = 1 << 40
 """The bound is for a folder, and this one stands for many machines' disks."""
-CUT_DELAY_US = 4 * SECOND_US
-"""The SDK turns its monotonic clock into fleet time a second or so after `record`."""
+CUT_DELAY_US = BATCH_INTERVAL_US + 3 * SECOND_US
+"""The SDK turns its monotonic clock into fleet time when it cuts a batch."""
 
 
 class SkewedClock(SystemClock):

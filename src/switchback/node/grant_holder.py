@@ -32,6 +32,7 @@ class GrantHolder:
         self._learn(self.grant_state._replace(fix=fix))
 
     def on_grant(self, grant: Grant) -> None:
+        self.spool.see_grants(grant.experiments)
         self._learn_grant()
 
     def on_halt_file(self, present: bool) -> None:

@@ -86,7 +86,7 @@ class LinkState:
             self._hold(replace(halted, experiments=tuple(aged)), now_us)
 
     def _hold(self, grant: Grant, now_us: int) -> None:
-        self.grant, self.granted_us, self.spool.grants = grant, now_us, grant.experiments
+        self.grant, self.granted_us = grant, now_us
         self.listener.on_grant(grant)
 
 

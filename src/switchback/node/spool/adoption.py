@@ -20,7 +20,7 @@ from switchback.node.spool.proof import Proof
 from switchback.node.spool.records import Origin
 from switchback.node.spool.slots import SLOTS_NAME, Slots
 from switchback.node.spool.spool import Spool, page_name
-from switchback.wire.messages import Grant
+from switchback.wire.messages import ExperimentGrant, Grant
 
 FIRST_ROW_US = SECOND_US
 """A forked child's first row is timed before its stream begins."""
@@ -43,6 +43,7 @@ class Orphan:
         )
         if last := spool.backlog.load():
             spool.origin, spool.progress = last.origin, last.progress
+            spool.grants = tuple(ExperimentGrant(*blocks, 0, 0, False, ()) for blocks in last.progress.blocks)
         self._same_boot = bool(boot) and spool.origin.boot == boot
         born_us = spool.origin.born_us
         if not self._same_boot:

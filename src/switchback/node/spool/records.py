@@ -66,6 +66,8 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
     """A clone of this process may have the rows from before this too. On the monotonic clock."""
     child_cuts: Count = 0
     """How many cuts have taken rows from the slots of forked children."""
+    blocks: tuple[tuple[str, int, Annotated[int, msgspec.Meta(gt=0)]], ...] = ()
+    """Each granted experiment's name, start and block length, by which an adopter checks the clock."""
 
 
 class SpooledBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):

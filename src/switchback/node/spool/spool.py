@@ -62,6 +62,12 @@ class Spool:
         if (progress.watermark_us or 0) > fix.then.high_us:  # A clock was ahead. Rows must not be too.
             progress.watermark_us = fix.then.low_us
 
+    def see_grants(self, grants: tuple[ExperimentGrant, ...]) -> None:
+        self.grants, blocks = grants, tuple((each.name, each.start_us, each.block_us) for each in grants)
+        if not (self.progress.ended or set(blocks) <= set(self.progress.blocks)):
+            self.progress.blocks = blocks
+            self.log([])
+
     def new_page(self, number: int, wanted_bytes: int = 0) -> Page:
         size_bytes = min(max(wanted_bytes, MIN_PAGE_BYTES), MAX_PAGE_BYTES, self._share_bytes) // 4096 * 4096
         try:
