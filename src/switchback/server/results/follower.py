@@ -178,10 +178,13 @@ class Follower:
                 log.exception("Failed to summarize the sealed blocks")
 
     async def publish_if_due(self) -> None:
-        due = max(PUBLISH_REPORTS, PUBLISH_REPORTS_PER_SHARD * len((await self.snapshot()).heads))
+        heads = (await self.snapshot()).heads
+        due = max(PUBLISH_REPORTS, PUBLISH_REPORTS_PER_SHARD * len(heads))
         async with self._turn:
-            if self._followed and self._followed.reports >= due:
-                await self._publish(self._followed)
+            followed = self._followed
+            # A forgotten shard may start a new log, which would not lead back to its stored cursor.
+            if followed and (followed.reports >= due or followed.directory.cursors.keys() - heads.keys()):
+                await self._publish(followed)
 
     async def _pass_in_turn(self) -> Snapshot:
         async with self._turn:
@@ -274,7 +277,7 @@ class Follower:
             tail.add_seal(seal, source, partner)
         for tail, note in notes:
             tail.add_note(note)
-        followed.reports += len(seals) + len(notes)
+        followed.reports += max(len(seals) + len(notes), 1)  # A link may hold only totals.
 
     async def _publish(self, followed: _Followed) -> None:
         """Of servers that race, one wins. The next pass starts from its directory."""
