@@ -21,7 +21,7 @@ over TLS. The machine was shared, at a load of 13 to 55, so compare the CPU colu
 | An index on each server (59b281b) | 301, as recorded then | 1.3 GB on every server | Before. |
 | Follow only what is asked for, from the seals | 67 to 80 | Nothing | This is the chosen design with no summary yet. A link holds all ten experiments' seals, so tenfold would fetch 28 GB. |
 | A summary for each shard | 11.9 to 12.8 | 366 MB | Lost. |
-| **Summaries across clusters, by one publisher** (1ddb407) | 6.9 to 8.0 | 236 MB | Chosen. |
+| **Summaries across clusters, by one publisher** (ecb470d) | 6.9 to 8.0 | 236 MB | Chosen. |
 
 The third row is the chosen code with `MAX_REPORTS = 999` and one chain at a time, which gives chunks of about one cluster each. So it has
 no commit of its own. It is that option at its best: a shard's owner would write many small summaries, not one for two weeks. It loses
