@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from switchback.ledger import ledger, roster, sealing
+from switchback.ledger import ledger, roster, sealing, totals
 from switchback.log import chain
 from switchback.node import dating, stamper, stream
 from switchback.node.link import session
@@ -11,6 +11,7 @@ from switchback.node.spool import adoption, batching, spool
 from switchback.schedule import changes
 from switchback.segments.replicated import repair, writer
 from switchback.server.ingest import commit_loop, step
+from switchback.wire import rounding
 from switchback.wire.stamp import Status
 from verification.simulation.scenario import run_seed
 
@@ -165,7 +166,27 @@ def a_stream_is_live_in_two_shards(patch):
     )
 
 
+def the_coarsest_precision_wins(patch):
+    patch(
+        rounding.Rounding, "kept_bits", lambda self, metrics, *_: [7 if m == "value" else 52 for m in metrics]
+    )
+
+
+def times_are_floored_across_edges(patch):
+    patch(rounding.Rounding, "ragged_edges_us", lambda *_: iter(()))
+
+
+def a_batch_that_ends_outside_is_only_totalled(patch):
+    add = totals.Outside.add
+    patch(
+        totals.Outside, "add", lambda self, runs: add(self, runs) or not self.covers(*[runs[-1].last_us] * 2)
+    )
+
+
 BUGS = [
+    ("promise 1", the_coarsest_precision_wins),
+    ("promise 1", times_are_floored_across_edges),
+    ("promise 3", a_batch_that_ends_outside_is_only_totalled),
     ("one shard", a_stream_is_live_in_two_shards),
     ("promise 1", a_cut_uses_its_latest_stamps),
     ("promise 1", an_arm_is_confirmed_before_it_is_applied),

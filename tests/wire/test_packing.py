@@ -96,11 +96,18 @@ def test_a_time_is_floored_but_never_across_an_edge_or_the_watermark(
         start_us + block * block_us + offset_us for block in range(4) for offset_us in offsets_us
     )
     grid = Use(start_us, start_us + 4 * block_us, block_us, washout_us, {})
-    _, runs = sent(times_us, array("B", bytes(len(times_us))), grid, watermark_us=watermark_us)
+    _, runs = sent(times_us, array("f", range(len(times_us))), grid, watermark_us=watermark_us)
     for was_us, now_us in zip(times_us, times_of(runs).tolist(), strict=True):
         assert bisect_right(edges_us, was_us) == bisect_right(edges_us, now_us)
-        floored_us = max(watermark_us, was_us // 1000 * 1000)
-        assert now_us == floored_us or (now_us == was_us and any(edge_us % 1000 for edge_us in edges_us))
+        passed_us = (edge_us for edge_us in edges_us if edge_us <= was_us)
+        assert now_us == max(watermark_us, was_us // 1000 * 1000, *passed_us)
+    assert values_of(runs, "x").tolist() == list(range(len(times_us)))
+
+
+def test_a_group_with_too_many_edges_keeps_its_microseconds():
+    times_us = list(range(T0 + 7, T0 + 100 * S, S // 3))
+    _, runs = sent(times_us, array("B", bytes(len(times_us))), Use(T0 + 1, T0 + 100 * S, S, 0, {}))
+    assert times_of(runs).tolist() == times_us
 
 
 @given(COLUMNS, st.integers(0, 999), st.sets(st.integers(0, 50_000), max_size=9), st.integers(1, 900))

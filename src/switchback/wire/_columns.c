@@ -248,6 +248,9 @@ static PyObject *pack_times(PyObject *Py_UNUSED(module), PyObject *args) {
     }
     uint64_t *words = read_planes(data, offset, count, STEP_BYTES);
     uint64_t time_us = past_tick_us, ticks = 0;
+    if (words) {
+        words[0] = 0; /* The rows may have been cut from a longer column. */
+    }
     for (Py_ssize_t row = 1; words && tick_us == TICK_US && row < count; row++) {
         time_us += words[row];
         words[row] = time_us / TICK_US - ticks;

@@ -8,7 +8,10 @@ server that reads only format 1 never gets a copy, because it states no terms.
 A value is rounded up with the probability that leaves its expectation unchanged, so sums are unbiased.
 """
 
-from itertools import groupby
+from array import array
+from bisect import bisect_left
+from collections.abc import Iterator
+from itertools import accumulate, groupby, islice, pairwise
 from zlib import crc32
 
 import msgspec
@@ -20,22 +23,26 @@ from switchback.wire.batch import (
     TIME_BYTES,
     WIDTH_BYTES,
     Batch,
+    Group,
     Packing,
     compress_blocks,
     decode_batch,
     own_planes,
 )
-from switchback.wire.rounding import EXACT_BITS, Rounding, floor_us
+from switchback.wire.limits import MAX_COLUMNS, MAX_GROUPS, MAX_METRICS
+from switchback.wire.rounding import EXACT_BITS, TICK_US, Rounding, floor_us
 
 
 def is_allowed(batch: Batch, rounding: Rounding) -> bool:
     """The batch has passed `unpack_payload`."""
     for group in batch.groups:
         if group.packing:
-            tick_us, wanted = rounding.allowed(group.metrics, group.first_us, group.last_us)
-            if group.tick_us > tick_us:
+            first_us, last_us = group.first_us, group.last_us
+            if group.tick_us > 1 and (
+                first_us < rounding.since_us or any(rounding.ragged_edges_us(first_us, last_us))
+            ):
                 return False
-            for column, bits in enumerate(wanted, 1):
+            for column, bits in enumerate(rounding.kept_bits(group.metrics, first_us, last_us), 1):
                 if group.packing[column].kept_bits < bits:
                     return False
     return True
@@ -54,33 +61,57 @@ def smaller_copy(data: bytes, rounding: Rounding | None, watermark_us: int) -> b
 
 def pack(batch: Batch, planes: bytes, rounding: Rounding, watermark_us: int, seed: int) -> Batch:
     """From format 1, whose payload has been unpacked as `planes`, to format 2."""
-    groups, at = [], 0
+    groups: list[Group] = []
     pieces: list[tuple[int, bytes]] = []  # Neighbours with the same number share a zstd block.
-    for group in batch.groups:
-        count, (tick_us, kept_bits) = (
-            group.count,
-            rounding.allowed(group.metrics, group.first_us, group.last_us),
-        )
-        columns = [_columns.pack_times(planes, at, count, group.first_us % tick_us, tick_us)]
+    for group, true_first_us, data, at in _floored(batch, planes, rounding, watermark_us):
+        count, tick_us = group.count, group.tick_us
+        kept_bits = rounding.kept_bits(group.metrics, group.first_us, group.last_us)
+        columns = [_columns.pack_times(data, at, count, true_first_us % tick_us, tick_us)]
         at += count * TIME_BYTES
         for letter, bits in zip(group.types, kept_bits, strict=True):
-            columns.append(
-                _columns.pack_values(planes, at, count, WIDTH_BYTES[letter], bits, seed << 32 | at)
-            )
+            its_seed = seed << 32 | len(groups) << 16 | len(columns)
+            columns.append(_columns.pack_values(data, at, count, WIDTH_BYTES[letter], bits, its_seed))
             at += count * WIDTH_BYTES[letter]
-        packing = tuple(
-            Packing(*column[:3], bits) for column, bits in zip(columns, (EXACT_BITS, *kept_bits), strict=True)
-        )
         for code_bits, _, _, codes in columns:
             if code_bits < 8 or count < FEWEST_ROWS_FOR_BLOCKS:
                 pieces.append((0, codes))
             else:  # The top plane is the one that compresses.
                 pieces += (len(pieces) + 1, codes[:-count]), (len(pieces) + 2, codes[-count:])
-        first_us, last_us = group.first_us, group.last_us
-        if tick_us > 1:
-            first_us = min(first_us, max(floor_us(first_us), watermark_us))
-            last_us = max(first_us, floor_us(last_us))
-        groups.append(replace(group, first_us=first_us, last_us=last_us, packing=packing, tick_us=tick_us))
+        packed = zip(columns, (EXACT_BITS, *kept_bits), strict=True)
+        groups.append(replace(group, packing=tuple(Packing(*column[:3], bits) for column, bits in packed)))
     runs = groupby([piece for piece in pieces if piece[1]], lambda piece: piece[0])
     blocks = [b"".join([codes for _, codes in alike]) for _, alike in runs]
     return replace(batch, format=2, groups=tuple(groups), payload=compress_blocks(blocks) if blocks else b"")
+
+
+def _floored(
+    batch: Batch, planes: bytes, rounding: Rounding, watermark_us: int
+) -> Iterator[tuple[Group, int, bytes, int]]:
+    """Each group with its tick and its new start, its first row's true time, and where its planes are.
+
+    No row is dated before the start of its group. So a group is divided at an edge that is inside a tick.
+    """
+    columns = sum(len(group.metrics) for group in batch.groups)
+    spare_groups, end = min(MAX_GROUPS - len(batch.groups), (MAX_COLUMNS - columns) // MAX_METRICS), 0
+    for group in batch.groups:
+        at, end, from_us = end, end + group.size_bytes, floor_us(group.first_us)
+        edges_us = list(islice(rounding.ragged_edges_us(from_us, group.last_us), spare_groups + 1))
+        if from_us < rounding.since_us or len(edges_us) > spare_groups:
+            yield group, group.first_us, planes, at
+            continue
+        spare_groups -= len(edges_us)
+        parts = _divided(group, planes[at:end], edges_us) if edges_us else [(group, planes, at)]
+        for part, data, offset in parts:
+            limits_us = (us for us in (watermark_us, *edges_us) if us <= part.first_us)
+            first_us = max([floor_us(part.first_us), *limits_us])
+            yield replace(part, first_us=first_us, tick_us=TICK_US), part.first_us, data, offset
+
+
+def _divided(group: Group, planes: bytes, edges_us: list[int]) -> Iterator[tuple[Group, bytes, int]]:
+    count, steps = group.count, bytearray(group.count * TIME_BYTES)
+    for plane in range(TIME_BYTES):
+        steps[plane::TIME_BYTES] = planes[plane * count : (plane + 1) * count]
+    times_us = list(accumulate(array("I", steps)[1:], initial=group.first_us))
+    for start, end in pairwise(sorted({0, count, *(bisect_left(times_us, us) for us in edges_us)})):
+        data = b"".join([planes[at + start : at + end] for at in range(0, len(planes), count)])
+        yield replace(group, count=end - start, first_us=times_us[start], last_us=times_us[end - 1]), data, 0

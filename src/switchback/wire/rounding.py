@@ -1,6 +1,7 @@
 """How far a cluster's experiments let nodes round times and values. On shared rows, the finest wins."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from math import gcd
 from typing import Annotated
 
 import msgspec
@@ -22,19 +23,19 @@ class Use(msgspec.Struct, frozen=True, array_like=True, gc=False):
     kept_bits: dict[str, Annotated[int, msgspec.Meta(gt=0, le=EXACT_BITS)]]
     """The fewest bits to keep after the binary point, for those of its metrics that any use rounds."""
 
-    def splits_a_tick(self, from_us: int, to_us: int) -> bool:
-        """Whether a block, its washout or its kept window ends inside a millisecond of [from_us, to_us)."""
-        block_us, guard_us = self.block_us, guard_us_of(self.block_us)
-        if not (
-            self.from_us % TICK_US or block_us % TICK_US or self.washout_us % TICK_US or guard_us % TICK_US
-        ):
-            return False
-        from_us, to_us = max(from_us, self.from_us), min(to_us, self.to_us + 1)
-        for offset_us in (0, self.washout_us, block_us - guard_us):
-            edge_us = from_us + (self.from_us + offset_us - from_us) % block_us
-            if edge_us < to_us and (edge_us % TICK_US or (edge_us + block_us < to_us and block_us % TICK_US)):
-                return True
-        return False
+    def ragged_edges_us(self, after_us: int, until_us: int) -> Iterator[int]:
+        """The ends of blocks, washouts and kept windows in (after_us, until_us] that are inside a tick."""
+        block_us, from_us = self.block_us, max(after_us + 1, self.from_us)
+        for offset_us in (0, self.washout_us, block_us - guard_us_of(block_us)):
+            if (self.from_us + offset_us) % TICK_US or block_us % TICK_US:
+                first_us = from_us + (self.from_us + offset_us - from_us) % block_us
+                edges_us = range(first_us, min(until_us, self.to_us) + 1, block_us)
+                yield from (edge_us for edge_us in edges_us if edge_us % TICK_US)
+
+    @property
+    def is_ragged(self) -> bool:
+        lengths_us = self.from_us, self.block_us, self.washout_us, guard_us_of(self.block_us)
+        return gcd(TICK_US, *lengths_us) < TICK_US
 
 
 class Rounding(msgspec.Struct, frozen=True, array_like=True):
@@ -44,20 +45,21 @@ class Rounding(msgspec.Struct, frozen=True, array_like=True):
     """Earlier rows may have other uses too, and stay exact."""
     uses: tuple[Use, ...] = ()
 
-    def allowed(self, metrics: Sequence[str], first_us: int, last_us: int) -> tuple[int, list[int]]:
-        """The coarsest tick, and each metric's fewest bits. A metric that no experiment uses stays exact."""
-        from_us, to_us = floor_us(first_us), floor_us(last_us) + TICK_US
-        if from_us < self.since_us:
-            return 1, [EXACT_BITS] * len(metrics)
-        tick_us, wanted = TICK_US, [0] * len(metrics)
+    def ragged_edges_us(self, after_us: int, until_us: int) -> Iterator[int]:
+        """No time may be floored across these. They come in no order."""
         for use in self.uses:
-            if use.from_us < to_us and from_us < use.to_us:
-                if use.splits_a_tick(from_us, to_us):
-                    tick_us = 1
+            if use.from_us <= until_us and after_us < use.to_us and use.is_ragged:
+                yield from use.ragged_edges_us(after_us, until_us)
+
+    def kept_bits(self, metrics: Sequence[str], first_us: int, last_us: int) -> list[int]:
+        """The fewest for each metric. One that no experiment uses stays exact."""
+        wanted = [0] * len(metrics)
+        for use in self.uses if first_us >= self.since_us else ():
+            if use.from_us <= last_us and first_us < use.to_us:
                 for column, name in enumerate(metrics):
                     if (bits := use.kept_bits.get(name, 0)) > wanted[column]:
                         wanted[column] = bits
-        return tick_us, [bits or EXACT_BITS for bits in wanted]
+        return [bits or EXACT_BITS for bits in wanted]
 
 
 def floor_us(time_us: int) -> int:
