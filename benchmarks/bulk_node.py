@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from switchback.clock import SECOND_US, Fix, SystemClock
+from switchback.clock import SECOND_US, Fix, SystemClock, drift_us
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Opener
 from switchback.node.link.link import Link
@@ -226,7 +226,8 @@ class Node:
             if left_s <= max(wait_s, 0):
                 await asyncio.sleep(left_s)
                 return
-            await asyncio.sleep(wait_s + 0.003)
+            while (wait_us := due_us - self._knowledge.fix.at(clock.monotonic_us()).low_us) > 0:
+                await asyncio.sleep((wait_us + drift_us(wait_us)) / SECOND_US + 0.001)
             self._cut_us = due_us
             self.cut()
 
