@@ -16,6 +16,8 @@ BATCH_INTERVAL_US = 10 * SECOND_US
 """The longest that a connected node is silent, with or without measurements. Welcome tells it."""
 FIRST_INTERVAL_US = SECOND_US
 """Until it has been told. The servers of release 0.2 never tell, and take a longer silence for an outage."""
+SLOT_US = 100_000
+"""Nodes speak only at multiples of this. A server that wakes once for many messages spends less on each."""
 COMMIT_TICK_US = SECOND_US
 """The longest that a batch which can wait does wait, before its commit begins."""
 NEWBORN_WAIT_US = 3 * SECOND_US
@@ -59,18 +61,22 @@ def next_batch_us(last_us: int, phase: float, interval_us: int, experiments: Ite
     """
 
     def turn_from(time_us: int) -> int:
-        return time_us + (int(phase * interval_us) - time_us) % interval_us
+        return time_us + (_floored(int(phase * interval_us)) - time_us) % interval_us
 
     def report_us(blocks: Blocks) -> int:
         ended = max(0, (last_us - blocks.start_us) // blocks.block_us)
         end_us, window_us = blocks.start_us + (ended + 1) * blocks.block_us, report_window_us(blocks.block_us)
         wait_us = turn_from(end_us) - end_us
-        if wait_us > window_us:
-            wait_us = (wait_us - window_us) * window_us // (interval_us - window_us)
+        if (over_us := wait_us + int(phase * interval_us) % SLOT_US - window_us) > 0:
+            wait_us = _floored(min(window_us, over_us * window_us // max(SLOT_US, interval_us - window_us)))
         return end_us + wait_us
 
     reports_us = [time_us for time_us in map(report_us, experiments) if time_us <= last_us + interval_us]
     return min(reports_us, default=turn_from(last_us + 1))
+
+
+def _floored(span_us: int) -> int:
+    return span_us - span_us % SLOT_US
 
 
 assert FIRST_INTERVAL_US <= BATCH_INTERVAL_US
