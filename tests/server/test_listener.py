@@ -38,9 +38,8 @@ class Echo(asyncio.Protocol):
         self.lost.set()
 
 
-@pytest.fixture(params=[2, 500], ids=["in rounds", "at once"])
-async def dial(tmp_path, monkeypatch, request):
-    monkeypatch.setattr(listener, "ROUNDS_FROM_SOCKETS", request.param)
+@pytest.fixture
+async def dial(tmp_path):
     Manifest.new(local=True).with_servers([Server(name="s1", host="127.0.0.1", port=7000)]).save(tmp_path)
     install, made, writers = Install(tmp_path), asyncio.Queue(), []
 

@@ -1,11 +1,10 @@
-"""One node's TLS socket, as a transport that the listener serves.
+"""One node's TLS socket, as a transport.
 
-The event loop's own TLS cannot be read in rounds, and keeps buffers for each connection that never shrink.
+The event loop's own TLS costs more for each message, and keeps buffers for each connection that never shrink.
 """
 
 import asyncio
 import logging
-import selectors
 import socket
 import ssl
 
@@ -22,27 +21,19 @@ log = logging.getLogger(__name__)
 class TlsTransport(asyncio.Transport):
     """The protocol gets the connection before the handshake, so that its deadline for Hello covers that."""
 
-    def __init__(
-        self, secured: ssl.SSLSocket, selector: selectors.BaseSelector, protocol: asyncio.Protocol
-    ) -> None:
+    def __init__(self, secured: ssl.SSLSocket, protocol: asyncio.Protocol) -> None:
         super().__init__()
+        self._loop = asyncio.get_running_loop()
         self._socket = secured
-        self._selector = selector
         self._protocol = protocol
         self._unsent = bytearray()
         self._most_unsent_bytes = 64 << 10
-        self._events = 0
-        self._reading = True
         self._closing = self._closed = False
-        self._watch()
+        self.resume_reading()
         protocol.connection_made(self)
 
-    def serve(self) -> None:
-        """Send what is waiting, and hand on what has come. The first reads are the handshake."""
-        if self._unsent:
-            self._send()
-        if self._closed or not self._reading:
-            return
+    def read(self) -> None:
+        """Hand on what has come. The first reads are the handshake."""
         size = record_bytes = 0
         try:
             if self._closing:  # `read` is the shorter way, but does not outlast TLS.
@@ -77,12 +68,12 @@ class TlsTransport(asyncio.Transport):
         self._most_unsent_bytes = high or self._most_unsent_bytes
 
     def pause_reading(self) -> None:
-        self._reading = False
-        self._watch()
+        if not self._closed:
+            self._loop.remove_reader(self._socket.fileno())
 
     def resume_reading(self) -> None:
-        self._reading = True
-        self._watch()
+        if not self._closed:
+            self._loop.add_reader(self._socket.fileno(), self.read)
 
     def is_closing(self) -> bool:
         return self._closing
@@ -91,7 +82,7 @@ class TlsTransport(asyncio.Transport):
         """Send what is left, then read to the end: closing over unread bytes could destroy our last words."""
         if not self._closing:
             self._closing = True
-            asyncio.get_running_loop().call_later(_LINGER_S, self.abort)
+            self._loop.call_later(_LINGER_S, self.abort)
             self._send()
             self.resume_reading()
 
@@ -99,9 +90,10 @@ class TlsTransport(asyncio.Transport):
         if not self._closed:
             self._closing = self._closed = True
             self._unsent.clear()
-            self._watch()
+            self._loop.remove_reader(self._socket.fileno())
+            self._loop.remove_writer(self._socket.fileno())
             self._socket.close()
-            asyncio.get_running_loop().call_soon(self._protocol.connection_lost, None)
+            self._loop.call_soon(self._protocol.connection_lost, None)
 
     def _send(self) -> None:
         try:
@@ -110,18 +102,10 @@ class TlsTransport(asyncio.Transport):
             if self._closing:
                 self._socket.shutdown(socket.SHUT_WR)
         except _WOULD_BLOCK:
-            pass
+            self._loop.add_writer(self._socket.fileno(), self._send_more)
         except OSError:
             self.abort()
-        if self._unsent or self._events != selectors.EVENT_READ:
-            self._watch()
 
-    def _watch(self) -> None:
-        reading = self._reading and not self._closed
-        events = selectors.EVENT_READ * reading | selectors.EVENT_WRITE * bool(self._unsent)
-        if events != self._events:
-            if self._events:
-                self._selector.unregister(self._socket)
-            if events:
-                self._selector.register(self._socket, events, self.serve)
-            self._events = events
+    def _send_more(self) -> None:
+        self._loop.remove_writer(self._socket.fileno())
+        self._send()
