@@ -37,6 +37,7 @@ _LARGE = {**_REAL, "clusters": 400, "experiments": 10}
 _TENFOLD = {**_LARGE, "nodes": 30_000, "rate": 20e6, "ramp": 30, "servers": 5, "cores": 4}
 _FIFTYFOLD = {**_LARGE, "nodes": 100_000, "rate": 100e6, "ramp": 45, "servers": 8, "server_processes": 4}
 _FIFTYFOLD |= {"processes": 12, "reuse": 50, "seconds": 52, "boundary": 20}
+_OVERLOAD = {**_REAL, "cores": 1, "together": True, "rate": 40e6, "processes": 10, "reuse": 50}
 ROWS = {
     "farepath": {**_REAL, "cores": 2},
     "workers": {**_REAL, "cores": 2, "nodes": 24_000, "ramp": 30, "processes": 4},
@@ -44,15 +45,7 @@ ROWS = {
     "fiftyfold": _FIFTYFOLD,
     "fiftyfold-kill": {**_FIFTYFOLD, "kill": 14, "boundary": 35, "seconds": 62},
     "catch-up": {**_REAL, "cores": 2, "backlog": 600, "processes": 4, "boundary": 15, "seconds": 60},
-    "overload": {
-        **_REAL,
-        "cores": 1,
-        "together": True,
-        "rate": 8e6,
-        "processes": 10,
-        "reuse": 50,
-        "seconds": 42,
-    },
+    "overload": {**_OVERLOAD, "seconds": 30, "settle": 10, "boundary": 15},
 }
 
 
