@@ -17,7 +17,7 @@ from switchback.node.spool.recorder import RowSink
 from switchback.node.spool.slots import ROOM_BYTES, Slots, new_owner
 from switchback.node.stamper import GrantState, decide
 
-REREAD_US = 500_000
+REREAD_US = 100_000
 LONG_LIFE_US = 10 * SECOND_US
 MANY_ROWS = 1000
 MAX_ROWS_A_CUT = 4 * MANY_ROWS
@@ -38,8 +38,6 @@ class Child:
         self.slots, self.board = slots, board
         self.non_numbers: set[str] = set()
         self.recorded = 0
-        self.stays = False
-        """However long it lives, and however busy it is."""
         self.left = False
         """Once true, requests and rows go to the child's own stream."""
         self._clock = clock
@@ -68,7 +66,7 @@ class Child:
         self.left |= now_us >= trusted_until_us
         if self.left:
             return None
-        if now_us - self._first_use_us > LONG_LIFE_US and not self.stays:
+        if now_us - self._first_use_us > LONG_LIFE_US:
             self._own_recorder()
         grant_state = self.board.read() or self.board.read()
         decisions, until_us = decide(grant_state or GrantState(), now_us)
@@ -87,7 +85,7 @@ class Child:
             self.left |= not stored
         if not stored:
             return self._own_recorder().append(shape, row)
-        if self.recorded == MANY_ROWS and not self.stays:
+        if self.recorded == MANY_ROWS:
             self._own_recorder()
         return None
 

@@ -59,11 +59,10 @@ class Board:
     awaited_cut = _Word(4)
     """Set by a child that is flushing."""
 
-    def __init__(self, memory: mmap.mmap | None = None, fresh: bool = True) -> None:
-        self._memory = memory or mmap.mmap(-1, BOARD_BYTES)
+    def __init__(self) -> None:
+        self._memory = mmap.mmap(-1, BOARD_BYTES)
         self.words = memoryview(self._memory)[:_HEAD_AT].cast("q")
-        if fresh:
-            self.next_cut, self.lossy_cut, self.answered_cut, self.awaited_cut = 1, -1, 0, 0
+        self.next_cut, self.lossy_cut = 1, -1
 
     def post(self, grant_state: GrantState) -> None:
         body = msgspec.msgpack.encode((grant_state.experiments, grant_state.granted_us, grant_state.fix))
@@ -80,15 +79,13 @@ class Board:
 
 
 class Children:
-    def __init__(
-        self, spool: Spool, clock: Clock, cut: Callable[[bool], None], board: Board | None = None
-    ) -> None:
+    def __init__(self, spool: Spool, clock: Clock, cut: Callable[[bool], None]) -> None:
         """`cut` is told whether a child is waiting for the answer.
 
         Raises OSError if an adopter could not even be told that children had rows.
         """
         self.slots = Slots(_map_slots(spool))
-        self.board = board or Board()
+        self.board = Board()
         self.board.trusted_until_us = clock.monotonic_us() + TRUSTED_US
         self.answered_rows = 0
         """The spool's counts include these."""

@@ -16,12 +16,10 @@ from switchback.errors import InputError
 from switchback.node._request import StampSetBase
 from switchback.node.child import Child
 from switchback.node.exits import EXIT_TIMEOUT_S
-from switchback.node.machine import VARIABLE, Machine
 from switchback.node.process import is_forked_worker, process
 from switchback.node.request import RequestSource
 from switchback.node.running import NodeOptions, RunningStream
 from switchback.node.runtime import OnFlip
-from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.orphans import cluster_spools_path
 from switchback.node.spool.recorder import RowSink
 from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES
@@ -84,23 +82,7 @@ class Node(RequestSource):
         self._running: RunningStream | None = None
         self._child: Child | None = None
         """In a forked child, its way to the stream of its parent."""
-        machine = Machine(options.spools) if os.environ.get(VARIABLE) and not options.on_flip else None
-        board = machine.elect() if machine else None
-        if machine and not board and (shared := machine.attach()):
-            self._child = Child(*shared, self, options.clock, self._own_recorder)
-            self._child.stays = True
-            process.nodes.add(self)
-            self._follow(self._first_pin)
-            return
-        stream = self._here().stream
-        if machine and board and isinstance(folder := stream.spool.folder, DiskFolder):
-
-            async def ship(_: RunningStream) -> bool:
-                stream.expect_children(board)
-                machine.announce(folder.path)
-                return True
-
-            self._run(ship, None)
+        self._here()
 
     def _here(self) -> RunningStream:
         """This process's stream. A forked child starts its own only when it needs one."""

@@ -18,7 +18,7 @@ from switchback.node.grant_holder import GrantHolder
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import FIRST_BACKOFF_S
 from switchback.node.pacer import Pacer
-from switchback.node.parent import Board, Children
+from switchback.node.parent import Children
 from switchback.node.request import RequestSource, StampSet
 from switchback.node.restores import NOTICE_US, RestoreNotices
 from switchback.node.spool.page import Table
@@ -90,12 +90,12 @@ class Stream(GrantHolder):
             self._tasks.append(asyncio.create_task(self._flipper.run()))
         self._pacer.start()
 
-    def expect_children(self, board: Board | None = None) -> None:
+    def expect_children(self) -> None:
         """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
         if self.children or self._flipper or self._closing:
             return
         with contextlib.suppress(OSError):  # Then each child starts a stream of its own.
-            children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry), board)
+            children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry))
             children.board.post(self.grant_state)
             self.children = children
             self._call_soon(children.beat)
