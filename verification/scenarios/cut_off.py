@@ -1,4 +1,4 @@
-"""The busiest cluster is cut off from the servers: within its lease, past it, and past `missing_after`."""
+"""The busiest cluster is cut off: briefly, within its lease, past it, and past `missing_after`."""
 
 from collections.abc import Iterable
 from itertools import pairwise
@@ -6,6 +6,7 @@ from itertools import pairwise
 from switchback.api.blocks import Story
 from switchback.clock import SECOND_US
 from switchback.fleet.witness import wall_us
+from switchback.timing import BATCH_INTERVAL_US, NEWBORN_WAIT_US
 from switchback.wire.stamp import Status
 from verification.harness import network
 from verification.harness.network import FAR, SERVERS
@@ -57,6 +58,35 @@ def late_metrics(stage: Stage) -> None:
         ),
         seconds("other clusters: slowest seal, after the block's end", _slowest_seal_s(stage, others), 5),
         Waits(near.fleet.diaries).longest("other clusters", Span(cut_us, caught_up_us)),
+    ]
+
+
+def short_cut(stage: Stage) -> None:
+    """Cut off across a block's end, for less than the batch interval, while nodes are born."""
+    joiners = stage.size.pick(ci=4, full=100)
+    stage.begin(stage.size.pick(ci=10, full=20))
+    far, _ = _split(stage, late_nodes=joiners)
+    block = stage.reach(stage.size.pick(ci=0.6, full=0.8))
+    end_us = stage.experiment.start_of(block + 1)
+    with network.dropping(_CUT):
+        cut_us = stage.phase(f"{BUSIEST} is cut off across a block's end", measure=False)
+        far.fleet.join_late()
+        stage.sleep_until(end_us + NEWBORN_WAIT_US + SECOND_US)
+        early = [str(key) for key in list(stage.reader.seals) if key == (BUSIEST, block)]
+    healed_us = stage.phase("the cut heals", measure=False)
+    stage.wait_sealed(block)
+    detail = _story(stage, block).detail
+    rostered = {each.node for each in detail.roster} if detail else set()
+    stage.finish()
+
+    born = {diary.node for diary in far.fleet.diaries if cut_us < diary.opened_us < end_us}
+    stage.findings += [
+        seconds("cut off for", (healed_us - cut_us) / SECOND_US, BATCH_INTERVAL_US / SECOND_US),
+        none_of("its blocks that sealed meanwhile", early),
+        Finding("nodes born in the cut, before the block's end", len(born), at_least=1),
+        none_of("of those, not in its seal", sorted(born - rostered)),
+        Finding("measurements answered late", far.report.result().late, at_most=0),
+        seconds("from the heal to the seal", (stage.reader.seen_us[BUSIEST, block] - healed_us) / SECOND_US),
     ]
 
 

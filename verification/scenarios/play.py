@@ -18,6 +18,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
         node_faults.flip_skew,
         node_faults.stampede,
         node_faults.halt,
+        cut_off.short_cut,
         cut_off.late_metrics,
         cut_off.long_cut,
         server_faults.crashes,
