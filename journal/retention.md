@@ -32,6 +32,32 @@ would have been simpler, and would have disconnected every node once an era.
   so an idle shard's tail grew without end. A Resume now counts too.
 - The first test on real servers waited in vain for a pack to go. Its 50 s had made fewer than 128 commits, so the whole log was the tail.
 
+## An experiment's own retention
+
+Eras are now called periods. `keep_raw` broke two assumptions: that one duration holds for every pack, and that what has expired is a prefix of each log.
+
+| Option | Why not |
+|---|---|
+| The longest retention in force holds for all packs of a period | The default is for ever, so one ordinary experiment on another cluster would undo every `keep_raw`. |
+| A pack for each cluster | A sync for each cluster in every commit. |
+| The policy remembers which clusters wrote to which packs | It grows with clusters times experiments, in one key. |
+| The duration is in the pack's name, and clusters with the same duration share packs | Chosen. The policy needs one number for each duration, and an install that uses one duration makes no more syncs. |
+
+An expired stretch in the middle of a log would have cut off the experiments before it, since chapters lead backwards. So a checkpoint is taken where the lane changes,
+and chapters go to a lane that outlasts all of the cluster's others. That leaves about 0.1% of a busy cluster's bytes behind.
+
+The same lanes let an unsealed block keep its raw data for as long as it waits. Before, that held every pack, so its claim was ended after `missing_after`.
+Now an overdue cluster writes to packs of its own, and pins them by name.
+
+## A clock that is ahead
+
+With no experiment running, fleet time follows the wall clocks forward, and periods were aged by fleet time. The newest nine never expired, so one leap took half of
+the retention, and each further leap took more. That rule only damped the fault. Age is now the time that some server has watched pass on its monotonic clock, and the
+rule is gone. A restart loses what its server had watched of the present period, so no period is longer than an hour.
+
+Old periods used to be joined in pairs when the list was full. That in time left one entry for nearly all of history, which a short `keep_raw` beside a long one would
+have reached in minutes. They are now joined only while they span under a thirty-second of their age.
+
 ## Two read faults that an outside check found
 
 An export of 1 s blocks showed the metrics and arm of another experiment's open 10 min block. Leaving such rows out would break the

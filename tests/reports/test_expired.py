@@ -140,12 +140,17 @@ def test_each_experiment_has_its_own_retention_and_the_longest_wins(one_server, 
     nodes = [switchback.connect(cluster, spool_dir=tmp_path / "spool") for cluster in "abc"]
     assert all(node.wait_ready(60) for node in nodes)
     run_together(earlier=(["a"], ""))
+    before = {path.name for path in one_server.data("s1").rglob("raw-*")}
     run_together(
         brief=(["a", "b", "c"], 'keep_raw = "5s"'), long=(["b"], 'keep_raw = "1h"'), plain=(["c"], "")
     )
     until(lambda: expired("brief") == {"a": 4})
     assert not list(one_server.data("s1").rglob("raw-*-k5-*"))
     assert [expired(name) for name in ("earlier", "long", "plain")] == [{}, {}, {}]
+
+    cli("backup", tmp_path / "backup")  # It must walk over the gap too.
+    earlier = {path.name for path in one_server.data("s1").rglob("raw-*")} & before
+    assert earlier and earlier <= {path.name for path in (tmp_path / "backup").rglob("raw-*")}
 
     cli("retention", "5s", "--force")
     until(lambda: (expired("earlier"), expired("plain")) == ({"a": 4}, {"c": 4}))
