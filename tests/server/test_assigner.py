@@ -2,12 +2,13 @@
 
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
-from switchback.server.placement.assigner import STEADY_AFTER_US, STREAMS_AT_ONCE, Assigner
+from switchback.server.placement.assigner import STEADY_AFTER_US, STREAMS_AT_ONCE, Assigner, is_sealing
 from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.heartbeat import Heartbeat, Member, ShardLoad
 from switchback.server.placement.load import FULL_US, SHARD_US, STREAM_US, LoadMeter
@@ -142,3 +143,10 @@ def test_a_bad_count_is_refused(value, monkeypatch):
     monkeypatch.setenv(PROCESSES_VARIABLE, value)
     with pytest.raises(InputError, match="SWITCHBACK_PROCESSES must be a whole number from 1 to 16"):
         slot_counts(15, 4)
+
+
+@pytest.mark.parametrize(("block_s", "free_s"), [(2, [0]), (10, [5, 6, 7, 8, 9]), (1200, range(12, 1189))])
+def test_every_block_has_a_time_for_moves_and_a_long_one_has_none_near_its_end(block_s, free_s):
+    experiment = SimpleNamespace(start_us=0, block_us=block_s * SECOND_US)
+    histories = [SimpleNamespace(experiment=experiment, end_us=4 * experiment.block_us)]
+    assert [s for s in range(block_s) if not is_sealing(histories, (block_s + s) * SECOND_US)] == list(free_s)

@@ -40,14 +40,15 @@ _UNKNOWN = ShardLoad(0, SHARD_US, 0)
 def is_sealing(histories: Iterable[History], fleet_us: int) -> bool:
     """Whether a move now would make a seal late, as the new owner waits for newborn nodes afresh.
 
-    Just after a block's end it would not. That leaves a round for moves in even the shortest block.
+    A short block has no other gap, so its first round is spared. The nodes are still reporting then.
     """
     for history in histories:
         start_us, block_us = history.experiment.start_us, history.experiment.block_us
         since_us, delay_us = (fleet_us - start_us) % block_us, seal_delay_us(block_us)
         ending = start_us <= fleet_us < history.end_us and block_us - since_us < min(delay_us, block_us // 10)
         ended = start_us + block_us <= fleet_us < history.end_us + block_us
-        if ending or (ended and HEARTBEAT_US <= since_us < delay_us):
+        spared_us = HEARTBEAT_US if block_us < 2 * delay_us else 0
+        if ending or (ended and spared_us <= since_us < delay_us):
             return True
     return False
 
