@@ -3,14 +3,14 @@
 import msgspec
 import pytest
 
-from switchback.ledger import ledger, roster, sealing, totals
+from switchback.ledger import ledger, roster, sealing, split, state, totals
 from switchback.log import chain
 from switchback.node import dating, stamper, stream
 from switchback.node.link import session
 from switchback.node.spool import adoption, batching, spool
 from switchback.schedule import changes
 from switchback.segments.replicated import repair, writer
-from switchback.server.ingest import commit_loop, step
+from switchback.server.ingest import commit_loop, joint_sealing, shard, step
 from switchback.wire import rounding
 from switchback.wire.stamp import Status
 from verification.simulation.scenario import run_seed
@@ -183,11 +183,32 @@ def a_batch_that_ends_outside_is_only_totalled(patch):
     )
 
 
+def a_split_leaves_its_streams_in_both_halves(patch):
+    patch(state.State, "holds", lambda *_: True)
+
+
+def a_new_shard_forgets_how_far_its_streams_had_come(patch):
+    def forgetful(lower, at):
+        upper = split.upper_half(lower, at)
+        for mark in upper.state.progress.values():
+            mark.next_seq, mark.checksum = max(0, mark.next_seq - 1), None
+        return upper
+
+    patch(shard, "upper_half", forgetful)
+
+
+def a_seal_does_not_wait_for_every_part(patch):
+    patch(joint_sealing, "whole", lambda parts: [parts[start] for start in sorted(parts)])
+
+
 BUGS = [
     ("promise 1", the_coarsest_precision_wins),
     ("promise 1", times_are_floored_across_edges),
     ("promise 3", a_batch_that_ends_outside_is_only_totalled),
     ("one shard", a_stream_is_live_in_two_shards),
+    ("one shard", a_split_leaves_its_streams_in_both_halves),
+    ("promise 3", a_new_shard_forgets_how_far_its_streams_had_come),
+    ("promise 5", a_seal_does_not_wait_for_every_part),
     ("promise 1", a_cut_uses_its_latest_stamps),
     ("promise 1", an_arm_is_confirmed_before_it_is_applied),
     ("promise 2", a_lease_never_ends),

@@ -55,7 +55,8 @@ class Faults:
         self._world.evidence.note(f"end of: {what}")
 
     def _machine(self) -> Machine:
-        owner = self._install.owner(self._random.choice(self._clusters))
+        shards = [shard for cluster in self._clusters for shard in self._install.shards_of(cluster)]
+        owner = self._install.owner(self._random.choice(shards))
         anyone = self._random.choice(self._machines)
         return self._random.choice([owner or self._machines[0], self._install.assigner() or anyone, anyone])
 

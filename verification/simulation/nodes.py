@@ -390,7 +390,7 @@ class Node:
     async def replay(self) -> None:
         """Its last connection happens again, as if a proxy had kept a copy."""
         frames = b"".join(map(encode_frame, self.conversation))
-        if owner := self.install.owner(self.client.cluster):
+        if owner := self.install.owner(self.install.shard_of(self.client)):
             witness = Witness(await self.install.network.connect(Process(self.place), owner.address), self)
             witness.hears_grants = False
             try:

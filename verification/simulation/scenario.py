@@ -56,7 +56,7 @@ def run_seed(seed: int, *, trace: bool = False, crash_at: str | None = None, lon
 async def _run(seed: int, trace: bool, crash_at: str | None, long: bool) -> Result:
     world = World(seed, servers=(3, 3, 3, 1, 3, 3, 3, 3, 3, 5)[seed % 10])
     evidence, failures = world.evidence, {}
-    with _patched(world, SMALL_LIMITS if long else _small_limits(world)), _logs(evidence, trace):
+    with _patched(world, _long_limits(seed) if long else _small_limits(world)), _logs(evidence, trace):
         try:
             await (long_storm(world) if long else _storm(world, crash_at))
             await world.all_seal()
@@ -78,8 +78,14 @@ async def _run(seed: int, trace: bool, crash_at: str | None, long: bool) -> Resu
     return Result(seed, failures, evidence.counts, fingerprint, story(evidence, stored) if trace else [])
 
 
+def _long_limits(seed: int) -> list[tuple[Any, str, float]]:
+    """Every third seed splits its cluster."""
+    splits: list[tuple[Any, str, float]] = [(limits, "SPLIT_STREAMS", 12), (limits, "PARTS_AHEAD", 2)]
+    return SMALL_LIMITS + splits * (seed % 3 == 0)
+
+
 def _small_limits(world: World) -> list[tuple[Any, str, float]]:
-    """So that half a minute of light traffic reaches checkpoints, new packs, full steps and scrubs."""
+    """So that half a minute of light traffic reaches checkpoints, packs, full steps, scrubs and splits."""
     choices: list[tuple[Any, str, list[float]]] = [
         (chain, "CHAPTER_SEGMENTS", [3, 8, 20]),
         (writer, "PACK_BYTES", [32 << 10]),
@@ -91,6 +97,9 @@ def _small_limits(world: World) -> list[tuple[Any, str, float]]:
         (limits, "ARCHIVE_MARKS", [1, 2]),
         (limits, "ARCHIVE_ANSWERS_BYTES", [1, 100]),
         (archive, "PAGE_MARKS", [1]),
+        (limits, "SPLIT_STREAMS", [1, 2, 3]),
+        (limits, "SPLIT_VALUES_PER_S", [20]),
+        (limits, "PARTS_AHEAD", [1, 2]),
     ]
     return [
         (module, name, world.random.choice([*small, getattr(module, name)]))
@@ -211,6 +220,8 @@ def _count(evidence: Evidence, stored: Stored) -> None:
         counts["measurements.stored"] += len(one.rows)
         counts["measurements.late"] += sum(note.count for note in one.late)
         counts["seals"] += len(one.seals)
+        counts["seals.merged"] += sum(len(parts) > 1 for parts in one.closed.values())
+        counts["splits"] += len(one.born_us) - 1
         for seal in one.seals:
             counts.update({f"tally.{name}": count for name, count in seal.counts.items()})
             counts.update({f"excluded.{reason}": sum(slices) for reason, slices in seal.excluded.items()})

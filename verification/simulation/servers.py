@@ -1,7 +1,8 @@
-"""Production servers on simulated machines, with a trap at every step of a commit, a seal and a takeover."""
+"""Production servers on simulated machines, with traps all through a commit, seal, split and takeover."""
 
 import asyncio
 from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
 from functools import partial
 from random import Random
 from typing import Any, TypeVar, cast
@@ -10,7 +11,8 @@ import msgspec
 
 from switchback.api.credentials import token_hash
 from switchback.ledger.seal import Seal
-from switchback.log.chain import HEADS, Chapter, Reports
+from switchback.ledger.shards import shard_for
+from switchback.log.chain import HEADS, Chapter, Reports, SealParts
 from switchback.log.parts import parts_in
 from switchback.metadata.transaction import Transaction
 from switchback.segments.replicated.disks import DiskSegments
@@ -25,7 +27,7 @@ from switchback.server.placement.membership import Membership
 from switchback.server.placement.workers import Slots
 from verification.simulation.clocks import SimulatedClock, true_us
 from verification.simulation.disk import SimulatedDisk
-from verification.simulation.evidence import Evidence
+from verification.simulation.evidence import Client, Evidence
 from verification.simulation.loop import Process
 from verification.simulation.meta import MetaClient, Metadata
 from verification.simulation.network import Network, Socket
@@ -36,7 +38,11 @@ T = TypeVar("T")
 TOKEN = "node-token"
 _WRITE_STEPS = ("drafted", "one_sync", "stored", "sent", "applied", "answered", "answering")
 STEPS = (
-    *(f"{kind}.{step}" for kind in ("commit", "seal", "checkpoint") for step in _WRITE_STEPS),
+    *(
+        f"{kind}.{step}"
+        for kind in ("commit", "seal", "checkpoint", "split", "part")
+        for step in _WRITE_STEPS
+    ),
     *(
         f"{kind}.{step}"
         for kind in ("claim", "catalog", "assignment")
@@ -77,9 +83,15 @@ class Install:
         entry = self.metadata.entries.get(ASSIGNMENT)
         return self.machines[decode_assignment(entry.value).assigner] if entry else None
 
-    def owner(self, cluster: str) -> "Machine | None":
+    def shards_of(self, cluster: str) -> list[str]:
+        return [cluster, *(key.removeprefix(HEADS) for key in self.metadata.read(f"{HEADS}{cluster}/"))]
+
+    def shard_of(self, client: Client) -> str:
+        return shard_for(client.cluster, self.shards_of(client.cluster), client.stream, "app")
+
+    def owner(self, name: str) -> "Machine | None":
         for machine in self.machines.values():
-            shard = machine.server.core.placement.shards.get(cluster)
+            shard = machine.server.core.placement.shards.get(name)
             if shard and shard.held and machine.server.process.running:
                 return machine
         return None
@@ -213,8 +225,8 @@ class Server:
         install.oversized += (sum(ref.size for ref in parts) for s in segments if (parts := parts_in(s)))
         if kind == "raw":
             self._kinds = ["commit"]
-            if install.traps and any(map(_is_chapter, segments)):
-                self._kinds.append("checkpoint")
+            if install.traps:
+                self._kinds += dict.fromkeys(filter(None, map(_kind_of, segments)))
         elif install.traps and any(map(_has_seal, segments)):
             self._kinds.append("seal")
         self._reach("drafted", self._kinds)
@@ -272,12 +284,12 @@ class _Remote:
         return lambda *arguments: self._call(lambda server: getattr(server.store.local, method)(*arguments))
 
 
-def _is_chapter(segment: bytes) -> bool:
-    try:
-        msgspec.msgpack.decode(segment, type=Chapter)
-    except msgspec.ValidationError:
-        return False
-    return True
+def _kind_of(segment: bytes) -> str | None:
+    with suppress(msgspec.DecodeError):
+        return "checkpoint" if msgspec.msgpack.decode(segment, type=Chapter).segments else "split"
+    with suppress(msgspec.DecodeError):
+        return "part" if msgspec.msgpack.decode(segment, type=SealParts).parts else None
+    return None
 
 
 def _has_seal(segment: bytes) -> bool:

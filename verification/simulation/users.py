@@ -31,11 +31,11 @@ class Users:
         self._requests = itertools.count(1)
         self._cursors: dict[tuple[Server, str], Ref | None] = {}
 
-    async def _ask(self, work: Callable[[Server], Coroutine[Any, Any, T]], cluster: str | None = None) -> T:
+    async def _ask(self, work: Callable[[Server], Coroutine[Any, Any, T]], shard: str | None = None) -> T:
         """Try other servers, as the command line does."""
         install = self._install
         for _ in range(_TRIES):
-            owner = install.owner(cluster) if cluster else None
+            owner = install.owner(shard) if shard else None
             server = (owner or install.random.choice(list(install.machines.values()))).server
             with contextlib.suppress(UnavailableError, TimeoutError):
                 async with asyncio.timeout(_TIMEOUT_S):
@@ -67,14 +67,16 @@ class Users:
             self._evidence.note(f"halt {name}: done")
 
     async def mark(self, client: Client, gone: bool) -> None:
+        name = self._install.shard_of(client)
+
         async def mark(server: Server) -> None:
-            if (shard := server.core.placement.shards.get(client.cluster)) is None:
+            if (shard := server.core.placement.shards.get(name)) is None:
                 raise UnavailableError("not the owner")
             await shard.mark(client.stream, gone, "operator")
 
         client.marked = True
         with contextlib.suppress(InputError, UnavailableError):
-            await self._ask(mark, client.cluster)
+            await self._ask(mark, name)
             self._evidence.counts["mark.done"] += 1
             self._evidence.note(f"mark {client.name}{' as gone' * gone}: done")
 

@@ -95,8 +95,8 @@ class World:
             await asyncio.sleep(1)
             await self.users.read()
             for client in self.evidence.clients.values():
-                if client.abandoned and (owner := self.install.owner(client.cluster)):
-                    view = owner.server.core.placement.shards[client.cluster].view()
+                if client.abandoned and (owner := self.install.owner(shard := self.install.shard_of(client))):
+                    view = owner.server.core.placement.shards[shard].view()
                     if any(client.stream in waiting.streams for waiting in view.waiting):
                         await self.users.mark(client, gone=True)
 

@@ -11,15 +11,20 @@ Rule 2 is for nodes born during a cut of the network, which need not be long eno
 A cut that hides such a node also holds up its neighbours' reports, so the last report comes after the cut
 has healed, and the newborn node registers within the wait.
 
+In a cluster of several shards, all this must have held in every one before any closes its part of the seal.
+`server.ingest.joint_sealing` has the order in which they do so.
+
 Silence and waits are measured in worked time, which stands still while the shard has no working owner.
 """
 
+from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 from math import inf
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
 from switchback.ledger.roster import RosterEntry
+from switchback.ledger.shards import FIRST
 from switchback.ledger.state import State
 from switchback.schedule.experiment import DEFAULT_MISSING_AFTER_US, Experiment
 from switchback.schedule.plan import BlockPlan
@@ -34,17 +39,21 @@ class Waiting(NamedTuple):
     streams: list[str]
 
 
-def due(state: State, queued: Container[str] = (), unregistered_born_us: float = inf) -> Iterator[BlockPlan]:
+def due(
+    state: State, queued: Container[str] = (), unregistered_born_us: float = inf, most: float = inf
+) -> Iterator[BlockPlan]:
     """The blocks that may seal now, in order. It changes nothing.
 
     `queued` are streams with messages not yet applied. The oldest of them that is not on the roster was born
-    at `unregistered_born_us`.
+    at `unregistered_born_us`. It gives the first `most` of each experiment.
     """
     stuck: set[str] = set()
+    found: Counter[str] = Counter()
     for tally in list(state.tallies):
         plan = tally.plan
         if (
             plan.experiment in stuck
+            or found[plan.experiment] >= most
             or state.at_us < plan.end_us + NEWBORN_WAIT_US
             or state.worked_us < tally.held_until_worked_us
             or unregistered_born_us < plan.end_us
@@ -52,6 +61,7 @@ def due(state: State, queued: Container[str] = (), unregistered_born_us: float =
         ):
             stuck.add(plan.experiment)
         else:
+            found[plan.experiment] += 1
             yield plan
 
 
@@ -67,6 +77,7 @@ def awaited(state: State, plan: BlockPlan, queued: Container[str] = ()) -> Itera
 
 def waiting(state: State) -> Iterator[Waiting]:
     """The blocks that have ended but are not sealed, and whom each waits for."""
+    yield from (Waiting(part.plan, []) for part in state.parts if state.start == FIRST)
     for tally in state.tallies:
         if tally.plan.end_us <= state.at_us:
             yield Waiting(tally.plan, list(awaited(state, tally.plan)))

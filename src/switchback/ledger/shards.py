@@ -25,6 +25,12 @@ def start_of(shard: str) -> str:
     return shard.partition("/")[2]
 
 
+def middle_of(start: str, end: str) -> str:
+    """It is `start` if the range cannot be halved. So a cluster has 256 shards at most."""
+    low, high = int(start or "0", 16), 256 if end == END else int(end, 16)
+    return f"{(low + high) // 2:02x}" if high - low > 1 else start
+
+
 def place_of(stream: str, role: str) -> str:
     """The stream belongs to the range that holds this."""
     return FIRST if role == "agent" else stream

@@ -16,6 +16,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram
 from switchback.clock import SECOND_US
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.seal import Seal
+from switchback.ledger.shards import FIRST
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import State
 from switchback.segments.replicated.disks import DiskHealth
@@ -127,10 +128,13 @@ async def of_process(core: Parts) -> Scrape:
 def _add_cluster(
     scrape: Scrape, shard: OwnedShard, ledger: Ledger, now_us: int, halted: Collection[str]
 ) -> None:
-    def gauge(name: str, meaning: str, value: float, **labels: str) -> None:
-        scrape.gauge(f"cluster_{name}", meaning, value, cluster=shard.cluster, **labels)
+    state = ledger.state
+    place = {"cluster": state.cluster} | ({} if state.start == FIRST else {"shard": state.start})
 
-    plans = [tally.plan for tally in ledger.state.tallies]
+    def gauge(name: str, meaning: str, value: float, **labels: str) -> None:
+        scrape.gauge(f"cluster_{name}", meaning, value, **place, **labels)
+
+    plans = state.unsealed()
     roster = {key: stream for key, stream in ledger.state.roster.streams.items() if stream.ended_us is None}
     connected = roster.keys() & shard.senders.by_stream.keys()
     gauge("streams", "Streams on the roster.", len(connected), state="connected")
@@ -176,8 +180,8 @@ def add_install(scrape: Scrape, core: Parts) -> None:
     """The whole install, as this server last saw it."""
     for name, member in core.membership.servers.items():
         scrape.gauge("server_up", "1 if that server's heartbeat is moving.", member.live, server=name)
-    owned = set(filter(core.placement.owner_of, core.catalog.clusters()))
-    unowned = core.catalog.clusters() - owned
+    shards_of = core.membership.assignment.shards_of
+    unowned = [c for c in core.catalog.clusters() if not all(map(core.placement.owner_of, shards_of(c)))]
     scrape.gauge("unowned_clusters", "Clusters of experiments that no live server owns.", len(unowned))
     scrape.gauge(
         "broken_records", "Experiments and credentials that it cannot use.", len(core.catalog.broken)

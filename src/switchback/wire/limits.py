@@ -21,7 +21,7 @@ MAX_METRICS = 256
 MAX_EXPERIMENTS = 64
 """On one cluster at once."""
 MAX_STREAMS = 20_000
-"""On one cluster's roster at once, with those that an unsealed block will name as missing."""
+"""On one shard's roster at once, with those that an unsealed block will name as missing."""
 
 MAX_GUARD_US = 1_000_000
 

@@ -5,7 +5,8 @@ its errors excluded. Nothing here may be shown, as most of it is unsealed.
 """
 
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
+from operator import add
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ from switchback.analysis.halting.limits import RECENT_READINGS, broken_limit
 from switchback.analysis.halting.twice_as_bad import RECENT_BLOCKS, Floats, KeptWindows, twice_as_bad
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import ExcludedSummary, MetricSummary, Seal
+from switchback.ledger.shards import cluster_of
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import KEPT, SLICES
 from switchback.schedule.versions import Trip, Version
@@ -29,6 +31,7 @@ Slices = tuple[list[int], list[float]]
 
 class BlockTotals(msgspec.Struct, frozen=True, array_like=True):
     cluster: str
+    """Or the name of one of its shards, until `by_cluster` has added them up."""
     block: int
     arm: Arm
     metrics: dict[str, Slices]
@@ -56,14 +59,26 @@ class BlockTotals(msgspec.Struct, frozen=True, array_like=True):
         return cls(cluster, tally.plan.block, tally.plan.arm, _added(confirmed, excluded))
 
 
+def by_cluster(of_shards: Iterable[BlockTotals]) -> list[BlockTotals]:
+    """A shard counts once, though both its owners may answer while it moves."""
+    alike: dict[tuple[str, int, Arm], dict[str, BlockTotals]] = {}
+    for each in of_shards:
+        alike.setdefault((cluster_of(each.cluster), each.block, each.arm), {})[each.cluster] = each
+    return [
+        BlockTotals(*place, _summed(item for each in shards.values() for item in each.metrics.items()))
+        for place, shards in alike.items()
+    ]
+
+
 def _added(*parts: Mapping[str, MetricSummary | ExcludedSummary]) -> dict[str, Slices]:
+    return _summed((name, (s.slice_counts, s.slice_sums)) for part in parts for name, s in part.items())
+
+
+def _summed(metrics: Iterable[tuple[str, tuple[Sequence[int], Sequence[float]]]]) -> dict[str, Slices]:
     totals: dict[str, Slices] = {}
-    for name, summary in (item for part in parts for item in part.items()):
+    for name, (more_counts, more_sums) in metrics:
         counts, sums = totals.get(name, ([0] * SLICES, [0.0] * SLICES))
-        totals[name] = (
-            [a + b for a, b in zip(counts, summary.slice_counts, strict=True)],
-            [a + b for a, b in zip(sums, summary.slice_sums, strict=True)],
-        )
+        totals[name] = list(map(add, counts, more_counts)), list(map(add, sums, more_sums))
     return totals
 
 

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Mapping
 import msgspec
 from aiohttp import web
 
-from switchback.analysis.halting.recent import BlockTotals, RecentBlocks
+from switchback.analysis.halting.recent import BlockTotals, RecentBlocks, by_cluster
 from switchback.errors import UnavailableError
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
@@ -123,7 +123,7 @@ class HarmWatch:
     async def _look(self, name: str, open_blocks: "asyncio.Task[ByExperiment]", now_us: int) -> None:
         recent, unread = self._watched[name]
         try:
-            blocks = [*(await open_blocks)[name], *await self._new_seals(recent, unread, now_us)]
+            blocks = [*by_cluster((await open_blocks)[name]), *await self._new_seals(recent, unread, now_us)]
             if trip := await asyncio.to_thread(recent.look, blocks, now_us):
                 log.warning("halting %s: %s", name, trip)
                 self._core.halts.ask(name, AskedHalt(now_us, "", trip))

@@ -22,7 +22,8 @@ from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.http.routes import get
 from switchback.server.results.blocks import block_page, sealed_story
-from switchback.server.results.owners import Owners, awaited
+from switchback.server.results.by_cluster import waiting_blocks
+from switchback.server.results.owners import Owners, awaited, served_clusters
 from switchback.server.results.reader import Reader
 from switchback.server.scans.pool import ScanPool
 from switchback.server.scans.scan import Scan
@@ -82,8 +83,7 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
             for block in report.waiting
             if block.experiment == history.name and block.cluster in clusters
         ]
-        unknown = clusters - {cluster for report in reports for cluster in report.server.shards}
-        return Waits(sorted(blocks, key=lambda block: block.cluster), sorted(unknown))
+        return Waits(waiting_blocks(blocks), sorted(clusters - served_clusters(reports)))
 
     async def story(request: web.Request) -> Story:
         """One block: whom it waits for, or its seal and what came late."""

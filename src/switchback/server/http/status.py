@@ -43,16 +43,16 @@ def peer_routes(owners: Owners) -> list[web.RouteDef]:
         return json_response(await owners.own_report())
 
     async def view(request: web.Request) -> web.Response:
-        return json_response(await owners.view(request.match_info["cluster"], own=True))
+        return json_response(await owners.view_shard(request.match_info["shard"], own=True))
 
     async def mark(request: web.Request) -> web.Response:
         body = await read_json(request, MarkRequest)
         return json_response(
-            await owners.mark(request.match_info["cluster"], body, request.query["by"], own=True)
+            await owners.mark_in_shard(request.match_info["shard"], body, request.query["by"], own=True)
         )
 
     return [
         web.get(ROOT + "/status", status),
-        web.get(ROOT + "/shards/{cluster}", view),
-        web.post(ROOT + "/shards/{cluster}/marks", mark),
+        web.get(ROOT + "/shards/{shard:.+}", view),
+        web.post(ROOT + "/shards/{shard:.+}/marks", mark),
     ]

@@ -17,13 +17,12 @@ from functools import partial
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Clock
 from switchback.errors import DiskFullError, UnavailableError
 from switchback.ledger import sealing
-from switchback.log.chain import Head
+from switchback.log.chain import Move
 from switchback.log.parts import put_whole
 from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata import audit_trail
@@ -145,8 +144,8 @@ class CommitLoop:
         if writes := [step for step in steps if step.ready.draft]:
             period, began_us = self._period, self._clock.monotonic_us()
             heads = iter(await self._store(writes, period))
-            moves = []
-            while chunk := dict(islice(heads, MAX_OPERATIONS - 2)):
+            moves, splits = [], any(step.ready.draft and step.ready.draft.new_shard for step in writes)
+            while chunk := dict(islice(heads, (MAX_OPERATIONS - 2) // (3 if splits else 1))):
                 moves.append(self._move_heads(chunk, guard, period))
             await asyncio.gather(*moves)
             self._meters.committed([s.ready for s in writes if s.held], self._clock.monotonic_us() - began_us)
@@ -167,6 +166,8 @@ class CommitLoop:
             with self._placement.containing_faults(owned):
                 if self._full:
                     ready = shard.frozen_step(self._may_seal, owned.marks)
+                elif self._placement.may_split and (split := shard.split_step()):
+                    ready = split
                 elif ready := shard.step(now.high_us, worked_us, share_bytes, owned.marks):
                     owned.note_load(ready.cost_bytes, worked_us)
             if ready and (ready.draft or ready.answers or ready.marks):
@@ -188,7 +189,7 @@ class CommitLoop:
             return True
         return False
 
-    async def _store(self, steps: list[_Taken], period: _Period) -> list[tuple[_Taken, Head]]:
+    async def _store(self, steps: list[_Taken], period: _Period) -> list[tuple[_Taken, Move]]:
         self._health.store_began()
         kind, drafts = steps[0].ready.kind, [step.ready.draft for step in steps if step.ready.draft]
         lanes = [lane for step, draft in zip(steps, drafts, strict=True) for lane in step.shard.lanes(draft)]
@@ -204,7 +205,7 @@ class CommitLoop:
                     self._placement.release(step.owned)
             return []
         return [
-            (step, step.shard.log.next_head(draft, *refs))
+            (step, step.shard.log.move(draft, *refs))
             for step, draft, *refs in zip(steps, drafts, raw, kept, strict=True)
         ]
 
@@ -230,7 +231,7 @@ class CommitLoop:
         refs = (next(stored[group]) for group in groups)
         return [list(islice(refs, len(draft))) for draft in drafts]
 
-    async def _move_heads(self, heads: dict[_Taken, Head], guard: dict[str, int], period: _Period) -> None:
+    async def _move_heads(self, heads: dict[_Taken, Move], guard: dict[str, int], period: _Period) -> None:
         """Return once each head is committed or its shard is given up.
 
         A transaction that timed out may have happened, so a failed compare is settled by reading the heads.
@@ -241,10 +242,10 @@ class CommitLoop:
                 for step in heads:
                     if step.held and step.shard.plans_due(step.ready.at_us) != []:
                         self._placement.release(step.owned)
-            heads = {step: head for step, head in heads.items() if step.held}
+            heads = {step: move for step, move in heads.items() if step.held}
             if not heads:
                 return
-            values = {step.shard.log.key: msgspec.msgpack.encode(head) for step, head in heads.items()}
+            values = {key: value for move in heads.values() for key, value in move.puts.items()}
             expect = {step.shard.log.key: step.shard.log.revision for step in heads}
             marks = [act for step in heads for act in step.ready.acts]
             try:
@@ -253,14 +254,14 @@ class CommitLoop:
                     put=values | audit_trail.puts("marks", marks),
                 )
                 if outcome.succeeded:
-                    for step, head in heads.items():
-                        step.shard.log.committed(head, outcome.revision, step.ready.at_us)
+                    for step, move in heads.items():
+                        step.shard.log.committed(move.head, outcome.revision, step.ready.at_us)
                     return
                 outcome = await self._meta.transact(read=[*values, RETENTION])
-                for step, head in list(heads.items()):
+                for step, move in list(heads.items()):
                     key = step.shard.log.key
                     if key in outcome.entries and outcome.entries[key].value == values[key]:
-                        step.shard.log.committed(head, outcome.revision_of(key), step.ready.at_us)
+                        step.shard.log.committed(move.head, outcome.revision_of(key), step.ready.at_us)
                         del heads[step]
                     elif outcome.revision_of(key) != step.shard.log.revision:
                         self._placement.release(step.owned)

@@ -24,6 +24,12 @@ STEP_SEAL_BYTES = 1 << 20
 OPEN_SUMMARIES = 8192
 """Blocks times metrics. A stream that is further ahead of the oldest unsealed block waits in its spool."""
 
+SPLIT_STREAMS = 4096
+SPLIT_VALUES_PER_S = 20_000_000
+"""A shard with more of either is split. A measurement has a value for each metric, and one for its time."""
+PARTS_AHEAD = 8
+"""Of one experiment's blocks, how many a split cluster may have closed and not yet sealed."""
+
 ARCHIVE_MARKS = 1024
 """The marks of streams that have left the roster move to the archive once there are this many."""
 MOST_MARKS_AT_ONCE = 16_384
@@ -55,9 +61,11 @@ assert (
     + STEP_SEAL_BYTES
     < MAX_SEGMENT_BYTES
 )
-# The lists of nodes in a seal leave half a segment for its metrics.
+# One shard's lists of nodes in a seal leave half a segment for its metrics.
 assert (MAX_STREAMS + MAX_SPANS_IN_SEAL + MAX_GONE) * _ROSTER_ENTRY_BYTES < MAX_SEGMENT_BYTES // 2
 assert MAX_STREAMS <= MAX_SPANS_IN_SEAL
+# A shard splits long before it must refuse a stream.
+assert 4 * SPLIT_STREAMS <= MAX_STREAMS
 # An archive's pages fit, and a shard that is held up by late answers is archiving them.
 assert PAGE_MARKS * _MARK_BYTES < MAX_SEGMENT_BYTES
 assert ANSWER_PAGE_BYTES * (1 + _MARK_BYTES // 24) + _ANSWER_BYTES < MAX_SEGMENT_BYTES

@@ -27,6 +27,7 @@ from switchback.segments.store import SegmentStore
 
 _BLOCKS_AT_ONCE = 64
 _RETRY_S = 1.0
+DoubtsOf = Callable[[BlockPlan], tuple[Doubt, ...]]
 
 log = logging.getLogger(__name__)
 
@@ -51,9 +52,12 @@ class Refolder:
         self._task: asyncio.Task[None] | None = None
 
     def ready(
-        self, ledger: Ledger, head: Head, due: Iterable[BlockPlan]
+        self, ledger: Ledger, head: Head, due: Iterable[BlockPlan], doubts_of: DoubtsOf | None = None
     ) -> Iterator[tuple[BlockPlan, Withdraw | None]]:
-        """Those of `due` that can seal now, each with the record to apply first. Work starts on the rest."""
+        """Those of `due` that can seal now, each with the record to apply first. Work starts on the rest.
+
+        `doubts_of` is for a shard that does not know its cluster's caches itself.
+        """
         if self._task and self._task.done():
             task, self._task = self._task, None
             task.result()
@@ -61,7 +65,7 @@ class Refolder:
         unanswered = []
         for plan in due:
             taken = None
-            if doubts := ledger.state.caches.doubts(plan):
+            if doubts := (doubts_of or ledger.state.caches.doubts)(plan):
                 tally = ledger.tally(plan.experiment, plan.block)
                 question = _Question(plan, doubts, sum(tally.confirmed[: slices_reached(plan, doubts)]))
                 if doubt_edges_us(doubts) == [plan.start_us, plan.end_us] or (

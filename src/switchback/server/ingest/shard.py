@@ -4,8 +4,8 @@ A step changes the ledger at once. Its caller must store the draft, move the hea
 answers. If any of that fails, the shard is thrown away and replayed from its log.
 """
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
 from math import inf
 
 import msgspec
@@ -14,8 +14,10 @@ from switchback.clock import SECOND_US
 from switchback.ledger import sealing
 from switchback.ledger.caches import CacheTrouble
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Mark, Open, Resume, Rewind, Step, Unlist, Upgrade
+from switchback.ledger.records import Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
 from switchback.ledger.seal import Report
+from switchback.ledger.shards import END
+from switchback.ledger.split import upper_half
 from switchback.log.chain import Draft, LogWriter
 from switchback.log.lanes import chapter_lane, step_lane
 from switchback.metadata.audit_trail import Act, marking
@@ -23,11 +25,13 @@ from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import Lane, SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.ingest import limits
+from switchback.server.ingest import joint_sealing, limits
 from switchback.server.ingest.archiver import Archiver
-from switchback.server.ingest.refolder import Refolder
+from switchback.server.ingest.refolder import DoubtsOf, Refolder
 from switchback.server.ingest.senders import Sender, Senders
-from switchback.server.ingest.step import Answer, StepBuilder
+from switchback.server.ingest.siblings import Siblings
+from switchback.server.ingest.splitting import Splitting
+from switchback.server.ingest.step import MOVED, Answer, StepBuilder
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Grant, Send
@@ -62,6 +66,8 @@ class ShardView(msgspec.Struct, frozen=True):
     epoch: int
     streams: list[StreamView]
     waiting: list[WaitingView]
+    end: str = END
+    """Of its range of stream ids."""
 
 
 @dataclass(eq=False, frozen=True)
@@ -109,6 +115,9 @@ class Shard:
         """Asks for a step before the tick."""
         self._refolder = Refolder(self.cluster, meta, segments, wake)
         self._archiver = Archiver(self.cluster, segments, wake)
+        self._siblings = Siblings(log, meta, segments, wake)
+        self._splitting = Splitting()
+        self._ready_blocks: dict[str, int] = {}
         self._left_us: dict[str, int] = {}
         """When each stream's last connection ended, in worked time."""
         self._lane = Lane()
@@ -119,6 +128,7 @@ class Shard:
     def stop(self) -> None:
         self._refolder.stop()
         self._archiver.stop()
+        self._siblings.stop()
 
     def resume(self) -> None:
         """The time since the last step was an outage."""
@@ -158,7 +168,7 @@ class Shard:
         waiting = [
             WaitingView(plan.experiment, plan.block, plan.end_us, who) for plan, who in sealing.waiting(state)
         ]
-        return ShardView(self.cluster, self.log.head.epoch, streams, waiting)
+        return ShardView(self.cluster, self.log.head.epoch, streams, waiting, state.end)
 
     def cache_troubles(self) -> list[CacheTrouble]:
         state = self.ledger.state
@@ -204,13 +214,32 @@ class Shard:
         share_bytes = budget_bytes // max(1, self._senders.pending)
         cost_bytes = self._take_messages(step, budget_bytes)
         step.add_totals()
+        self._splitting.note(step.values)
         acts, must_log = self._take_marks(step, marks), False
         if state.worked_us - self._upkeep_worked_us >= _UPKEEP_EVERY_US:
             self._upkeep_worked_us = state.worked_us
             self._mark_gone(step)
             must_log = len(state.roster.silent_since(state.worked_us - _UPKEEP_EVERY_US)) > 0
         unfinished = self._seal(step) or self._senders.pending > 0
+        must_log |= self._ready_blocks != self.log.head.ready
         return self._ready(step, state_before, unfinished, marks, acts, cost_bytes, share_bytes, must_log)
+
+    def split_step(self) -> Ready | None:
+        """If the shard has outgrown a core: a step that gives half of its range to a new shard."""
+        ledger, state = self.ledger, self.ledger.state
+        if self._resumed or (at := self._splitting.where(state)) is None:
+            return None
+        self.stop()  # What they are reading and storing is of the whole range.
+        self._splitting = Splitting()
+        upper = upper_half(ledger, at)
+        step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
+        step.apply(Split(state.start, at))
+        for sender in [*self._senders.by_stream.values(), *self._senders.couriers]:
+            if not state.holds(sender.hello.stream, sender.hello.role):
+                step.send_away(sender, MOVED)
+        ready = self._ready(step, None, unfinished=True)
+        assert ready.draft
+        return replace(ready, draft=self.log.with_new_shard(ready.draft, upper))
 
     def frozen_step(self, may_log: bool, marks: Sequence[Mark]) -> Ready:
         """A step for full disks, in which the ledger's time stands still and no batch is taken.
@@ -232,7 +261,8 @@ class Shard:
         if ledger.state.format == 1:
             step.apply(Upgrade())
         acts = self._take_marks(step, marks)
-        return self._ready(step, state_before, self._seal(step), marks, acts, kind="kept")
+        unfinished, must_log = self._seal(step), self._ready_blocks != log.head.ready
+        return self._ready(step, state_before, unfinished, marks, acts, must_log=must_log, kind="kept")
 
     def _ready(
         self,
@@ -248,8 +278,9 @@ class Shard:
     ) -> Ready:
         state, draft, reports = self.ledger.state, None, step.merged_reports()
         if step.records or state_before or must_log:
+            logged = Step(state.at_us, state.worked_us, step.records)
             draft = self.log.draft(
-                Step(state.at_us, state.worked_us, step.records), reports, state_before, totals=step.totals
+                logged, reports, state_before, self._ready_blocks, state.parts, step.totals
             )
         return Ready(
             at_us=state.at_us,
@@ -331,12 +362,38 @@ class Shard:
             (s.born_us for s in waiting if not (s.welcomed or state.roster.active(s.hello.stream))),
             default=inf,
         )
-        due = sealing.due(state, {sender.hello.stream for sender in waiting}, born_us)
-        room_bytes, made = limits.STEP_SEAL_BYTES, 0
-        for plan, withdrawal in self._refolder.ready(self.ledger, self.log.head, due):
+        queued = {sender.hello.stream for sender in waiting}
+        if not state.is_split:
+            return _fills_step(self._close(step, sealing.due(state, queued, born_us)))
+        due, siblings = list(sealing.due(state, queued, born_us, limits.PARTS_AHEAD)), self._siblings
+        self._ready_blocks = joint_sealing.ready_in(state, due)
+        for record in joint_sealing.parts_to_drop(state, siblings):
+            step.apply(record)
+        unfinished = _fills_step(self._seal_jointly(step, due))
+        siblings.follow() if due or state.parts else siblings.stop()
+        return unfinished
+
+    def _seal_jointly(self, step: StepBuilder, due: list[BlockPlan]) -> Iterator[object]:
+        for seal in joint_sealing.merged_seals(self.ledger.state, self._siblings):
+            step.publish(seal)
+            yield seal
+        doubts = joint_sealing.closable(self.ledger.state, self._siblings, due)
+        yield from self._close(step, doubts, doubts.__getitem__)
+
+    def _close(
+        self, step: StepBuilder, plans: Iterable[BlockPlan], doubts_of: DoubtsOf | None = None
+    ) -> Iterator[object]:
+        for plan, withdrawal in self._refolder.ready(self.ledger, self.log.head, plans, doubts_of):
             if withdrawal:
                 step.apply(withdrawal)
-            room_bytes -= len(msgspec.msgpack.encode((withdrawal, step.seal(plan))))
-            if (made := made + 1) == limits.STEP_SEALS or room_bytes <= 0:
-                return True
-        return False
+            yield withdrawal, step.close(plan)
+
+
+def _fills_step(made: Iterator[object]) -> bool:
+    """Take seals and parts, which are made as they are asked for, until a step has no room for more."""
+    room_bytes = limits.STEP_SEAL_BYTES
+    for count, each in enumerate(made, 1):
+        room_bytes -= len(msgspec.msgpack.encode(each))
+        if count == limits.STEP_SEALS or room_bytes <= 0:
+            return True
+    return False

@@ -4,6 +4,7 @@ The ledger is changed here, before the commit, because the step must hold the se
 complete. The answers leave the server only after it. If the commit fails, the ledger is thrown away.
 """
 
+from collections import Counter
 from itertools import chain
 
 import msgspec
@@ -13,8 +14,18 @@ from switchback.errors import FormatError
 from switchback.ledger.columns import runs_of, shift_of
 from switchback.ledger.dedupe import DedupeMark, answer_bytes
 from switchback.ledger.ledger import Ledger
+from switchback.ledger.merge import SealPart
 from switchback.ledger.payload import unpack_payload
-from switchback.ledger.records import Deliver, Join, Leave, Record, Sealed, Totalled, TotalsReported
+from switchback.ledger.records import (
+    Deliver,
+    Join,
+    Leave,
+    PartClosed,
+    Record,
+    Sealed,
+    Totalled,
+    TotalsReported,
+)
 from switchback.ledger.seal import LateNote, Report, Seal
 from switchback.ledger.totals import Minutes, Outside, are_due
 from switchback.schedule.plan import BlockPlan
@@ -22,12 +33,14 @@ from switchback.server.ingest import limits
 from switchback.server.ingest.archiver import NO_ANSWERS, Archiver, OldAnswers
 from switchback.server.ingest.flow_control import window_bytes
 from switchback.server.ingest.senders import Sender
+from switchback.server.ingest.splitting import TRAFFIC_SPAN_US
 from switchback.wire.batch import Batch, checksum_of, decode_batch
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Ack, Close, Closed, Hello, LateAnswer, Refuse, Send
 from switchback.wire.packing import is_allowed
 from switchback.wire.rounding import Rounding
 
+MOVED = "the cluster's shard has split, and another has the stream"
 _MESSAGE_COST_BYTES = 2048
 _COLUMN_COST_BYTES = 4096
 """A batch with many small groups costs far more to fold than its size suggests."""
@@ -60,6 +73,8 @@ class StepBuilder:
         self.reports: list[Report] = []
         self.delivered = self.late = 0
         """Measurements in new batches, and how many of those were late."""
+        self.values: Counter[int] = Counter()
+        """In new batches, by the span of time in which each was cut."""
         self.totals: Minutes = {}
         """For the reports."""
         self._outside: Outside | None = None
@@ -72,7 +87,15 @@ class StepBuilder:
         self.records.append(record)
         self.reports += self._ledger.apply(record)
 
-    def seal(self, plan: BlockPlan) -> Seal:
+    def publish(self, merged: Seal) -> None:
+        self.apply(Sealed(merged.plan.experiment, merged.plan.block, merged.digest()))
+        self.reports.append(merged)
+
+    def close(self, plan: BlockPlan) -> Seal | SealPart:
+        """A cluster's only shard seals the block. One of several makes its part."""
+        if self._ledger.state.is_split:
+            self.apply(PartClosed(plan.experiment, plan.block))
+            return self._ledger.state.parts[-1]
         seal = self._ledger.seal(plan.experiment, plan.block)
         self.records.append(Sealed(plan.experiment, plan.block, seal.digest()))
         self.reports.append(seal)
@@ -87,6 +110,8 @@ class StepBuilder:
         message, work_bytes = sender.inbox[0], 0
         if owed.late_bytes >= limits.TURN_ANSWERS_BYTES:
             return None
+        if not self._ledger.state.holds(sender.hello.stream, sender.hello.role):
+            self.send_away(sender, MOVED)
         if owed.last is None:
             if (mark := self._archiver.recall_mark(self._ledger, sender.hello.stream)) is None:
                 return None
@@ -189,7 +214,7 @@ class StepBuilder:
     def _join(self, sender: Sender, owed: _PendingAnswer) -> bool:
         hello, state = sender.hello, self._ledger.state
         if len(state.roster.streams) >= MAX_STREAMS and hello.stream not in state.roster.streams:
-            owed.last = Refuse("limit", f"cluster {hello.cluster} has {MAX_STREAMS} streams, the limit")
+            owed.last = Refuse("limit", f"a shard of {hello.cluster} has {MAX_STREAMS} streams, the limit")
             return False
         recalled = None if hello.stream in state.progress or owed.mark == DedupeMark() else owed.mark
         born_us = min(sender.born_us, state.at_us)
@@ -230,6 +255,9 @@ class StepBuilder:
                 min(batch.watermark_us or 0, state.at_us) - state.roster.streams[hello.stream].watermark_us
             )
             sender.meter.add(batch, count, len(send.batch), max(0, span_us))
+            if batch.watermark_us is not None:
+                values = sum(group.count * (1 + len(group.metrics)) for group in batch.groups)
+                self.values[batch.watermark_us // TRAFFIC_SPAN_US] += values
             if self._is_totalled(record, batch, planes, mark):
                 copy_of = checksum_of(batch, send.batch)
                 batch, planes = replace(batch, format=2, groups=(), payload=b"", copy_of=copy_of), b""

@@ -75,6 +75,11 @@ class Placement:
     def serving(self) -> bool:
         return self._health.own() > Health.DOWN and self._time.now() is not None
 
+    @property
+    def may_split(self) -> bool:
+        """Release 0.2 knows one owner for each cluster, and would never find the others."""
+        return not self._membership.assignment.upgrading
+
     def shard_of(self, hello: Hello) -> str:
         shards = self._membership.assignment.shards_of(hello.cluster)
         return shard_for(hello.cluster, shards, hello.stream, hello.role)

@@ -19,7 +19,8 @@ from switchback.ledger.seal import CACHE_UNCONFIRMED, Seal
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import History
-from switchback.server.results.owners import RosterSummary, SelfReport
+from switchback.server.results.by_cluster import RosterSummary, roster_summaries, waiting_blocks
+from switchback.server.results.owners import SelfReport
 from switchback.server.results.reader import Reader
 from switchback.wire.stamp import Status
 from switchback.wording.format import listed
@@ -90,7 +91,7 @@ def _last_flip(schedule: Schedule, cluster: str, end_block: int) -> range:
 def fleet_view(
     now_us: int, reports: Sequence[SelfReport], attention: list[Concern], runs: Sequence[Sequence[Seal]]
 ) -> FleetView:
-    rosters = [roster for report in reports for roster in report.rosters]
+    rosters = roster_summaries(roster for report in reports for roster in report.rosters)
     away = [(roster.cluster, node) for roster in rosters for node in roster.longest_away]
     flips = [flip for run in runs for flip in list(_flips(run))[-1:]]
     return FleetView(
@@ -99,7 +100,9 @@ def fleet_view(
         attention=sorted([*attention, *_exclusions(runs)], key=lambda concern: not concern.urgent),
         rosters=sorted(rosters, key=lambda roster: roster.slowest.watermark_us),
         away=sorted(away, key=lambda each: -each[1].silent_us),
-        waiting=sorted((block for report in reports for block in report.waiting), key=attrgetter("end_us")),
+        waiting=sorted(
+            waiting_blocks(b for report in reports for b in report.waiting), key=attrgetter("end_us")
+        ),
         flips=sorted(flips, key=lambda flip: -flip.unconfirmed_us),
         unconfirmed=_unconfirmed_in(runs),
     )

@@ -9,7 +9,7 @@ import contextlib
 import os
 import shutil
 import ssl
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import groupby
 from operator import attrgetter
 from typing import TypeVar
@@ -23,6 +23,7 @@ from switchback.clock import boot_id
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.ledger.caches import CacheTrouble
+from switchback.ledger.shards import END, cluster_of, shard_name
 from switchback.schedule.forecast import Traffic
 from switchback.segments.replicated.disks import DiskHealth
 from switchback.segments.replicated.https import ROOT
@@ -32,23 +33,13 @@ from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.shard import ShardView
 from switchback.server.ingest.traffic import traffic_of
 from switchback.server.placement.heartbeat import Member
+from switchback.server.results.by_cluster import NAMED_STREAMS, RosterSummary, one_marked, one_view
 
 T = TypeVar("T")
 
 ASK_TIMEOUT_S = 1.5
 WORKER_TIMEOUT_S = 1.0
 MARK_TIMEOUT_S = 8
-NAMED_STREAMS = 10
-
-
-class RosterSummary(msgspec.Struct, frozen=True):
-    cluster: str
-    streams: int
-    away: int
-    """How many are not connected."""
-    longest_away: list[Node]
-    slowest: Node
-    """Its watermark is the oldest."""
 
 
 class SelfReport(msgspec.Struct, frozen=True):
@@ -63,6 +54,15 @@ class SelfReport(msgspec.Struct, frozen=True):
     """The same for servers that share a disk."""
     room_bytes: int = 0
     """For raw measurements."""
+    next_shards: list[str] = []
+    """For each of its shards that is not a cluster's last, the one whose range comes next."""
+
+
+def served_clusters(reports: Sequence[SelfReport]) -> set[str]:
+    """Those whose every shard is in the reports."""
+    served = {shard for report in reports for shard in report.server.shards}
+    lacking = {shard for report in reports for shard in report.next_shards} - served
+    return (served & set(map(cluster_of, served))) - set(map(cluster_of, lacking))
 
 
 class LocalShards:
@@ -71,11 +71,11 @@ class LocalShards:
         self.identity = identity
         self._health = health
 
-    def view(self, cluster: str) -> ShardView:
-        return self._shard(cluster).view()
+    def view(self, name: str) -> ShardView:
+        return self._shard(name).view()
 
-    async def mark(self, cluster: str, request: MarkRequest, by: str) -> Marked:
-        shard, wanted = self._shard(cluster), set(request.streams)
+    async def mark(self, name: str, request: MarkRequest, by: str) -> Marked:
+        shard, wanted = self._shard(name), set(request.streams)
         nodes = [node for node in nodes_of(shard.view()) if node.stream in wanted]
 
         async def mark(node: Node) -> None:
@@ -88,11 +88,12 @@ class LocalShards:
     async def report(self) -> SelfReport:
         shards, waiting, streams, load = [], list[WaitingBlock](), 0, 0.0
         traffic: list[Traffic] = []
-        rosters, caches = list[RosterSummary](), list[CacheTrouble]()
-        for cluster, shard in sorted(self._core.placement.shards.items()):
+        rosters, caches, next_shards = list[RosterSummary](), list[CacheTrouble](), list[str]()
+        for name, shard in sorted(self._core.placement.shards.items()):
             with contextlib.suppress(UnavailableError):
                 view = shard.view()
-                shards.append(cluster)
+                shards.append(name)
+                next_shards += [] if view.end == END else [shard_name(view.cluster, view.end)]
                 waiting += _first_waiting(view)
                 rosters += [_roster_summary(view)] if view.streams else []
                 caches += shard.cache_troubles()
@@ -123,14 +124,13 @@ class LocalShards:
         if server.storage and not server.storage.bucket:
             device, total_bytes = await asyncio.to_thread(_disk_of, self.identity.data_dir)
             room_bytes = max(0, server.storage.free_bytes - reserve_bytes(total_bytes))
-        return SelfReport(
-            server, waiting, rosters, caches, self._core.placement.faults(), traffic, device, room_bytes
-        )
+        faults = self._core.placement.faults()
+        return SelfReport(server, waiting, rosters, caches, faults, traffic, device, room_bytes, next_shards)
 
-    def _shard(self, cluster: str) -> OwnedShard:
-        if cluster not in self._core.placement.shards:
-            raise UnavailableError(f"The shard of {cluster} is changing owners.")
-        return self._core.placement.shards[cluster]
+    def _shard(self, name: str) -> OwnedShard:
+        if name not in self._core.placement.shards:
+            raise UnavailableError(f"The shard of {name} is changing owners.")
+        return self._core.placement.shards[name]
 
 
 class Owners:
@@ -140,18 +140,25 @@ class Owners:
         self._tls = tls
         self._token = server_token
 
-    async def view(self, cluster: str, *, own: bool = False) -> ShardView:
-        """With `own`, ask no other server: one has already been asked."""
-        if (owner := self._other_owner(cluster, own)) is None:
-            return self._here.view(cluster)
-        return await self._call(owner, f"shards/{cluster}", ShardView)
+    async def view(self, cluster: str) -> ShardView:
+        return one_view(await asyncio.gather(*map(self.view_shard, self._shards_of(cluster))))
 
-    async def mark(self, cluster: str, request: MarkRequest, by: str, *, own: bool = False) -> Marked:
-        if (owner := self._other_owner(cluster, own)) is not None:
-            return await self._call(owner, f"shards/{cluster}/marks", Marked, request, MARK_TIMEOUT_S, by=by)
+    async def mark(self, cluster: str, request: MarkRequest, by: str) -> Marked:
+        marks = (self.mark_in_shard(shard, request, by) for shard in self._shards_of(cluster))
+        return one_marked(await asyncio.gather(*marks))
+
+    async def view_shard(self, shard: str, *, own: bool = False) -> ShardView:
+        """With `own`, ask no other server: one has already been asked."""
+        if (owner := self._other_owner(shard, own)) is None:
+            return self._here.view(shard)
+        return await self._call(owner, f"shards/{shard}", ShardView)
+
+    async def mark_in_shard(self, shard: str, request: MarkRequest, by: str, *, own: bool = False) -> Marked:
+        if (owner := self._other_owner(shard, own)) is not None:
+            return await self._call(owner, f"shards/{shard}/marks", Marked, request, MARK_TIMEOUT_S, by=by)
         try:
             async with asyncio.timeout(MARK_TIMEOUT_S):
-                return await self._here.mark(cluster, request, by)
+                return await self._here.mark(shard, request, by)
         except TimeoutError:
             raise UnavailableError("The mark is not committed yet. It may still be.") from None
 
@@ -168,7 +175,7 @@ class Owners:
         parts = [own, *filter(None, answers)]
         server = msgspec.structs.replace(
             own.server,
-            shards=sorted({cluster for part in parts for cluster in part.server.shards}),
+            shards=sorted({shard for part in parts for shard in part.server.shards}),
             load_bytes_per_s=sum(part.server.load_bytes_per_s for part in parts),
             streams=sum(part.server.streams for part in parts),
         )
@@ -181,6 +188,7 @@ class Owners:
             [shard for part in parts for shard in part.traffic],
             own.device,
             own.room_bytes,
+            [shard for part in parts for shard in part.next_shards],
         )
 
     async def reports(self) -> list[SelfReport]:
@@ -207,18 +215,21 @@ class Owners:
         members[self._here.identity.name] = self._here.identity
         return await asyncio.gather(*(ask(members[name]) for name in sorted(members)))
 
-    def _other_owner(self, cluster: str, own: bool) -> Member | None:
+    def _shards_of(self, cluster: str) -> list[str]:
+        return self._core.membership.assignment.shards_of(cluster)
+
+    def _other_owner(self, shard: str, own: bool) -> Member | None:
         """Whom to ask. None if it is this process."""
         placement, name = self._core.placement, self._here.identity.name
-        owner = None if cluster in placement.shards else placement.owner_of(cluster)
+        owner = None if shard in placement.shards else placement.owner_of(shard)
         if owner and owner.worker_of == name:
             return owner
-        if own or cluster in placement.shards or (owner and owner.name == name):
+        if own or shard in placement.shards or (owner and owner.name == name):
             return None
         if owner and (server := self._core.membership.servers.get(owner.server)):
             return server
-        if cluster in self._core.catalog.clusters():
-            raise UnavailableError(f"The shard of {cluster} is changing owners.")
+        if (cluster := cluster_of(shard)) in self._core.catalog.clusters():
+            raise UnavailableError(f"The shard of {shard} is changing owners.")
         raise NotFoundError(f"No experiment covers a cluster named {cluster[:160]!r}, and it has no nodes.")
 
     async def _call(

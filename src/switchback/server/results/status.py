@@ -10,13 +10,13 @@ from switchback import timing
 from switchback.api.blocks import WaitingBlock
 from switchback.api.status import Concern, ExperimentStatus, Status
 from switchback.ledger.caches import CacheTrouble
-from switchback.ledger.shards import cluster_of
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.restore_state import UNFINISHED
-from switchback.server.results.owners import RosterSummary, SelfReport
+from switchback.server.results.by_cluster import RosterSummary, roster_summaries, waiting_blocks
+from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.wire.vouch import Trouble
 from switchback.wording import concerns, states
 from switchback.wording.disk import MAKE_ROOM, outlook
@@ -37,9 +37,9 @@ _HARMLESS_NOW = "no_agent", "down"
 def status_of(catalog: Catalog, reports: Sequence[SelfReport], disk: DiskForecast | None = None) -> Status:
     now_us = now.middle_us if (now := catalog.now()) else None
     servers = [report.server for report in reports]
-    served = {cluster_of(shard) for server in servers for shard in server.shards}
-    rosters = [roster for report in reports for roster in report.rosters]
-    waiting = [block for report in reports for block in report.waiting]
+    served = served_clusters(reports)
+    rosters = roster_summaries(roster for report in reports for roster in report.rosters)
+    waiting = waiting_blocks(block for report in reports for block in report.waiting)
     rank = get_args(Trouble).index
     caches = sorted(
         {each for report in reports for each in report.caches},
