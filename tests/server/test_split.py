@@ -15,6 +15,7 @@ from switchback.clock import SECOND_US
 from switchback.ledger.records import Deliver
 from switchback.ledger.shards import middle_of
 from switchback.log import archive, chain
+from switchback.log.retention import RETENTION, policy_in
 from switchback.schedule.grants import Schedule
 from switchback.server.ingest import joint_sealing, limits, step
 from switchback.server.ingest.splitting import Splitting
@@ -66,8 +67,9 @@ async def scanned(world, kind, name="alpha"):
     digests = {seal.plan.block: seal.digest() for seal in seals(world) if seal.cluster == CLUSTER}
 
     async def run():
+        expiry = policy_in(await server.meta.transact(read=[RETENTION])).expiry
         scan = await with_other_shards(
-            server.meta, Scan(kind, history, CLUSTER, chain.Head(), 0, digests, {})
+            server.meta, Scan(kind, history, CLUSTER, chain.Head(), 0, digests, {}, expiry)
         )
         return [event async for event in {"audit": audit, "export": export}[kind](server, scan)]
 
@@ -327,3 +329,20 @@ async def test_nothing_splits_while_a_released_server_runs_and_none_can_claim_a_
     await quartered(world, monkeypatch)
     heads = [write.value for write in world.install.metadata.writes if write.key.startswith(chain.HEADS)]
     assert {msgspec.msgpack.decode(head)[0] for head in heads} == {2}  # Release 0.2 refuses all but 1.
+
+
+@simulated
+async def test_an_experiment_that_is_kept_stays_whole_when_later_shards_first_segments_expire(monkeypatch):
+    monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 3)
+    world = await retaining()
+    await world.users.write("create", world.experiment("alpha", [CLUSTER], keep_raw_us=3600 * SECOND_US))
+    for _ in range(8):
+        world.node(CLUSTER)
+    await world.all_seal()
+    await asyncio.sleep(5)
+    await quartered(world, monkeypatch)
+    await asyncio.sleep(80)
+    assert policy_of(world).expiry.before_period > 30
+    audited, exported = [(await scanned(world, kind))[-1] for kind in ("audit", "export")]
+    assert (audited.blocks, audited.problems, audited.expired) == (4, [], None)
+    assert exported.measurements == audited.measurements > 0

@@ -361,7 +361,7 @@ class LogWriter:
 
     def with_new_shard(self, draft: Draft, upper: Ledger) -> Draft:
         """The draft's step is a split, and `upper` is the half that leaves."""
-        checkpoint = upper.checkpoint(), msgspec.msgpack.encode(Chapter(1, None, [], 0))
+        checkpoint = upper.checkpoint(), msgspec.msgpack.encode(Chapter(1, None, [], upper.state.at_us))
         name = shard_name(self.cluster, upper.state.start)
         return draft._replace(raw=[*draft.raw, *checkpoint], new_shard=name)
 

@@ -29,7 +29,9 @@ async def whole_part(
         ):
             if before is None or before.at_us < until_us:
                 return head, chapter.at_us + 1
-            head = replace(head, tail=before.segments[-1], checkpoint=before.previous)
+            head = replace(
+                head, tail=before.segments[-1] if before.segments else None, checkpoint=before.previous
+            )
         chapter = before
     return head, since_us
 
