@@ -4,6 +4,7 @@ A step changes the ledger at once. Its caller must store the draft, move the hea
 answers. If any of that fails, the shard is thrown away and replayed from its log.
 """
 
+import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from math import inf
@@ -39,6 +40,8 @@ from switchback.wire.messages import Grant, Send
 ROUND_STEPS = 10
 """However far behind a shard is, every sender is answered within this many steps."""
 _UPKEEP_EVERY_US = 10 * SECOND_US
+
+log = logging.getLogger(__name__)
 
 
 class StreamView(msgspec.Struct, frozen=True):
@@ -229,6 +232,7 @@ class Shard:
         ledger, state = self.ledger, self.ledger.state
         if self._resumed or (at := self._splitting.where(state)) is None:
             return None
+        log.info("splitting the shard of %s at %s", self.log.shard, at, extra={"cluster": self.cluster})
         self.stop()  # What they are reading and storing is of the whole range.
         self._splitting = Splitting()
         upper = upper_half(ledger, at)
@@ -247,21 +251,21 @@ class Shard:
         So nobody falls silent, and a block seals only if it was due already, or is marked. The first such
         step has a checkpoint, after which no raw pack is needed. Nodes on the roster still get their grants.
         """
-        log, ledger, self._resumed = self.log, self.ledger, True
-        needs_raw = log.head.tail is not None and not log.head.frozen
-        state_before = ledger.checkpoint() if may_log and (needs_raw or log.wants_checkpoint) else None
+        writer, ledger, self._resumed = self.log, self.ledger, True
+        needs_raw = writer.head.tail is not None and not writer.head.frozen
+        state_before = ledger.checkpoint() if may_log and (needs_raw or writer.wants_checkpoint) else None
         step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
         self._senders.unpark()
         for sender in self._senders.turns():
             step.greet_again(sender)
             if sender.inbox:
                 self._senders.park(sender, ledger.state.worked_us)
-        if not (may_log and log.head.tail and self.plans_due(ledger.state.at_us) == []):
+        if not (may_log and writer.head.tail and self.plans_due(ledger.state.at_us) == []):
             return self._ready(step, state_before, kind="kept")
         if ledger.state.format == 1:
             step.apply(Upgrade())
         acts = self._take_marks(step, marks)
-        unfinished, must_log = self._seal(step), self._ready_blocks != log.head.ready
+        unfinished, must_log = self._seal(step), self._ready_blocks != writer.head.ready
         return self._ready(step, state_before, unfinished, marks, acts, must_log=must_log, kind="kept")
 
     def _ready(
