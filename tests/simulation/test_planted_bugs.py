@@ -128,8 +128,14 @@ def a_stream_is_gone_as_soon_as_it_is_silent(patch):
 
 
 def a_new_owner_seals_a_block_again(patch):
-    apply = ledger.Ledger.apply
-    patch(ledger.Ledger, "apply", lambda self, it: [] if isinstance(it, ledger.Sealed) else apply(self, it))
+    replay = ledger.Ledger.replay
+
+    def forgetful(self, logged):
+        return replay(
+            self, replace(logged, records=[r for r in logged.records if type(r) is not ledger.Sealed])
+        )
+
+    patch(ledger.Ledger, "replay", forgetful)
 
 
 def a_seal_waits_for_ever(patch):
