@@ -4,6 +4,7 @@
 
 The old release makes the bundles and the experiment, and its nodes send throughout. Three servers on loopback
 are restarted on this release one at a time, as docs/deployment.md says. `--back` then returns them likewise.
+With `--clusters 1 --nodes 4200`, the cluster splits under the old nodes once the last old server has gone.
 """
 
 import argparse
@@ -20,7 +21,6 @@ from typing import Any
 from switchback.deploy.ports import free_ports
 
 NEW = str(Path(sys.executable).with_name("switchback"))
-CLUSTERS = 6
 EXPERIMENT = """
 name = "eviction"
 clusters = {clusters}
@@ -43,12 +43,12 @@ def seals(release: str) -> dict[tuple[str, int], Any]:
     return {(s["cluster"], s["block"]): s for s in json.loads(run(release, "blocks", "eviction", "--json"))}
 
 
-def await_seals(release: str) -> dict[tuple[str, int], Any]:
+def await_seals(release: str, clusters: int) -> dict[tuple[str, int], Any]:
     """Until every cluster has sealed past the present."""
     now_us, deadline_s = time.time_ns() // 1000, time.monotonic() + 120
     while time.monotonic() < deadline_s:
         found = seals(release)
-        if len({cluster for (cluster, _), seal in found.items() if seal["end_us"] > now_us}) == CLUSTERS:
+        if len({cluster for (cluster, _), seal in found.items() if seal["end_us"] > now_us}) == clusters:
             return found
         time.sleep(2)
     sys.exit("Blocks no longer seal.")
@@ -74,15 +74,24 @@ def upgrade(folder: Path, options: argparse.Namespace, running: dict[str, subpro
         start(old, name)
     run(NEW, "wait", folder / "prod")
     begins = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=6)
-    clusters = json.dumps([f"cache-{number + 1:02}" for number in range(CLUSTERS)])
+    clusters = json.dumps([f"cache-{number + 1:02}" for number in range(options.clusters)])
     (folder / "eviction.toml").write_text(EXPERIMENT.format(clusters=clusters, start=f"{begins:%FT%TZ}"))
     run(old, "create", folder / "eviction.toml")
     time.sleep(6)
-    load = ["--clusters", CLUSTERS, "--nodes", options.nodes, "--rate", options.rate, "--duration", "1h"]
+    load = [
+        "--clusters",
+        options.clusters,
+        "--nodes",
+        options.nodes,
+        "--rate",
+        options.rate,
+        "--duration",
+        "1h",
+    ]
     command = [old, "fleet", *map(str, load), "--spool-dir", f"{folder}/spool", "--json"]
     fleet = running["fleet"] = subprocess.Popen(command, stdout=subprocess.PIPE)
     time.sleep(options.before)
-    seen = await_seals(old)
+    seen = await_seals(old, options.clusters)
     for release in (NEW, old) if options.back else (NEW,):
         for name in "abc":
             began_s = time.monotonic()
@@ -91,14 +100,16 @@ def upgrade(folder: Path, options: argparse.Namespace, running: dict[str, subpro
             start(release, name)
             run(NEW, "wait", folder / "prod")
             print(f"{name} runs {release}, and all was whole after {time.monotonic() - began_s:.1f} s")
-            now = await_seals(old)
+            now = await_seals(old, options.clusters)
             assert all(now[place]["digest"] == seal["digest"] for place, seal in seen.items()), (
                 "a seal changed"
             )
             seen = now
+            servers = json.loads(run(NEW, "status", "--json"))["servers"]
+            print("Shards:", *sorted(shard for server in servers for shard in server["shards"]))
     fleet.terminate()
     report = json.loads(fleet.communicate()[0])
-    final = await_seals(NEW).values()
+    final = await_seals(NEW, options.clusters).values()
     totals = {name: report[name] for name in ("recorded", "acknowledged", "late", "dropped")}
     totals["sealed"] = sum(sum(seal["counts"].values()) for seal in final)
     totals["excluded"] = sum(seal["counts"]["excluded"] for seal in final)
@@ -112,6 +123,7 @@ def upgrade(folder: Path, options: argparse.Namespace, running: dict[str, subpro
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--old", required=True, help="the old release's `switchback` command")
+    parser.add_argument("--clusters", type=int, default=6)
     parser.add_argument("--nodes", type=int, default=60)
     parser.add_argument("--rate", type=int, default=30_000)
     parser.add_argument("--before", type=float, default=45, help="seconds of load first, for a checkpoint")

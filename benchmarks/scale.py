@@ -1,6 +1,6 @@
 """The bulk sender against a local install: cost, memory and seal delay, with the sealed totals checked.
 
-    python benchmarks/scale.py --row farepath|workers|tenfold|fiftyfold|fiftyfold-kill|catch-up|overload
+    python benchmarks/scale.py --row farepath|workers|tenfold|fiftyfold|fiftyfold-kill|split|catch-up|overload
     python benchmarks/scale.py [--servers 3] [--cores 2] [--down] [--grow 6,12] [--experiments 10] [--json]
 
 A row is a set of defaults, which other options override. It takes the load options of `bulk.py send` too.
@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import json
 import os
+import subprocess
 import sys
 import tempfile
 import time
@@ -24,19 +25,22 @@ from pathlib import Path
 import behind_the_api
 import bulk
 import msgspec
-from main_job import Meter, Reader, folder_bytes, spread
+from main_job import COMMAND, Meter, Reader, folder_bytes, spread
 
 from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import MAX_SERVERS
+from switchback.ledger.shards import cluster_of
 from switchback.server.placement.workers import PROCESSES_VARIABLE
 
+BUSIEST = bulk.cluster_names(1)[0]
 _REAL = {"block": 1200, "precision": "0.1%", "seconds": 72, "settle": 12, "boundary": 30}
 _LARGE = {**_REAL, "clusters": 400, "experiments": 10}
 _TENFOLD = {**_LARGE, "nodes": 30_000, "rate": 20e6, "ramp": 30, "servers": 5, "cores": 4}
 _FIFTYFOLD = {**_LARGE, "nodes": 100_000, "rate": 100e6, "ramp": 45, "servers": 8, "server_processes": 4}
 _FIFTYFOLD |= {"processes": 12, "reuse": 50, "seconds": 52, "boundary": 20}
+_SPLIT = {"clusters": 4, "busiest": 0.8, "rate": 20e6, "precision": "0.1%", "processes": 6, "reuse": 50}
 _OVERLOAD = {**_REAL, "cores": 1, "together": True, "rate": 40e6, "processes": 10, "reuse": 50}
 ROWS = {
     "farepath": {**_REAL, "cores": 2},
@@ -44,6 +48,7 @@ ROWS = {
     "tenfold": {**_TENFOLD, "processes": 6, "reuse": 10, "settle": 40, "boundary": 60, "seconds": 100},
     "fiftyfold": _FIFTYFOLD,
     "fiftyfold-kill": {**_FIFTYFOLD, "kill": 14, "boundary": 35, "seconds": 62},
+    "split": {**_SPLIT, "seconds": 60, "kill": 30, "audit": True},
     "catch-up": {**_REAL, "cores": 2, "backlog": 600, "processes": 4, "boundary": 15, "seconds": 60},
     "overload": {**_OVERLOAD, "seconds": 30, "settle": 10, "boundary": 15},
 }
@@ -118,6 +123,11 @@ def run(options: argparse.Namespace, install: Install) -> dict:
     unsealed = asyncio.run(behind_the_api.open_blocks(install)) if long_blocks else []
     unsealed = [block for block in unsealed if block.end_us / 1e6 > time.time() + load.drain]
     problems = bulk.check(client, sent, load.drain, unsealed)
+    audit_began_s = time.time()
+    if options.audit and subprocess.run([*COMMAND, "audit", "eviction", "--cluster", BUSIEST]).returncode:
+        problems.append("the audit failed")
+    audit_s = time.time() - audit_began_s if options.audit else None
+    shards = [shard for server in client.get("/v1/status")["servers"] for shard in server["shards"]]
     timed_from_s = start_s + (load.outage if load.backlog else options.settle)
     blocks = reader.blocks.values()
     delays_s = [block["delay_s"] for block in blocks if timed_from_s <= block["end_us"] / 1e6 <= end_s]
@@ -133,6 +143,9 @@ def run(options: argparse.Namespace, install: Install) -> dict:
         },
         "in_all_cpu_s_per_million": (meter.cpu_s("etcd") + meter.cpu_s("server")) / millions,
         "seal_delay_s": spread(delays_s) if len(delays_s) > 1 else None,
+        "busiest_shards": sum(cluster_of(shard) == BUSIEST for shard in shards),
+        "busiest_seal_delays_s": [block["delay_s"] for block in blocks if block["cluster"] == BUSIEST],
+        "audit_s": audit_s,
         "longest_wait_s": sent.longest_wait_s,
         "bytes_per_measurement_per_copy": sum(copies) / min(3, len(copies) - options.down) / millions / 1e6,
         "peak_server_mb": meter.peak_bytes / 1e6,
@@ -174,6 +187,7 @@ def parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument("--block", type=int, default=10, help="seconds")
     parser.add_argument("--settle", type=int, default=10, help="seconds")
     parser.add_argument("--keep", type=Path, help="use this folder for the install, and leave it afterwards")
+    parser.add_argument("--audit", action="store_true", help="the busiest cluster, afterwards")
     parser.add_argument("--json", action="store_true")
     parser.set_defaults(**ROWS.get(parser.parse_known_args()[0].row, {}))
     return parser
