@@ -10,7 +10,7 @@ Partitions, full disks and stepped clocks on one machine, runnable by a user and
 |---|---|---|
 | Partitions | A network namespace for each host around a router, and `ip rule ... blackhole`, all inside a user namespace | A TCP proxy: Redirect and Welcome give nodes the servers' true addresses, so they walk round it. nftables: one more package, for nothing that these need. Rules on the sender's own host: it gets an error, where a real cut is silent. |
 | Cleaning up | A process namespace, which the kernel empties when the scenario ends | Tracking the launchers, etcd, workers and paused processes |
-| A stepped clock | A `sitecustomize` that offsets `time.time_ns` by a mapped file. The scenario reads the server's clock back to prove the step. | libfaketime: one more package, and etcd, being Go, does not ask libc for the time either |
+| A stepped clock | A preloaded `clock_gettime` that adds an offset from a mapped file. The scenario reads the server's clock back to prove the step. [It replaced a `sitecustomize`](one-harness.md). | libfaketime: one more package, and etcd, being Go, does not ask libc for the time either |
 | A full disk | A tmpfs for each server, filled to the last byte, so etcd runs out too | A loop device, which needs root |
 | When a fault ends | When its effect has been seen: all answered, and a block sealed everywhere | Fixed sleeps, which prove less on a slow machine |
 | When a node flips | A thread in each fleet process looks at every node's stamps each 2 ms, and at each change reads the node's clock bounds against the true clock | The look alone. At full size and a load average of 48 it gave 31 ms at p99, against 10.5 ms from the bounds. A request reads the clock itself, so the rest is the looking thread's wait for a core. Both are printed. |

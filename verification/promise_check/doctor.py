@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from . import checks, fleet_checks, read_checks
+from . import checks, fleet_checks, pacing_checks, read_checks
 from .plan import CLUSTERS, HALTED, HASTY, PATIENT
 from .record import Array, Record
 
@@ -68,6 +68,21 @@ def lies_about_clocks(r: Record) -> Iterator[Lie]:
     s = r.stored[HASTY.name]
     misdated = r.blocks_at(HASTY.name, r.sent["finished"][s["sent"]] - 10**6) > s["block"]
     yield fleet_checks.lying_clocks, s["tally"], _first(misdated & (s["tally"] != 0)), 0
+
+
+def lies_in_long_blocks(r: Record) -> Iterator[Lie]:
+    s, seals = r.stored[PATIENT.name], r.final[PATIENT.name]["blocks"]
+    yield pacing_checks.newborns, r.rosters, (PATIENT.name, CLUSTERS[0], 0), set()
+    yield pacing_checks.promptness, seals[-5], "sealed_us", seals[-5]["end_us"] + 9 * 10**6
+    yield pacing_checks.rounding, s["rough"], (row := _first(s["rough"] > 1)), s["rough"][row] * 1.003
+    yield pacing_checks.rounding, s, "time", s["time"] // 10**6 * 10**6
+    yield from wrong_answers(r, pacing_checks.keep_raw)
+
+
+def lies_in_a_split(r: Record) -> Iterator[Lie]:
+    seal = r.final[PATIENT.name]["blocks"][3]
+    yield fleet_checks.shards, seal, "roster_size", seal["roster_size"] // 2
+    yield from wrong_answers(r, fleet_checks.shards)
 
 
 def lies_on_a_full_disk(r: Record) -> Iterator[Lie]:

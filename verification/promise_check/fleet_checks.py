@@ -10,6 +10,7 @@ from .diary import Event
 from .plan import CLUSTERS, HALTED, HASTY, PATIENT, SECOND
 from .read_checks import judged
 from .record import Record
+from .split import LARGE
 
 SEAL_US = 5 * SECOND  # The docs' target for a seal that waits for nobody. It is under every `missing_after`.
 PARTIAL_HALT_US = 5 * SECOND  # The docs say "a few seconds".
@@ -111,6 +112,19 @@ def lying_clocks(r: Record) -> Findings:
 def clones(r: Record) -> Findings:
     """3. Of two clones that continue one stream, one is acknowledged, and just its measurements count"""
     yield from judged(r, "clones")
+
+
+def shards(r: Record) -> Findings:
+    """5. A large cluster is split, and each seal counts every stream of every shard once"""
+    yield from judged(r, "shards")
+    for name, seal in seals_of(r, LARGE):
+        ours = [node for node in r.nodes.values() if node["cluster"] == LARGE]
+        lasting = (
+            n for n in ours if n["at"] < seal["start_us"] - 10 * SECOND and n["until"] > seal["end_us"]
+        )
+        least, most = sum(node["crowd"] for node in lasting), sum(node["crowd"] + 1 for node in ours)
+        if not least <= seal["roster_size"] <= most:
+            yield f"{name} {LARGE}/{seal['block']} has {seal['roster_size']} streams, not {least} to {most}"
 
 
 def late_answers(r: Record) -> Findings:

@@ -42,6 +42,9 @@ class Nodes:
             "spool": "spool",
             "fork_at": None,
             "jobs": False,  # It forks a child for each job.
+            "quiet": False,  # It flushes only at its end, so it speaks when the SDK chooses to.
+            "connect_at": 0,
+            "crowd": 0,  # More streams, which record nothing.
             "unaware": False,  # It never flushes or closes.
             "drains": False,  # It has a handler of its own for SIGTERM.
             "parent": None,

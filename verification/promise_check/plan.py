@@ -9,6 +9,7 @@ CLUSTERS = ("c0", "c1", "c2", "c3")
 ARMS = ("control", "treatment")
 STATUSES = ("confirmed", "expired", "clock", "halted", "applying", "apply_failed", "mixed")
 IDS_PER_NODE = 1 << 24
+ROUGH_TIMES = 3  # The metric `rough` is `value` times this.
 
 
 class Experiment(NamedTuple):
@@ -17,9 +18,13 @@ class Experiment(NamedTuple):
     lease_s: int
     missing_after_s: int
     clusters: tuple[str, ...] = CLUSTERS
+    precisions: tuple[tuple[str, str], ...] = ()
+    """Metrics that it lets nodes round, and by how much. They may include `value` and `rough`."""
 
     def toml(self, start_us: int, seconds: int, seed: int, edition: int = 0) -> str:
         """Each edition has another seed, washout and settings."""
+        metrics = {"value": "", "id": ""} | {name: f', precision = "{by}"' for name, by in self.precisions}
+        listed = "\n".join(f'{name} = {{ better = "lower"{more} }}' for name, more in metrics.items())
         return f"""
 name = "{self.name}"
 clusters = {list(self.clusters)}
@@ -35,8 +40,7 @@ missing_after = "{self.missing_after_s}s"
 control = {{ {self.name} = {2 * edition} }}
 treatment = {{ {self.name} = {2 * edition + 1} }}
 [metrics]
-value = {{ better = "lower" }}
-id = {{ better = "lower" }}
+{listed}
 """
 
 

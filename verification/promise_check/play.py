@@ -9,13 +9,22 @@ from verification.harness import sandbox
 from .churn import Churn
 from .diary import Diary
 from .full_disk import FullDisk
+from .long_blocks import LongBlocks
 from .loss import Loss
 from .node_clocks import NodeClocks
 from .outages import Outages
 from .report import report
 from .run import run
+from .split import Split
 
-STAGES = {"churn": Churn, "outages": Outages, "full-disk": FullDisk, "node-clocks": NodeClocks}
+STAGES = {
+    "churn": Churn,
+    "outages": Outages,
+    "full-disk": FullDisk,
+    "node-clocks": NodeClocks,
+    "long-blocks": LongBlocks,
+    "split": Split,
+}
 
 
 def play(folder: Path, part: str, seed: int, count: int, seconds: int, rate: int) -> bool:

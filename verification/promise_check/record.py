@@ -86,7 +86,8 @@ def _load_stored(folder: Path, name: str, sent: Columns, nodes: dict[int, Event]
     wanted = ["cluster", "block", "time", "tally", "reason", "late", "stream", "metrics"]
     wanted += [f"stamp_{field}" for field in ("version", "block", "arm", "status")]
     table = pa.concat_tables([pq.read_table(path, columns=wanted) for path in paths]).flatten()
-    stored = {key: np.array(table[f"metrics.{key}"]).copy() for key in ("id", "value")}
+    metrics = (column for column in table.column_names if column.startswith("metrics."))
+    stored = {column.removeprefix("metrics."): np.array(table[column]).copy() for column in metrics}
     stored |= {
         key: np.array(table[key].fill_null(-1)).copy() for key in ("block", "stamp_version", "stamp_block")
     }

@@ -8,6 +8,7 @@ import numpy as np
 from . import checks as c
 from . import doctor
 from . import fleet_checks as fc
+from . import pacing_checks as pc
 from . import read_checks as rc
 from .checks import troubled
 from .plan import EXPERIMENTS, HALTED
@@ -40,6 +41,11 @@ PARTS = {
     "outages": (IN_OUTAGES, doctor.lies_in_outages),
     "full-disk": (ON_A_FULL_DISK, doctor.lies_on_a_full_disk),
     "churn": (IN_CHURN, doctor.lies_in_churn),
+    "long-blocks": (
+        (*IN_ANY_FLEET, c.halts, pc.newborns, pc.promptness, pc.rounding, pc.keep_raw),
+        doctor.lies_in_long_blocks,
+    ),
+    "split": ((*IN_ANY_FLEET, c.halts, fc.shards), doctor.lies_in_a_split),
     "node-clocks": ((*IN_ANY_FLEET, fc.lying_clocks), doctor.lies_about_clocks),
 }
 

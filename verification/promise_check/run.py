@@ -67,7 +67,7 @@ def run(folder: Path, seed: int, seconds: int, count: int, rate: int) -> None:
         lanes = faults.server_lane, faults.partition_lane, faults.node_lane, faults.edit_lane
         together(diary, *lanes, faults.clock_lane, faults.backup_lane, guards.names, sweeps)
         diary.note("exits", codes=list(nodes.wait().items()))
-        sleep_until(start + (seconds + -seconds % 20) * SECOND)
+        sleep_until(start + (seconds + -seconds % 20 + 1) * SECOND)
         await_seals(servers)
         faults.kill(servers.names)
         finals = [partial(collect, servers, diary, folder, e.name) for e in EXPERIMENTS]

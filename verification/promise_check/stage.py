@@ -21,6 +21,7 @@ class Stage:
     experiments = EXPERIMENTS
     seconds = 60
     rate = 400
+    start_offset_us = 0
 
     def __init__(self, folder: Path, seed: int, count: int) -> None:
         self.folder, self.seed, self.random = folder, seed, random.Random(seed)
@@ -38,7 +39,7 @@ class Stage:
         servers, stop = self.servers, threading.Event()
         try:
             self.start_servers()
-            self.start = start = (now() // SECOND + 8) * SECOND
+            self.start = start = (now() // SECOND + 8) * SECOND + self.start_offset_us
             end = start + self.seconds * SECOND
             texts = [experiment.toml(start, self.seconds, self.seed) for experiment in self.experiments]
             together(self.diary, *(partial(servers.ask, "create", "-", stdin=text) for text in texts))
@@ -51,7 +52,7 @@ class Stage:
                 self.nodes.wait()
             finally:
                 self.nodes.kill_all()
-            sleep_until(start + (self.seconds + -self.seconds % 20) * SECOND)
+            sleep_until(start + (self.seconds + -self.seconds % 20 + 1) * SECOND)
             await_seals(servers)
             self.faults.kill(servers.names)
             together(self.diary, *self.last_looks())

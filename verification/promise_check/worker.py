@@ -11,13 +11,14 @@ import struct
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import switchback
 
 from .diary import Diary
-from .plan import ARMS, EXPERIMENTS, IDS_PER_NODE, ROW_FIELDS, ROW_HEAD, SECOND, now, sleep_until
+from .plan import ARMS, EXPERIMENTS, IDS_PER_NODE, ROUGH_TIMES, ROW_FIELDS, ROW_HEAD, SECOND, now, sleep_until
 
 ROW = struct.Struct(f"{len(ROW_FIELDS)}d")
 RETURNED = 8 * ROW_HEAD.index("returned")
@@ -83,9 +84,10 @@ class Worker:
         lone = spec["lone_spool"] or spec["small_spool"]  # The nodes of one folder share one bound.
         spool = self.folder / (f"spool-{spec['number']}" if lone else spec["spool"])
         spool.mkdir(exist_ok=True)
-        self.node = switchback.connect(
-            cluster=spec["cluster"], config=spec["config"], spool_dir=str(spool), **options
-        )
+        options.update(cluster=spec["cluster"], config=spec["config"], spool_dir=str(spool))
+        sleep_until(spec["connect_at"])
+        self.node = switchback.connect(**options)
+        self.crowd = [switchback.connect(**options) for _ in range(spec["crowd"])]
 
     def apply(self, experiment: str, arm: str, settings: Any) -> None:
         time.sleep(self.random.random() / 10)
@@ -121,16 +123,16 @@ class Worker:
             value = self.random.choice([math.nan, math.inf, -math.inf])
         row[0], row[1], row[4] = self.spec["number"] * IDS_PER_NODE + self.count, value, now()
         ROW.pack_into(self.rows, self.count * ROW.size, *row)
-        request.record(id=row[0], value=value)
+        request.record(id=row[0], value=value, rough=ROUGH_TIMES * value)
         struct.pack_into("d", self.rows, self.count * ROW.size + RETURNED, now())
         self.count += 1
 
     def flush(self, timeout: float) -> None:
-        before = self.count
+        before, since = self.count, now()
         ok = self.node.flush(timeout=timeout)
         stats = self.node.stats()
         counts = {key: getattr(stats, key) for key in ("recorded", "acknowledged", "late", "dropped")}
-        self.diary.note("flush", node=self.spec["number"], ok=ok, before=before, after=self.count, **counts)
+        self.diary.note("flush", node=self.spec["number"], ok=ok, before=before, since=since, **counts)
 
     def keep_flushing(self, until: int) -> None:
         while now() < until and not self.stop.exists():
@@ -192,7 +194,7 @@ class Worker:
         sleep_until(spec["from"])
         beside = self.fork_jobs if spec["jobs"] else lambda: self.keep_flushing(spec["until"])
         helper = threading.Thread(target=beside, daemon=True)
-        if not spec["unaware"]:
+        if not (spec["unaware"] or spec["quiet"]):
             helper.start()
         slow: list[tuple[float, float, Any, list[float]]] = []
         reply = self.node.begin()
@@ -215,7 +217,10 @@ class Worker:
             sleep_until(tick + TICK_US)
         if spec["unaware"]:
             sys.exit(DRAINED * spec["drains"])
-        helper.join()
+        if not spec["quiet"]:
+            helper.join()
+        with ThreadPoolExecutor(1 + len(self.crowd) // 4) as pool:
+            pool.map(lambda node: node.close(timeout=45), self.crowd)
         self.flush(45)
         self.diary.note("closed", node=spec["number"], ok=self.node.close(timeout=45))
 
