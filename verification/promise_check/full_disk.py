@@ -17,7 +17,7 @@ NAMES = [f"m{i}" for i in range(200)]
 
 class FullDisk(Stage):
     experiments = (PATIENT, HASTY, HALTED._replace(lease_s=600))
-    seconds = 100
+    seconds = 120
 
     def start_servers(self) -> None:
         """etcd takes 128 MB of a disk."""
@@ -58,10 +58,12 @@ class FullDisk(Stage):
                 time.sleep(0.2)
             expect("the disks fill", full, True)
             with self.faults.fault("full"):
-                time.sleep(3)
-                expect("acknowledgements while they are full", self.acknowledges(3), False)
+                while (acknowledged := self.acknowledges(3)) and now() < self.faults.at(0.55):
+                    time.sleep(1)  # Small batches may still fit where a large one did not.
+                expect("acknowledgements while they are full", acknowledged, False)
                 since = now()
                 self.diary.note("halt", answer=servers.ask("halt", HALTED.name), since=since)
+                time.sleep(1.5)  # The halt has a second, and needs the servers for it.
                 if self.seed % 2:
                     self.faults.kill(servers.names)
                 time.sleep(12)  # Past `missing_after`.
