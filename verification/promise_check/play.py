@@ -1,6 +1,7 @@
 """Records one part and judges it, as the first process of a sandbox."""
 
 import logging
+import os
 import sys
 from pathlib import Path
 
@@ -29,6 +30,8 @@ STAGES = {
 
 def play(folder: Path, part: str, seed: int, count: int, seconds: int, rate: int) -> bool:
     logging.getLogger("switchback").setLevel(logging.ERROR)  # Its own nodes are refused on purpose.
+    if (seed + count // 3) % 2:  # So that each seed has a worker in one of the two installs.
+        os.environ["SWITCHBACK_PROCESSES"] = "2"
     Diary(folder).note("part", name=part)
     if part == "faults":
         run(folder, seed, seconds, count, rate)

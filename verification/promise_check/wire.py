@@ -37,8 +37,11 @@ class Link:
         self.servers = servers
         self.open(server)
 
-    def open(self, server: str) -> None:
-        self.socket = self.servers.api.connect(self.servers.url(server, INGEST))
+    def open(self, server: str, address: str = "") -> None:
+        """An address overrides the server's own."""
+        self.socket = self.servers.api.connect(
+            f"https://{address}" if address else self.servers.url(server, INGEST)
+        )
         self.file = self.socket.makefile("rb")
 
     def hang_up(self) -> None:
@@ -67,8 +70,8 @@ class Link:
             return False
         self.hang_up()
         time.sleep(0.2)
-        named = [name for name, address in self.servers.addresses.items() if address == answer[1]]
-        self.open(secrets.choice(named or self.servers.names))
+        redirected = answer[0] == REDIRECT
+        self.open(secrets.choice(self.servers.names), answer[1] if redirected else "")
         return True
 
     def hello(self, token: str, cluster: str, stream: str = "", unanswered_seq: int = 0) -> list[Any]:
