@@ -76,7 +76,10 @@ def lies_in_long_blocks(r: Record) -> Iterator[Lie]:
     yield pacing_checks.promptness, seals[-5], "sealed_us", seals[-5]["end_us"] + 9 * 10**6
     yield pacing_checks.rounding, s["rough"], (row := _first(s["rough"] > 1)), s["rough"][row] * 1.003
     yield pacing_checks.rounding, s, "time", s["time"] // 10**6 * 10**6
-    yield from wrong_answers(r, pacing_checks.keep_raw)
+
+
+def lies_about_storing(r: Record) -> Iterator[Lie]:
+    yield from wrong_answers(r, pacing_checks.keep_raw, pacing_checks.totals)
 
 
 def lies_in_a_split(r: Record) -> Iterator[Lie]:

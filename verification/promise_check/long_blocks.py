@@ -6,7 +6,6 @@ import signal
 from collections.abc import Callable
 from functools import partial
 
-from .expiry import Expiry
 from .nodes import HOSTS, cut_off
 from .plan import CLUSTERS, SECOND, Experiment, now
 from .stage import Stage
@@ -32,11 +31,7 @@ class LongBlocks(Stage):
         self.nodes.start(CALM)
         cuts = self.random.sample(CUTS, len(CUTS))
         cutting = (partial(self.cut_short, cluster, cuts[i::2]) for i, cluster in enumerate(CLUSTERS[:2]))
-        self.expiry = Expiry(self.servers, self.diary)
-        return [*cutting, self.end_nodes, self.kill_a_server, self.halt, self.expiry.record]
-
-    def last_looks(self) -> list[Callable[[], object]]:
-        return [*super().last_looks(), self.expiry.count_the_rest]
+        return [*cutting, self.end_nodes, self.kill_a_server, self.halt]
 
     def bear(self, cluster: str, at_s: float) -> None:
         at = self.start + int(at_s * SECOND)

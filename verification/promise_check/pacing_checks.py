@@ -91,3 +91,8 @@ def rounding(r: Record) -> Findings:
 def keep_raw(r: Record) -> Findings:
     """3. Raw measurements expire by the longest retention that shares them, and never before their seal"""
     yield from judged(r, "keep_raw")
+
+
+def totals(r: Record) -> Findings:
+    """3. A measurement outside every experiment counts once, in its minute, and one inside does not"""
+    yield from judged(r, "totals")

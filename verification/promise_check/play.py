@@ -17,6 +17,7 @@ from .outages import Outages
 from .report import report
 from .run import run
 from .split import Split
+from .storing import Storing
 
 STAGES = {
     "churn": Churn,
@@ -25,6 +26,7 @@ STAGES = {
     "node-clocks": NodeClocks,
     "long-blocks": LongBlocks,
     "split": Split,
+    "storing": Storing,
 }
 
 

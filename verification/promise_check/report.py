@@ -42,9 +42,10 @@ PARTS = {
     "full-disk": (ON_A_FULL_DISK, doctor.lies_on_a_full_disk),
     "churn": (IN_CHURN, doctor.lies_in_churn),
     "long-blocks": (
-        (*IN_ANY_FLEET, c.halts, pc.newborns, pc.promptness, pc.rounding, pc.keep_raw),
+        (*IN_ANY_FLEET, c.halts, pc.newborns, pc.promptness, pc.rounding),
         doctor.lies_in_long_blocks,
     ),
+    "storing": ((*IN_ANY_FLEET, pc.keep_raw, pc.totals), doctor.lies_about_storing),
     "split": ((*IN_ANY_FLEET, c.halts, fc.shards), doctor.lies_in_a_split),
     "node-clocks": ((*IN_ANY_FLEET, fc.lying_clocks), doctor.lies_about_clocks),
 }
