@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 from .canary import Canary
 from .diary import Diary, Event
 from .plan import EXPERIMENTS
-from .readers import prints
+from .readers import among, prints
 from .servers import Servers
 
 
@@ -52,8 +52,8 @@ def restore_elsewhere(folder: Path, diary: Diary, count: int) -> None:
             diary.expect("backups", f"{name}: the same rows", bool(before) and before == after, True)
         *kept, last = servers.ask("history")
         acts = next(event["entries"] for event in events if event["kind"] == "acts")
-        wrong = [act for act in kept if act not in acts]
-        wrong += [act for act in acts if act not in kept and act["at_us"] < since - 10**7]
+        wrong = [act for act in kept if not among(act, acts)]
+        wrong += [act for act in acts if not among(act, kept) and act["at_us"] < since - 10**7]
         diary.expect("backups", "the restored history", [wrong, last["action"]], [[], "restore"])
         Canary(servers, diary).sweep_all()
     finally:

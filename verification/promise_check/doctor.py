@@ -75,7 +75,7 @@ def lies_in_long_blocks(r: Record) -> Iterator[Lie]:
     yield pacing_checks.newborns, r.rosters, (PATIENT.name, CLUSTERS[0], 0), set()
     yield pacing_checks.promptness, seals[-5], "sealed_us", seals[-5]["end_us"] + 9 * 10**6
     yield pacing_checks.rounding, s["rough"], (row := _first(s["rough"] > 1)), s["rough"][row] * 1.003
-    yield pacing_checks.rounding, s, "time", s["time"] // 10**6 * 10**6
+    yield pacing_checks.rounding, s, "time", s["time"] // 1000 * 1000
 
 
 def lies_about_storing(r: Record) -> Iterator[Lie]:

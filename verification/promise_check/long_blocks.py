@@ -23,7 +23,7 @@ class LongBlocks(Stage):
         Experiment("halted", 60, 60, 25, precisions=(("rough", "5%"),)),
     )
     seconds = 120
-    start_offset_us = 900  # So that every edge is inside a millisecond.
+    start_offset_us = 100  # So that every edge is inside a millisecond.
 
     def lanes(self) -> list[Callable[[], object]]:
         for cluster in (*CLUSTERS, *CLUSTERS[1:]):

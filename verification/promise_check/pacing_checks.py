@@ -60,6 +60,7 @@ def promptness(r: Record) -> Findings:
 def rounding(r: Record) -> Findings:
     """3. Values are rounded once, unbiased, to the finest precision, and no time is floored over an edge"""
     first: dict[float, float] = {}
+    before = near = 0
     for name, s in r.stored.items():
         sent = ROUGH_TIMES * r.sent["value"][s["sent"]]
         valid = np.isfinite(sent)
@@ -82,10 +83,11 @@ def rounding(r: Record) -> Findings:
         starts = np.arange(schedule["start_us"], schedule["end_us"], schedule["block_us"])
         guard_us = min(SECOND, schedule["block_us"] // 20)
         edges = np.concatenate([starts, starts + schedule["washout_us"], starts - guard_us])
-        # A time that was not floored is a whole millisecond once in a thousand.
-        floored = np.isin(s["time"], edges // 1000 * 1000)
-        if len(set(zip(s["node"][floored], s["time"][floored], strict=True))) > 1:
-            yield from flag(floored, s["id"], f"{name}: floored in a millisecond that has an edge")
+        before += np.isin(s["time"], edges // 1000 * 1000).sum()
+        near += np.isin(s["time"] // 1000, edges // 1000).sum()
+    # Each edge is a tenth of the way through its millisecond.
+    if not 2 * before < near:
+        yield f"of {near} measurements in a millisecond that has an edge, {before} are dated before it"
 
 
 def keep_raw(r: Record) -> Findings:

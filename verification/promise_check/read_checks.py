@@ -11,11 +11,12 @@ from blake3 import blake3
 from .checks import CONFIRMED, FLEET_ERROR_US, TIME_ERROR_US, Findings, flag
 from .diary import Event
 from .plan import CLUSTERS, EXPERIMENTS, HALTED, HASTY, PATIENT, SECOND
-from .readers import fingerprint, prints
+from .readers import among, fingerprint, prints
 from .record import Record
 
 RECONNECT_US = 3 * SECOND
-FIRST_SEALED_STATE = 3  # Of a cell in the web page's grid.
+SEALED_STATES = (3, 4, 5, 6, 7, 9)  # Of a cell in the web page's grid.
+AFTER_HALT_STATE = 8  # It may be sealed or not.
 
 
 def judged(r: Record, check: str) -> Findings:
@@ -108,12 +109,16 @@ def pages(r: Record) -> Findings:
         for cluster, row in zip(grid["clusters"], grid["rows"], strict=True):
             for block, letter in enumerate(row, grid["first_block"]):
                 state, arm = divmod(ord(letter) - ord("a"), 2)
-                key, sealed = f"{cluster}/{block}", state >= FIRST_SEALED_STATE
+                key, sealed = f"{cluster}/{block}", state in SEALED_STATES
                 if sealed and key not in read["seals"]:
                     yield f"{name} {key}: sealed in the grid of {read['server']}, and then not in `blocks`"
                 elif sealed and "CT"[arm] != r.final[name]["schedule"]["arms"][cluster][block]:
                     yield f"{name} {key}: the grid has another arm"
-                elif not sealed and shown[name].get(key, math.inf) < read["asked"]:
+                elif (
+                    not sealed
+                    and state != AFTER_HALT_STATE
+                    and shown[name].get(key, math.inf) < read["asked"]
+                ):
                     yield f"{name} {key}: open in the grid of {read['server']}, after its seal was shown"
 
 
@@ -136,7 +141,7 @@ def history(r: Record) -> Findings:
     public = [entry for entry in entries if entry["subject"] not in credentials]
     confirmed = [(e["at"], kind, e["answer"]["name"]) for kind in ("edit", "halt") for e in r.of(kind)]
     for read in r.of("history"):
-        if strange := [entry for entry in read["entries"] if entry not in public]:
+        if strange := [entry for entry in read["entries"] if not among(entry, public)]:
             yield f"{read['server']} showed a reader {strange[0]}"
         before = Counter((kind, name) for at, kind, name in confirmed if at < read["since"])
         if lacking := before - Counter((e["action"], e["subject"]) for e in read["entries"]):

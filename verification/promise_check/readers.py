@@ -23,6 +23,16 @@ def prints(seals: list[dict[str, Any]]) -> dict[str, str]:
     return {f"{seal['cluster']}/{seal['block']}": fingerprint(seal) for seal in seals}
 
 
+def among(act: dict[str, Any], acts: list[dict[str, Any]]) -> bool:
+    """Of the history's entries. A halt or a restore rewords one that it kept from taking effect."""
+
+    def gist(each: dict[str, Any]) -> dict[str, Any]:
+        return each | {"detail": each["detail"].partition(",")[0]}
+
+    reworded = (each for each in acts if "never took effect" in each["detail"] + act["detail"])
+    return act in acts or gist(act) in map(gist, reworded)
+
+
 def brief(results: dict[str, Any] | None) -> dict[str, Any] | None:
     return results and {key: results[key] for key in ("effect", "low", "high", "verdict", "pairs", "seals")}
 
