@@ -19,7 +19,7 @@ from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
 from switchback.wire.batch import Rows
 from switchback.wire.messages import Grant
-from switchback.wire.vouch import CacheState
+from switchback.wire.vouch import CacheQuestion, CacheState
 
 ROOM_NEEDED_BYTES = 128 << 20
 """More than the largest cut."""
@@ -35,6 +35,7 @@ class AgentStream(GrantHolder):
         """What the ledger held on the cache when the first grant was sent."""
         self.debt, self._debt_seq = b"", 0
         """The debt in the last report, and the first batch since which every report has had it."""
+        self.question: CacheQuestion | None = None
         self._committed_seq = 0
 
     @property
@@ -50,7 +51,7 @@ class AgentStream(GrantHolder):
         state = seen.report.state if seen.report else None
         if state and state.debt != self.debt:
             self.debt, self._debt_seq = state.debt, self.spool.progress.next_seq - 1
-        self.link.poke(hurry=self._committed_seq <= self._debt_seq)
+        self.link.poke(hurry=self._committed_seq <= self._debt_seq or bool(self.question))
 
     def on_fix(self, fix: Fix) -> None:
         if self.grant_state.fix is None:
@@ -60,6 +61,7 @@ class AgentStream(GrantHolder):
     def on_grant(self, grant: Grant) -> None:
         if not self.grant_state.granted_us:
             self.first_state = grant.cache
+        self.question = grant.question
         super().on_grant(grant)
 
     def _learn_grant(self) -> None:

@@ -1,6 +1,6 @@
 """The JSON of `blocks`, `nodes` and `mark`."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -153,6 +153,11 @@ class Story(msgspec.Struct, frozen=True, kw_only=True):
     after_halt: bool = False
     lost_to: Literal["exclusions", "no_nodes"] | None = None
     """Why the analysis counts a sealed block as lost."""
+
+
+class Arms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    control: dict[str, Any]
+    treatment: dict[str, Any]
 
 
 class MarkRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

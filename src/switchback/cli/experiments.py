@@ -6,6 +6,7 @@ from typing import BinaryIO
 import click
 import msgspec
 
+from switchback.cli.cache_check import check_caches
 from switchback.analysis.report import MIN_PAIRS
 from switchback.cli.client import Client, NoServerError, decode_answer, segment
 from switchback.cli.options import clusters_option
@@ -34,22 +35,26 @@ force_option = click.option("--force", is_flag=True, help="Go ahead even if the 
 @click.command()
 @file_argument
 @click.option("--check", is_flag=True, help="Only check the file. Needs no server.")
+@click.option("--caches", is_flag=True, help="With --check, ask the agents whether every cache can run it.")
 @force_option
 @json_option
-def create(file: BinaryIO, check: bool, force: bool, as_json: bool) -> None:
+def create(file: BinaryIO, check: bool, caches: bool, force: bool, as_json: bool) -> None:
     """Create an experiment from a TOML file, or from standard input with -."""
     read = _read(file)
     experiment = read.experiment
+    if caches and not check:
+        raise InputError("--caches only checks, so it needs --check.")
     if check:
         try:
             rules.check_sealing_rate(experiment)
             experiment = rules.with_like_arms(experiment)
         except InputError as error:
             raise InputError(f"{file.name}: {error}") from error
+        found = check_caches(experiment) if caches else ""
         if as_json:
             print_json(experiment)
         else:
-            say(f"{experiment.name} is valid: {_describe(experiment)}")
+            say(f"{experiment.name} is valid: {_describe(experiment)} {found}".rstrip())
         return
     change = _submit("/v1/experiments", read, file, force)
     if as_json:

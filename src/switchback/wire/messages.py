@@ -20,7 +20,7 @@ import msgspec
 from switchback.timing import FIRST_INTERVAL_US
 from switchback.wire.limits import Count, Instant, Label, Name, StreamId
 from switchback.wire.rounding import Rounding
-from switchback.wire.vouch import CacheState
+from switchback.wire.vouch import CacheQuestion, CacheState
 
 PROTOCOL = 1
 
@@ -153,6 +153,8 @@ class Grant(Message, frozen=True, tag=19):
     """What the ledger holds on the cache that has this stream's node name, if there is one."""
     rounding: Rounding | None = None
     """With this, batches on this connection may be sent in format 2."""
+    question: CacheQuestion | None = None
+    """For an agent."""
 
 
 class Closed(Message, frozen=True, tag=20):

@@ -1,6 +1,6 @@
 """What an agent says, in its batches, about a cache that cannot stamp its own replies."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
@@ -24,6 +24,29 @@ class Vouch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     to_us: Instant
 
 
+class CacheQuestion(msgspec.Struct, frozen=True, array_like=True):
+    """Could the cache run an experiment with these arms?"""
+
+    id: Label
+    control: dict[str, Any]
+    treatment: dict[str, Any]
+
+
+class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    question: Label
+    settings: Annotated[tuple[Label, ...], Meta(max_length=MAX_GROUPS)]
+    """Those of the arms that the agent drives."""
+    problem: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)]
+
+
+class CacheFinding(msgspec.Struct, frozen=True):
+    """An answer, or the lack of one, as the API gives it."""
+
+    cache: str
+    settings: tuple[str, ...]
+    problem: str
+
+
 class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How the cache stood at `at_us`. The ledger keeps the latest."""
 
@@ -32,6 +55,8 @@ class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     detail: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
     debt: Annotated[bytes, Meta(max_length=MAX_DEBT_BYTES)] = b""
     """What the cache's next agent needs in order to restore control. Empty if no treatment can be on it."""
+    answer: CacheAnswer | None = None
+    """To the question in the agent's latest grant."""
 
 
 class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):

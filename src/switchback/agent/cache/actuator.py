@@ -51,7 +51,18 @@ class Actuator(Protocol):
     def save(self) -> None:
         """Make the live settings those that a restart brings. Called only if a reading has `saves`."""
 
+    def refusal(self, values: Settings) -> str:
+        """Why applying them would fail, if that can be known without a change."""
+
     def holds(self, reading: Reading, values: Settings) -> bool: ...
+
+
+def differences(actuator: Actuator, reading: Reading, values: Settings) -> str:
+    return "; ".join(
+        f"{setting} is {reading.values[setting]!r}, and not {value!r}"
+        for setting, value in values.items()
+        if not actuator.holds(reading, {setting: value})
+    )
 
 
 def driven(actuator: Actuator, settings: Settings) -> Settings:

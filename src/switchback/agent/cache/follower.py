@@ -26,7 +26,7 @@ from switchback.clock import SECOND_US
 from switchback.durable import write_secret
 from switchback.errors import UnavailableError
 from switchback.hedge import first_answer
-from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheState
+from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheAnswer, CacheState
 
 LOOK_EVERY_S = 0.5
 _NEXT_CONTACT_S = 0.25
@@ -107,9 +107,11 @@ class Follower:
             return
         observer = self.observer
         observer.unaffected = unaffected_by(self._actuator, self._stream.grant_state)
-        observer.state = CacheState(
-            ended.low_us, "unconfirmed" if problem else None, problem[:MAX_DETAIL_CHARACTERS]
-        )
+        detail, question = problem[:MAX_DETAIL_CHARACTERS], self._stream.question
+        answer = question and CacheAnswer(question.id, (), detail)
+        observer.state = CacheState(ended.low_us, "unconfirmed" if problem else None, detail, answer=answer)
+        if answer:
+            self._stream.cut_wanted.set()
         if problem:
             observer.miss(began.low_us, ended.high_us, down=False)
         elif len(self.observers) == len(self._topology.members):

@@ -15,7 +15,8 @@ from typing import get_args
 
 import msgspec
 
-from switchback.agent.cache.actuator import Actuator, ActuatorError, CacheDownError, Reading, driven
+from switchback.agent.cache import dry_run
+from switchback.agent.cache.actuator import Actuator, ActuatorError, CacheDownError, Reading, differences, driven
 from switchback.agent.cache.debt import Debt
 from switchback.agent.cache.membership import Membership
 from switchback.agent.cache.observer import CacheObserver, Look, asked, unaffected_by
@@ -26,7 +27,7 @@ from switchback.clock import SECOND_US, Clock
 from switchback.node.stamper import Decision, Settings, due
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Arm, Status
-from switchback.wire.vouch import MAX_DEBT_BYTES, MAX_DETAIL_CHARACTERS, CacheState, Trouble
+from switchback.wire.vouch import MAX_DEBT_BYTES, MAX_DETAIL_CHARACTERS, CacheAnswer, CacheState, Trouble
 
 RETRY_US = SECOND_US
 """After an arm fails to apply, the cache runs control for this long."""
@@ -66,6 +67,7 @@ class Reconciler:
         """What the disk has, and what the ledger is sure to have."""
         self._inherited = self._stopping = False
         self._last: Reading | None = None
+        self._answer: CacheAnswer | None = None
         self._just_applied: tuple[str, Settings] | None = None
         self._held: dict[str, Settings] = {}
         self._retry_us: dict[str, int] = {}
@@ -131,11 +133,20 @@ class Reconciler:
             self._notice(reading)
             if await self._correct(reading, wanted):
                 until_us = ended_us
+        await self._answer_question()
         self._report(said)
         return min(until_us, ended_us + self._poll_us)
 
     def _beat(self) -> None:
         self._watch.beat(Duty(self._debt, reached=self._inherited and self._last is not None))
+
+    async def _answer_question(self) -> None:
+        if not (question := self._stream.question):
+            self._answer = None
+        elif not self._answer or self._answer.question != question.id:
+            self._beat()
+            self._answer = await asyncio.to_thread(dry_run.answer, self._actuator, question)
+            self._stream.cut_wanted.set()
 
     def _inherit(self) -> None:
         """The ledger knows what the last agent owed, even if its folder was lost with it."""
@@ -153,7 +164,7 @@ class Reconciler:
             texts = {trouble: text for text, trouble in self._troubles.items()}
             worst = next((trouble for trouble in get_args(Trouble) if trouble in texts), None)
             detail, debt = texts[worst][:MAX_DETAIL_CHARACTERS] if worst else "", self._debt.encode()
-            self._observer.state = CacheState(now.low_us, worst, detail, debt)
+            self._observer.state = CacheState(now.low_us, worst, detail, debt, self._answer)
             if debt != self._stream.debt:
                 self._stream.cut_wanted.set()
 
@@ -283,15 +294,10 @@ class Reconciler:
         return True
 
     def _is_on_control(self, name: str, reading: Reading, control: Settings) -> bool:
-        differences = [
-            f"{setting} is {reading.values[setting]!r}, and not {value!r}"
-            for setting, value in control.items()
-            if not self._actuator.holds(reading, {setting: value})
-        ]
-        if found := "; ".join(differences):
+        if found := differences(self._actuator, reading, control):
             text = f"The cache is not on the control of {name}, so it is left alone: {found}."
             self._troubles[text] = "differs_from_control"
-        return not differences
+        return not found
 
     async def _write(self) -> None:
         """A full disk must not stand in the way of control. The watchdog and the ledger have the debt too."""

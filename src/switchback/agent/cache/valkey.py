@@ -109,7 +109,22 @@ class Valkey:
         )
 
     def apply(self, values: Settings) -> None:
-        texts = {self._parameters[name]: _text(value) for name, value in values.items()}  # Each only once.
+        self._set(self._texts(values))
+
+    def refusal(self, values: Settings) -> str:
+        """CONFIG SET is all or nothing, and names the first value that it refuses. So end with a bad one."""
+        texts = self._texts(values)
+        last = next(name for name in ("hz", "timeout", "tcp-keepalive") if name not in texts)
+        try:
+            self._set(texts | {last: "a dry run"})
+        except ActuatorError as error:
+            return "" if f"'{last}'" in str(error) else str(error)
+        raise AssertionError("the server took text as a number")
+
+    def _texts(self, values: Settings) -> dict[str, str]:
+        return {self._parameters[name]: _text(value) for name, value in values.items()}  # Each only once.
+
+    def _set(self, texts: dict[str, str]) -> None:
         try:
             self._client.config_set(*chain.from_iterable(texts.items()))
         except redis.RedisError as error:
