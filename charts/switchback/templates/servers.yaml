@@ -70,7 +70,7 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
-            - {name: SWITCHBACK_WORKERS, value: {{ sub $own.processes 1 | quote }}}
+            - {name: SWITCHBACK_PROCESSES, value: {{ quote $own.processes }}}
             - {name: TMPDIR, value: /run/switchback}
           ports:
             - {name: ingest, containerPort: 7400}

@@ -23,7 +23,7 @@ def check_caches(experiment: Experiment) -> str:
             return []
 
     with ThreadPoolExecutor(_AT_ONCE) as pool:
-        by_cluster = dict(zip(experiment.clusters, pool.map(ask, experiment.clusters), strict=True))
+        by_cluster = dict(zip(experiment.weights, pool.map(ask, experiment.weights), strict=True))
     problems = []
     for cluster, findings in by_cluster.items():
         problems += [f"{each.cache} of {cluster}: {each.problem}" for each in findings if each.problem]
@@ -31,7 +31,9 @@ def check_caches(experiment: Experiment) -> str:
             problems.append(f"{cluster}: No agent there drives any of this experiment's settings.")
     if problems:
         more = [f"and {len(problems) - _MOST_LINES} more"] * (len(problems) > _MOST_LINES)
-        raise SwitchbackError("\n  ".join([f"{experiment.name} cannot run yet.", *problems[:_MOST_LINES], *more]))
+        raise SwitchbackError(
+            "\n  ".join([f"{experiment.name} cannot run yet.", *problems[:_MOST_LINES], *more])
+        )
     caches = [each for findings in by_cluster.values() for each in findings if each.settings]
     names = ", ".join(sorted({name for each in caches for name in each.settings}))
     return f"Agents drive {names} on {len(caches)} of its caches. Each is on control, and can take treatment."

@@ -6,8 +6,8 @@ from typing import BinaryIO
 import click
 import msgspec
 
-from switchback.cli.cache_check import check_caches
 from switchback.analysis.report import MIN_PAIRS
+from switchback.cli.cache_check import check_caches
 from switchback.cli.client import Client, NoServerError, decode_answer, segment
 from switchback.cli.options import clusters_option
 from switchback.cli.output import clean, json_option, note, print_json, print_table, say

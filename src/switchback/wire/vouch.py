@@ -9,6 +9,7 @@ from switchback.wire.limits import MAX_GROUPS, Count, Instant, Label
 from switchback.wire.stamp import Arm
 
 MAX_DEBT_BYTES = 8 << 10
+MAX_QUESTION_BYTES = 64 << 10
 MAX_DETAIL_CHARACTERS = 400
 Trouble = Literal["left_on_treatment", "differs_from_control", "unconfirmed", "no_agent", "down"]
 """The worst comes first. The last two exclude nothing now."""

@@ -108,7 +108,7 @@ class Follower:
         observer = self.observer
         observer.unaffected = unaffected_by(self._actuator, self._stream.grant_state)
         detail, question = problem[:MAX_DETAIL_CHARACTERS], self._stream.question
-        answer = question and CacheAnswer(question.id, (), detail)
+        answer = CacheAnswer(question.id, (), detail) if question else None
         observer.state = CacheState(ended.low_us, "unconfirmed" if problem else None, detail, answer=answer)
         if answer:
             self._stream.cut_wanted.set()

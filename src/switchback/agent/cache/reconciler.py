@@ -16,7 +16,14 @@ from typing import get_args
 import msgspec
 
 from switchback.agent.cache import dry_run
-from switchback.agent.cache.actuator import Actuator, ActuatorError, CacheDownError, Reading, differences, driven
+from switchback.agent.cache.actuator import (
+    Actuator,
+    ActuatorError,
+    CacheDownError,
+    Reading,
+    differences,
+    driven,
+)
 from switchback.agent.cache.debt import Debt
 from switchback.agent.cache.membership import Membership
 from switchback.agent.cache.observer import CacheObserver, Look, asked, unaffected_by

@@ -1,9 +1,11 @@
 """Routes about the present: the servers, a cluster's roster, and marks. Any server answers for any shard."""
 
+import msgspec
 from aiohttp import web
 
-from switchback.api.blocks import Marked, MarkRequest, Node
+from switchback.api.blocks import Arms, Marked, MarkRequest, Node
 from switchback.api.status import Status
+from switchback.errors import InputError
 from switchback.segments.replicated.https import ROOT
 from switchback.server.core import Core
 from switchback.server.http.base import caller, read_json, works_offline
@@ -12,6 +14,7 @@ from switchback.server.results.disk_forecast import Forecaster
 from switchback.server.results.owners import Owners, nodes_of
 from switchback.server.results.status import status_of
 from switchback.service.http import json_response
+from switchback.wire.vouch import MAX_QUESTION_BYTES, CacheFinding
 
 
 def routes(core: Core, owners: Owners, forecaster: Forecaster) -> list[web.RouteDef]:
@@ -29,10 +32,17 @@ def routes(core: Core, owners: Owners, forecaster: Forecaster) -> list[web.Route
         """Mark streams missing or gone, so that blocks stop waiting for them."""
         return await owners.mark(request.match_info["cluster"], body, caller(request).id)
 
+    async def check_caches(request: web.Request, body: Arms) -> list[CacheFinding]:
+        """Ask a cluster's agents whether their caches are on this control, and would take this treatment."""
+        if len(msgspec.json.encode(body)) > MAX_QUESTION_BYTES:
+            raise InputError(f"The arms take over {MAX_QUESTION_BYTES:,} bytes.")
+        return await owners.check_caches(request.match_info["cluster"], body)
+
     return [
         get("/v1/status", status),
         get("/v1/clusters/{cluster}/nodes", nodes),
         post("/v1/clusters/{cluster}/marks", mark),
+        post("/v1/clusters/{cluster}/cache-check", check_caches),
     ]
 
 
@@ -51,7 +61,12 @@ def peer_routes(owners: Owners) -> list[web.RouteDef]:
             await owners.mark_in_shard(request.match_info["shard"], body, request.query["by"], own=True)
         )
 
+    async def check_caches(request: web.Request) -> web.Response:
+        body = await read_json(request, Arms)
+        return json_response(await owners.check_caches(request.match_info["shard"], body, own=True))
+
     return [
+        web.post(ROOT + "/shards/{shard}/cache-check", check_caches),
         web.get(ROOT + "/status", status),
         web.get(ROOT + "/shards/{shard:.+}", view),
         web.post(ROOT + "/shards/{shard:.+}/marks", mark),

@@ -1,13 +1,14 @@
 """A shard that this process owns: its connections, and its state machine once the log is replayed."""
 
 import asyncio
-from collections.abc import Callable
+import contextlib
+from collections.abc import AsyncIterator, Callable
 from functools import partial
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
 from switchback.errors import NotFoundError, UnavailableError
-from switchback.ledger.caches import CacheTrouble
+from switchback.ledger.caches import Caches, CacheTrouble
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark
 from switchback.log.chain import LogWriter
@@ -18,6 +19,7 @@ from switchback.server.ingest.connection import Connection
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.shard import Ready, Shard, ShardView
 from switchback.wire.messages import Close, Redirect, Refuse, Send, Welcome
+from switchback.wire.vouch import CacheQuestion
 
 _LOAD_MEMORY_US = 10 * SECOND_US
 _STOPPED = Refuse("unavailable", "the cluster's shard has a fault, which `switchback status` shows")
@@ -51,6 +53,8 @@ class OwnedShard:
         """Committed since this process opened it."""
         self.senders = Senders()
         self._noted_us = 0
+        self._question: CacheQuestion | None = None
+        self._asking = asyncio.Lock()
         self._catalog = catalog
         self._meta = meta
         self._segments = segments
@@ -117,7 +121,11 @@ class OwnedShard:
             self._wake()
 
     def send_grant(self, sender: Sender) -> None:
-        if self.held and (grant := self.held.grant(sender)) and (connection := self._connections.get(sender)):
+        if (
+            self.held
+            and (grant := self.held.grant(sender, self._question))
+            and (connection := self._connections.get(sender))
+        ):
             connection.send(grant)
 
     def send_grants(self) -> None:
@@ -132,7 +140,7 @@ class OwnedShard:
                 continue
             sender.note_answer(answer.welcome, answer.ack.credit_bytes if answer.ack else None)
             if answer.welcome:
-                connection.send(welcome, answer.ack, self._shard().grant(sender))
+                connection.send(welcome, answer.ack, self._shard().grant(sender, self._question))
             else:
                 connection.send(answer.ack)
             if answer.last:
@@ -152,6 +160,25 @@ class OwnedShard:
         self._marks.append((Mark(stream, gone, by), done))
         self._wake()
         await done
+
+    @contextlib.asynccontextmanager
+    async def asking(self, question: CacheQuestion) -> AsyncIterator[None]:
+        """Agents' grants carry the question meanwhile."""
+        async with self._asking:
+            try:
+                self._ask(question)
+                yield
+            finally:
+                self._ask(None)
+
+    def _ask(self, question: CacheQuestion | None) -> None:
+        self._question = question
+        for sender in self.senders.agents():
+            self.send_grant(sender)
+
+    def caches(self) -> tuple[Caches, set[str]]:
+        """And the names of those whose agents are connected."""
+        return self._shard().ledger.state.caches, {each.hello.node for each in self.senders.agents()}
 
     def view(self) -> ShardView:
         return self._shard().view()

@@ -74,6 +74,9 @@ class Senders:
     def waiting(self) -> list[Sender]:
         return [*self._pending, *self._parked]
 
+    def agents(self) -> list[Sender]:
+        return [each for each in self.by_stream.values() if each.hello.role == "agent"]
+
     def add(self, sender: Sender) -> None:
         if sender.hello.courier:
             self.couriers[sender] = None

@@ -36,6 +36,7 @@ from switchback.server.ingest.step import MOVED, Answer, StepBuilder
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Grant, Send
+from switchback.wire.vouch import CacheQuestion
 
 ROUND_STEPS = 10
 """However far behind a shard is, every sender is answered within this many steps."""
@@ -146,11 +147,18 @@ class Shard:
             self._left_us[stream] = state.worked_us
         self._archiver.forget(stream, sender)
 
-    def grant(self, sender: Sender) -> Grant | None:
+    def grant(self, sender: Sender, question: CacheQuestion | None) -> Grant | None:
         hello, grants, state = sender.hello, self._catalog.grants(self.cluster), self.ledger.state
         if sender.welcomed and not hello.courier and grants is not None and state.roster.active(hello.stream):
             cache, rounding = state.caches.state_of(hello.node), self._catalog.rounding(self.cluster)
-            return Grant(hello.stream, self._catalog.revision, grants, cache, rounding)
+            return Grant(
+                hello.stream,
+                self._catalog.revision,
+                grants,
+                cache,
+                rounding,
+                question if hello.role == "agent" else None,
+            )
         return None
 
     def view(self) -> ShardView:
@@ -175,7 +183,7 @@ class Shard:
 
     def cache_troubles(self) -> list[CacheTrouble]:
         state = self.ledger.state
-        agents = {each.hello.node for each in self._senders.by_stream.values() if each.hello.role == "agent"}
+        agents = {each.hello.node for each in self._senders.agents()}
         return state.caches.troubles(self.cluster, agents, [t.plan for t in state.tallies], state.at_us)
 
     def lanes(self, draft: Draft) -> list[Lane]:

@@ -7,6 +7,7 @@ which asks its worker if need be.
 import asyncio
 import contextlib
 import os
+import secrets
 import shutil
 import ssl
 from collections.abc import Callable, Iterator, Sequence
@@ -17,7 +18,7 @@ from typing import TypeVar
 import msgspec
 import psutil
 
-from switchback.api.blocks import Marked, MarkRequest, Node, WaitingBlock
+from switchback.api.blocks import Arms, Marked, MarkRequest, Node, WaitingBlock
 from switchback.api.status import ServerStatus, Storage
 from switchback.clock import boot_id
 from switchback.errors import NotFoundError, UnavailableError
@@ -29,11 +30,13 @@ from switchback.segments.replicated.disks import DiskHealth
 from switchback.segments.replicated.https import ROOT
 from switchback.segments.replicated.local import reserve_bytes
 from switchback.server.core import Core
+from switchback.server.ingest.cache_check import check_caches
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.shard import ShardView
 from switchback.server.ingest.traffic import traffic_of
 from switchback.server.placement.heartbeat import Member
 from switchback.server.results.by_cluster import NAMED_STREAMS, RosterSummary, one_marked, one_view
+from switchback.wire.vouch import CacheFinding, CacheQuestion
 
 T = TypeVar("T")
 
@@ -84,6 +87,10 @@ class LocalShards:
 
         await asyncio.gather(*map(mark, nodes))
         return Marked(nodes, sorted(wanted - {node.stream for node in nodes}), request.gone)
+
+    async def check_caches(self, cluster: str, arms: Arms) -> list[CacheFinding]:
+        question = CacheQuestion(secrets.token_hex(8), arms.control, arms.treatment)
+        return await check_caches(self._shard(cluster), question)
 
     async def report(self) -> SelfReport:
         shards, waiting, streams, load = [], list[WaitingBlock](), 0, 0.0
@@ -161,6 +168,13 @@ class Owners:
                 return await self._here.mark(shard, request, by)
         except TimeoutError:
             raise UnavailableError("The mark is not committed yet. It may still be.") from None
+
+    async def check_caches(self, cluster: str, arms: Arms, *, own: bool = False) -> list[CacheFinding]:
+        if (owner := self._other_owner(cluster, own)) is None:
+            return await self._here.check_caches(cluster, arms)
+        return await self._call(
+            owner, f"shards/{cluster}/cache-check", list[CacheFinding], arms, MARK_TIMEOUT_S
+        )
 
     async def own_report(self) -> SelfReport:
         """A worker that does not answer is left out, so its shards show as having no owner."""
