@@ -38,7 +38,8 @@ The whole path, in nanoseconds a measurement at 667 a second, best of 15:
 | Format 2, at 0.1% | 1.97 | 25 | 4.2 |
 
 On disk, from real nodes (`python benchmarks/stored_bytes.py`), that is 2.00 at 0.1%, 3.74 as float32 and 7.25 exact. Nodes with 83 requests a second take 2.83,
-so a fleet of only such nodes misses 2.5. Their arrivals alone hold 0.6 bytes, and the headers and the roster's checkpoints add 0.3.
+so a fleet of only such nodes misses 2.5: `python benchmarks/scale.py` gives 2.00 for `--row farepath`, and 2.88 for `--row workers`, with its 24,000 streams.
+Their arrivals alone hold 0.6 bytes, and the headers and the roster's checkpoints add 0.3.
 
 ## When to round
 
