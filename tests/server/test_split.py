@@ -115,7 +115,9 @@ async def test_a_growing_cluster_splits_past_a_shards_limit_and_seals_in_time(bl
     for seal in log.seals:
         if seal.plan.end_us > max(log.born_us.values()) + 5 * SECOND_US:
             published_us = log.records[log.sealed["alpha", seal.plan.block]].committed_us
-            assert published_us - seal.plan.end_us < seal_delay_us(experiment.block_us)
+            assert (
+                published_us - seal.plan.end_us < seal_delay_us(experiment.block_us) - 400_000
+            )  # For real disks.
     audited = (await scanned(world, "audit"))[-1]
     assert (audited.blocks, audited.problems) == (blocks, [])
 

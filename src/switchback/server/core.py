@@ -54,9 +54,7 @@ class Core:
         self.catalog = catalog = Catalog(meta, self._now, first_tokens)
         self.time = time = FleetTime(membership, health, meta, clock, copies_needed, catalog)
         self.halts = Halts(catalog, self._send_grants)
-        self.placement = placement = Placement(
-            membership, health, time, catalog, meta, segments, clock, pace.wake
-        )
+        self.placement = placement = Placement(membership, health, time, catalog, meta, segments, clock, pace)
         self.commits = CommitLoop(placement, time, catalog, meta, segments, pace, health, self.meters, clock)
         self._admission = Admission(clock, time, catalog, self.halts, placement, self.meters, open_relay)
         self._catalog_reads = asyncio.Queue[CatalogRead]()

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from functools import partial
 from typing import NamedTuple
 
@@ -16,6 +16,7 @@ from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.ingest.connection import Connection
+from switchback.server.ingest.pace import Pace
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.shard import Ready, Shard, ShardView
 from switchback.wire.messages import Close, Redirect, Refuse, Send, Welcome
@@ -38,7 +39,7 @@ class OwnedShard:
         catalog: Catalog,
         meta: MetaStore,
         segments: SegmentStore,
-        wake: Callable[[object], None],
+        pace: Pace,
     ) -> None:
         self.cluster = cluster
         self.held: Shard | None = None
@@ -58,7 +59,7 @@ class OwnedShard:
         self._catalog = catalog
         self._meta = meta
         self._segments = segments
-        self._wake = partial(wake, self)
+        self._wake, self._hurry = partial(pace.wake, self), partial(pace.hurry, self)
         self._connections: dict[Sender, Connection] = {}
         self._marks: list[tuple[Mark, asyncio.Future[None]]] = []
 
@@ -71,7 +72,9 @@ class OwnedShard:
         self.epoch = epoch
 
     def hold(self, log: LogWriter, ledger: Ledger) -> None:
-        self.held = Shard(log, ledger, self.senders, self._catalog, self._meta, self._segments, self._wake)
+        self.held = Shard(
+            log, ledger, self.senders, self._catalog, self._meta, self._segments, self._wake, self._hurry
+        )
         self.stopped = False
         self._wake()
 

@@ -11,7 +11,7 @@ from contextlib import suppress
 from switchback.clock import SECOND_US, Clock
 
 EARLY_GAP_US = 200_000
-"""The least between the beginnings of two commits, unless the first had to leave work undone."""
+"""The least between the beginnings of two commits, unless the first left work undone, or a shard hurries."""
 
 
 class Pace:
@@ -19,19 +19,30 @@ class Pace:
         self._clock = clock
         self._asking: set[object] = set()
         self._asked = asyncio.Event()
+        self._hurried = asyncio.Event()
 
     def wake(self, shard: object) -> None:
         self._asking.add(shard)
         self._asked.set()
 
+    def hurry(self, shard: object) -> None:
+        """A split cluster's seal takes four commits in a row, which have no time for gaps between them."""
+        self.wake(shard)
+        self._hurried.set()
+
     def take_asking(self) -> set[object]:
         asking, self._asking = self._asking, set()
         self._asked.clear()
+        self._hurried.clear()
         return asking
 
     async def wait(self, began_us: int, until_us: int | None) -> None:
         """After a commit that began at `began_us`. Both are on the monotonic clock."""
-        await asyncio.sleep(self._seconds_to(min(began_us + EARLY_GAP_US, until_us or 1 << 62)))
+        await asyncio.sleep(0)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._seconds_to(min(began_us + EARLY_GAP_US, until_us or 1 << 62))):
+                await self._hurried.wait()
+        self._hurried.clear()
         with suppress(TimeoutError):
             async with asyncio.timeout(None if until_us is None else self._seconds_to(until_us)):
                 await self._asked.wait()

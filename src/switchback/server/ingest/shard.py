@@ -109,6 +109,7 @@ class Shard:
         meta: MetaStore,
         segments: SegmentStore,
         wake: Callable[[], None],
+        hurry: Callable[[], None],
     ) -> None:
         self.cluster = ledger.state.cluster
         self.log = log
@@ -119,7 +120,7 @@ class Shard:
         """Asks for a step before the tick."""
         self._refolder = Refolder(self.cluster, meta, segments, wake)
         self._archiver = Archiver(self.cluster, segments, wake)
-        self._siblings = Siblings(log, meta, segments, wake)
+        self._siblings = Siblings(log, meta, segments, hurry)
         self._splitting = Splitting()
         self._ready_blocks: dict[str, int] = {}
         self._left_us: dict[str, int] = {}

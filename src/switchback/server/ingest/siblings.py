@@ -29,7 +29,8 @@ class Siblings:
     ) -> None:
         self.parts: dict[str, dict[BlockPlan, SealPart]] = {}
         """By shard. The first shard reads all the others', and they read only the first's."""
-        self._ready: list[dict[str, int]] = []
+        self._ready: dict[str, int] = {}
+        """By experiment, the last block that all the others could close."""
         self._refs: dict[str, Ref | None] = {}
         self._revision = 0
         self._writer = writer
@@ -39,7 +40,7 @@ class Siblings:
         self._task: asyncio.Task[None] | None = None
 
     def all_ready(self, plan: BlockPlan) -> bool:
-        return bool(self._ready) and all(each.get(plan.experiment, -1) >= plan.block for each in self._ready)
+        return self._ready.get(plan.experiment, -1) >= plan.block
 
     def follow(self) -> None:
         if self._task is None:
@@ -51,7 +52,7 @@ class Siblings:
         """A shard can cease to be ready, so that news does not keep."""
         if self._task:
             self._task.cancel()
-        self._task, self._ready = None, []
+        self._task, self._ready = None, {}
 
     async def _follow(self) -> None:
         quiet_s = 0.0
@@ -75,7 +76,8 @@ class Siblings:
             raise UnavailableError("etcd gave a stale answer")
         is_first = start_of(self._writer.shard) == FIRST
         heads = {start: head for start, head in heads.items() if (start == FIRST) != is_first}
-        ready = [head.ready for head in heads.values()]
+        each = [head.ready for head in heads.values()]
+        ready = {name: min(one[name] for one in each) for name in each[0] if all(name in one for one in each)}
         moved = {
             s: head.parts for s, head in heads.items() if s not in self._refs or self._refs[s] != head.parts
         }

@@ -7,7 +7,7 @@ only if a later heartbeat still finds it ours.
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 
 import msgspec
@@ -22,6 +22,7 @@ from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest.connection import Connection
 from switchback.server.ingest.owned_shard import OwnedShard
+from switchback.server.ingest.pace import Pace
 from switchback.server.placement.assignment import MAX_SHARDS
 from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat import Member, ShardLoad
@@ -50,7 +51,7 @@ class Placement:
         meta: MetaStore,
         segments: SegmentStore,
         clock: Clock,
-        wake: Callable[[object], None],
+        pace: Pace,
     ) -> None:
         self.shards: dict[str, OwnedShard] = {}
         self.wants_briefing = asyncio.Event()
@@ -62,7 +63,7 @@ class Placement:
         self._meta = meta
         self._segments = segments
         self._clock = clock
-        self._wake = wake
+        self._pace = pace
         self._meters: dict[str, LoadMeter] = {}
         self._claims: dict[OwnedShard, asyncio.Task[None]] = {}
         self._claims_due = asyncio.Event()
@@ -183,7 +184,7 @@ class Placement:
         return Redirect(owner.ingest_address) if owner and owner.name != self._membership.name else _NO_OWNER
 
     def _open(self, name: str) -> None:
-        self.shards[name] = OwnedShard(name, self._catalog, self._meta, self._segments, self._wake)
+        self.shards[name] = OwnedShard(name, self._catalog, self._meta, self._segments, self._pace)
         self._meters[name] = LoadMeter(self._clock.monotonic_us())
         self._claims_due.set()
 
