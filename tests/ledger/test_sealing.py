@@ -135,6 +135,13 @@ def test_it_seals_three_seconds_after_the_last_report(driver, reported_at, close
     assert len(driver.at(reported_at + 3).seal()) == 1
 
 
+def test_steps_come_quickly_for_a_while_when_a_report_is_overdue(driver):
+    steps_s = [
+        (sealing.next_step_us(driver.at(at).ledger.state, S // 4) or T0) - T0 for at in (60, 61.5, 64, 65)
+    ]
+    assert steps_s == [61.25 * S, 61.75 * S, 64.25 * S, 0]
+
+
 def test_silence_is_normal_until_a_report_is_overdue():
     driver = Driver()
     driver.open(0, block_us=1200 * S, missing_after_us=4 * S)

@@ -107,11 +107,18 @@ def open_until_us(state: State, summaries: int) -> int | None:
 
 
 def next_step_us(state: State, transit_us: int) -> int | None:
-    """The next time at which a step may start a block's wait for newborn nodes, or end it."""
+    """The next time at which a step may start a block's wait for newborn nodes, or end it.
+
+    Reports are expected `transit_us` after they are cut. For a while, steps then follow that far apart if
+    one is still awaited, since each moment that it lies untaken delays the seal.
+    """
     times_us: list[int] = []
     for tally in state.tallies:
         held_us = state.at_us + tally.held_until_worked_us - state.worked_us
-        times_us += _reported_us(tally.plan) + transit_us, max(held_us, tally.plan.end_us + NEWBORN_WAIT_US)
+        expected_us = _reported_us(tally.plan) + transit_us
+        if expected_us <= state.at_us < expected_us + AWAY_US and any(awaited(state, tally.plan)):
+            expected_us = state.at_us + transit_us
+        times_us += expected_us, max(held_us, tally.plan.end_us + NEWBORN_WAIT_US)
     return min((time_us for time_us in times_us if time_us > state.at_us), default=None)
 
 

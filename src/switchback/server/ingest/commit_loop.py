@@ -42,7 +42,7 @@ from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US
 OUTAGE_US = 2 * SECOND_US
 """A cycle that takes longer was not working: its time counts towards nobody's silence."""
 _TRANSIT_US = 200_000
-"""For a report to get here once it is cut. One that takes longer waits for the tick."""
+"""For a report to get here once it is cut."""
 _TIMER_ERROR_US = 2_000
 _RETRY_US = 100_000
 
