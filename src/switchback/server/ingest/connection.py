@@ -13,7 +13,18 @@ from switchback.errors import FormatError
 from switchback.server.ingest.senders import Sender
 from switchback.wire.frames import FROM_NODE, FrameReader, encode_frame
 from switchback.wire.limits import MAX_FRAME_BYTES, MAX_HELLO_BYTES
-from switchback.wire.messages import Close, Hello, NodeMessage, Ping, Pong, Refuse, Renew, Send, ServerMessage
+from switchback.wire.messages import (
+    Close,
+    Grant,
+    Hello,
+    NodeMessage,
+    Ping,
+    Pong,
+    Refuse,
+    Renew,
+    Send,
+    ServerMessage,
+)
 
 _MAX_REQUESTS_PER_S = 100
 """Pings and renewals. They are answered outside the commit budget, so they need a limit of their own."""
@@ -41,7 +52,7 @@ class Host(Protocol):
 
     def receive(self, sender: Sender, message: Send | Close) -> None: ...
 
-    def send_grant(self, sender: Sender) -> None: ...
+    def grant(self, sender: Sender) -> Grant | None: ...
 
     def detach(self, sender: Sender) -> None: ...
 
@@ -65,6 +76,8 @@ class Connection(asyncio.Protocol):
         self.heard_us = admitter.clock.monotonic_us()
         self._admitter = admitter
         self._frames = FrameReader(FROM_NODE, MAX_HELLO_BYTES)
+        self._replies: tuple[ServerMessage | None, ...] = ()
+        """To what is being read."""
         self._paused = False
         self._requests = 0
         self._requests_since_us = self.heard_us
@@ -95,9 +108,12 @@ class Connection(asyncio.Protocol):
                 self._receive(message)
         except FormatError as error:
             self.refuse("protocol", str(error))
+        if self._replies:
+            self.send()
 
     def send(self, *messages: ServerMessage | None) -> None:
         """In one write, which costs more than all else that an answer takes."""
+        messages, self._replies = (*self._replies, *messages), ()
         if data := b"".join([encode_frame(message) for message in messages if message is not None]):
             self.write(data)
 
@@ -188,6 +204,6 @@ class Connection(asyncio.Protocol):
         if self._requests > _MAX_REQUESTS_PER_S:
             self.refuse("limit", f"more than {_MAX_REQUESTS_PER_S} pings and renewals in a second")
         elif isinstance(message, Renew):
-            host.send_grant(self.sender)
+            self._replies += (host.grant(self.sender),)
         elif now := self._admitter.now():
-            self.send(Pong(message.sent_us, now.low_us, now.high_us))
+            self._replies += (Pong(message.sent_us, now.low_us, now.high_us),)

@@ -19,7 +19,7 @@ from switchback.server.ingest.connection import Connection
 from switchback.server.ingest.pace import Pace
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.shard import Ready, Shard, ShardView
-from switchback.wire.messages import Close, Redirect, Refuse, Send, Welcome
+from switchback.wire.messages import Close, Grant, Redirect, Refuse, Send, Welcome
 from switchback.wire.vouch import CacheQuestion
 
 _LOAD_MEMORY_US = 10 * SECOND_US
@@ -123,17 +123,12 @@ class OwnedShard:
         if not (isinstance(message, Send) and message.can_wait):
             self._wake()
 
-    def send_grant(self, sender: Sender) -> None:
-        if (
-            self.held
-            and (grant := self.held.grant(sender, self._question))
-            and (connection := self._connections.get(sender))
-        ):
-            connection.send(grant)
+    def grant(self, sender: Sender) -> Grant | None:
+        return self.held.grant(sender, self._question) if self.held else None
 
     def send_grants(self) -> None:
         for sender in list(self.senders.by_stream.values()):
-            self.send_grant(sender)
+            self._send_grant(sender)
 
     def answer(self, ready: Ready, welcome: Welcome) -> None:
         """Call only after the step is committed."""
@@ -143,7 +138,7 @@ class OwnedShard:
                 continue
             sender.note_answer(answer.welcome, answer.ack.credit_bytes if answer.ack else None)
             if answer.welcome:
-                connection.send(welcome, answer.ack, self._shard().grant(sender, self._question))
+                connection.send(welcome, answer.ack, self.grant(sender))
             else:
                 connection.send(answer.ack)
             if answer.last:
@@ -177,7 +172,7 @@ class OwnedShard:
     def _ask(self, question: CacheQuestion | None) -> None:
         self._question = question
         for sender in self.senders.agents():
-            self.send_grant(sender)
+            self._send_grant(sender)
 
     def caches(self) -> tuple[Caches, set[str]]:
         """And the names of those whose agents are connected."""
@@ -193,6 +188,10 @@ class OwnedShard:
         worked_us, self._noted_us = process_worked_us - self._noted_us, process_worked_us
         weight = min(1.0, worked_us / _LOAD_MEMORY_US)
         self.load_bytes_per_s += cost_bytes * SECOND_US / _LOAD_MEMORY_US - weight * self.load_bytes_per_s
+
+    def _send_grant(self, sender: Sender) -> None:
+        if connection := self._connections.get(sender):
+            connection.send(self.grant(sender))
 
     def _shard(self) -> Shard:
         if self.held is None:
