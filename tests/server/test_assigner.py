@@ -5,6 +5,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
@@ -104,8 +105,11 @@ def test_a_released_server_keeps_what_it_lists_and_inherits_nothing_that_it_cann
     servers.released = {"old": old}
     servers.run()
     assignment = servers.assignment
-    assert assignment.upgrading and assignment.time_keeper == "old" and assignment.owners["cache-0"] == "s2"
-    assert all(assignment.owners[f"cache-{n}"] == "old" for n in range(1, 10))
+    assert assignment.upgrading and assignment.time_keeper == "old"
+    assert all(assignment.owners[shard] == "old" for shard in listed)
+    servers.released = {"old": replace(old, able=False)}
+    assert servers.run(1)[0]["cache-0"] == "s2"
+    servers.released = {"old": replace(old, shards={f"cache-{n}": listed["cache-1"] for n in range(1, 10)})}
     servers.down = {"s2"}
     assert set(servers.run(1)[0].values()) == {"s1"}
     servers.down = {"old"}

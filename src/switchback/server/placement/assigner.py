@@ -234,10 +234,10 @@ def _staying_owner(new: Assignment, shard: str, listing: ShardLoad | None) -> Me
     if owner is None or owner.self_assigning:  # It has the shard only if it says so.
         if listing is None:
             return None
-        taker = new.members.get(listing.offered_to or "")
-        owner = (
-            taker if taker and taker.able and not taker.self_assigning else new.members.get(listing.process)
-        )
+        owner, taker = new.members.get(listing.process), new.members.get(listing.offered_to or "")
+        # An offer for balance is left alone, since release 0.2 could never take the shard back.
+        if owner and not owner.able and taker and taker.able and not taker.self_assigning:
+            owner = taker
     return owner if owner and (owner.able or (owner.self_assigning and owner.live)) else None
 
 
