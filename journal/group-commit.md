@@ -39,6 +39,6 @@ as `Open` records just before their first measurement. This also freed the ledge
 
 ## No watches, no leases
 
-Servers poll. A heartbeat is a put and a range read in one transaction, and a server is dead when its key stands still while
+Watches were added later, as hints only: see `one-assigner.md`. At first, servers only polled. A heartbeat is a put and a range read in one transaction, and a server is dead when its key stands still while
 ours moves. So `MetaStore` has one method, which SQLite, etcd and the simulator all provide alike, and an etcd election stops
 everyone's count at once and makes nobody look dead.

@@ -13,7 +13,7 @@ A server acts first and commits second, on every halt, so the path for outages i
 |---|---|---|
 | How does a node that was turned away hear? | A grant with a made-up revision; keeping nodes connected; a field in the refusal | The refusal. A cut-off server cannot know a revision that is high enough, and a higher one would block real grants. Keeping nodes would hold them from the majority. |
 | What if the majority grants again? | Trust revisions; let the node remember | The node remembers, for as long as its grants list the experiment. It ignores names that it has no grant for, so a misspelt halt harms no later experiment. |
-| How do workers hear? | A call from their server; its file | The file. A call needs the list of members, which comes from etcd. |
+| How do workers hear? | A call from their server; its file | The file, since a call needs the list of members, which comes from etcd. Workers now have a socket to their server, which carries it. |
 | When is the halt dated? | When asked; when committed | When committed. The date bounds the leases, and a majority may have extended them in between. |
 | Which status is partial? | 202; 503 | 503. `curl -f` and older commands take 202 for success, and on 503 they try the next server, which is just right. |
 

@@ -1,5 +1,7 @@
 # Using every core, and moving shards
 
+The crew, demand and balance described here have been replaced: see `one-assigner.md`.
+
 All runs here shared a 32-core machine at a load of 45 to 90. Ratios within a run mean more than the figures themselves.
 
 ## Problem
