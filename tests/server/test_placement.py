@@ -3,13 +3,14 @@
 import asyncio
 from collections import Counter
 
+import msgspec
 import pytest
 
 from switchback.log.chain import HEADS
 from switchback.server.halting.halts import AskedHalt
 from switchback.server.placement import forgetting, load
 from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
-from switchback.server.placement.heartbeat import SERVERS
+from switchback.server.placement.heartbeat import SERVERS, Heartbeat
 from tests.server.clients import CLUSTER, started
 from verification.simulation import meta
 from verification.simulation.loop import simulated
@@ -250,3 +251,15 @@ async def test_only_a_cluster_that_is_long_gone_and_in_no_experiment_is_forgotte
     await asyncio.sleep(20)
     assert clusters() == {"finished", "recent", "present"}
     await visit("gone")
+
+
+@simulated
+async def test_the_key_of_a_released_server_s_worker_is_deleted_after_the_upgrade():
+    world = await started(3)
+    place = {"api_url": "", "ingest_address": "", "pid": 0, "data_dir": ""}
+    left = Heartbeat(name="s2/1", worker_of="s2", able=True, **place)
+    await world.install.machines["s1"].server.meta.transact(
+        put={SERVERS + "s2/1": msgspec.msgpack.encode(left)}
+    )
+    await asyncio.sleep(1.5)
+    assert len(world.install.metadata.read(SERVERS)) == len(assignment(world).members) == 3

@@ -19,7 +19,7 @@ from switchback.clock import SECOND_US, Clock
 from switchback.errors import UnavailableError
 from switchback.ledger.shards import cluster_of
 from switchback.log.chain import SPLITS
-from switchback.metadata.store import Outcome, WatchedStore
+from switchback.metadata.store import MAX_OPERATIONS, Outcome, WatchedStore
 from switchback.server.catalog.catalog import CATALOG, Catalog, CatalogRead
 from switchback.server.fleet_time import TIME_KEYS, FleetTime
 from switchback.server.placement.assigner import Assigner, is_sealing
@@ -213,6 +213,11 @@ class HeartbeatLoop:
     async def _assign(self, outcome: Outcome) -> None:
         """Given a read of every heartbeat."""
         last, heartbeats = self._assignment, self._health.heartbeats()
+        upgraded = {name for name, each in heartbeats.items() if each.workers is not None}
+        if left := [name for name, each in heartbeats.items() if each.worker_of in upgraded][:MAX_OPERATIONS]:
+            # The workers of release 0.2 had keys, and would look alive to each new assigner for a while.
+            await self._meta.transact(delete=[SERVERS + name for name in left])
+            heartbeats = {name: each for name, each in heartbeats.items() if each.worker_of not in upgraded}
         self._assigner = self._assigner or Assigner(self._membership.name, starting=self._starting)
         down = {name for name in heartbeats if self._health.of_server(name) is Health.DOWN}
         down |= {  # An earlier verdict stands until the heartbeat moves.
