@@ -1,5 +1,7 @@
 # Where the servers' CPU goes
 
+This was written when nodes spoke every second. [The write path](write-path.md) has what replaced its rounds, cycles and lull.
+
 ## Problem
 
 The goal is half the ClickHouse engine's cost on the same measurements. `baseline` took 0.59 CPU-seconds per million on a busy machine,
