@@ -48,6 +48,10 @@ My first weights were four times too heavy. These are single runs of `benchmarks
 
 Nodes call the heir that their Welcome named. Choosing a better one costs each of them a second handshake, just when handshakes are the queue.
 
+At fiftyfold (`--row fiftyfold-kill`: 8 servers of 4 processes, 407 shards), on the same machine at a load of 45 to 75, the dead server was the assigner. Its 63 shards
+had owners 5 s after it was found dead, no other server was taken for dead, and 24 shards moved 32 s later. But many nodes had not reported the block's end when
+the senders stopped, and the run timed out before its totals were checked. I did not find out whether the senders or the servers were short of CPU.
+
 ## When to move
 
 I deleted the rule that kept moves away from a block's end, thinking that 5 s for a seal left room. A check of the deleted tests showed seals at 5.6 and 6.6 s. The rule
