@@ -34,14 +34,15 @@ class Vacancies:
         self._me, self._members = me, members
 
     async def run(self) -> None:
-        """Only the leader's launcher acts."""
+        """Only the leader's launcher acts. etcd is asked last, since it costs the most."""
         since_s: dict[Server, float] = {}
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            silent = await self._silent() if await self._leads() else []
-            now_s = time.monotonic()
+            silent, now_s = await self._silent(), time.monotonic()
             since_s = {member: since_s.get(member, now_s) for member in silent}
-            await self._vacate([member for member in silent if now_s - since_s[member] >= DEAD_AFTER_S])
+            dead = [member for member in silent if now_s - since_s[member] >= DEAD_AFTER_S]
+            if dead and await self._leads():
+                await self._vacate(dead)
 
     async def before_stopping(self) -> None:
         """If this member's stop will end the quorum, there is no time to wait and see."""
