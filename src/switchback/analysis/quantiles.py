@@ -12,7 +12,7 @@ import numpy as np
 
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look, from_totals, norm
 from switchback.analysis.report import Interval
-from switchback.analysis.table import Floats, Histograms, Integers, Schedule, ratio
+from switchback.analysis.table import Flags, Floats, Histograms, Integers, Schedule, ratio
 from switchback.ledger.histogram import bucket_bounds
 from switchback.wire.rounding import EXACT_BITS
 
@@ -86,6 +86,30 @@ def quantile_effect(
             float(max(interval.high, effect.value + max(up[1], down[0])) + over[1] + under[0]),
         )
     return QuantileEffect(control.value, abs(control.value) > 10 * control.se, effect, interval)
+
+
+def across_buckets(
+    found: QuantileEffect, lower: Histograms, upper: Histograms, pairs: Flags, q: float, look: Look
+) -> QuantileEffect | None:
+    """For values that are known only to lie between the edges of a source's buckets.
+
+    The effect is least if treatment's values are all on their lower edges and control's on their upper edges,
+    and greatest the other way round. The interval takes in both.
+    """
+    keys = np.union1d(lower.keys, upper.keys)
+    at_edge = np.zeros((2, int(pairs.sum()), 2, len(keys)))
+    for counts, histograms in zip(at_edge, (lower, upper), strict=True):
+        counts[:, :, keys.searchsorted(histograms.keys)] = histograms.short[pairs]
+    least, most = (
+        quantile_effect(keys, np.stack([at_edge[1 - edge, :, 0], at_edge[edge, :, 1]], axis=1), q, look, 0.0)
+        for edge in (0, 1)
+    )
+    if not (least and most):
+        return None
+    own, low, high = found.interval, least.interval.low, most.interval.high
+    if own.low is None or own.high is None or low is None or high is None:
+        return found._replace(interval=Interval(own.effect))
+    return found._replace(interval=Interval(own.effect, min(own.low, low), max(own.high, high)))
 
 
 def value_step(sums: Floats) -> float:

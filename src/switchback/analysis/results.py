@@ -143,6 +143,9 @@ def _series(panel: Panel, history: History, experiment: Experiment, table: Table
             coarsest = min([metric, *earlier], key=lambda each: each.kept_bits).precision_percent
             rounded = msgspec.structs.replace(metric, precision_percent=coarsest)
             series[name] = panel.series(name, rounded, table.clusters, blocks)
+            if edges := metric.edge_names(name):
+                low, high = (panel.series(edge, metric, table.clusters, blocks).histograms for edge in edges)
+                series[name] = replace(series[name], edges=(low, high) if low and high else None)
             continue
         top, bottom = (panel.series(part, metric, table.clusters, blocks) for part in metric.ratio)
         recorded = np.zeros(len(blocks))
@@ -184,7 +187,9 @@ def _restart(history: History, end: int) -> int:
 def _question(version: Version) -> bytes:
     experiment = version.experiment
     parts = experiment.control, experiment.treatment, experiment.washout_us, experiment.primary
-    return msgspec.json.encode((*parts, experiment.coin), order="sorted")
+    metric = experiment.metrics[experiment.primary_metric]
+    made_of = metric.series, metric.per, metric.scale
+    return msgspec.json.encode((*parts, experiment.coin, made_of), order="sorted")
 
 
 def _seen_versions(history: History, start: int, end: int) -> list[Version]:

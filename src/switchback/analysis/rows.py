@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec.structs import astuple, replace
 
 from switchback.analysis.checks.biases import Biases
@@ -9,7 +10,7 @@ from switchback.analysis.checks.evidence import confirm
 from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
-from switchback.analysis.quantiles import quantile_effect, value_step
+from switchback.analysis.quantiles import across_buckets, quantile_effect, value_step
 from switchback.analysis.report import Check, Interval, MetricResult, Verdict
 
 
@@ -64,9 +65,11 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     row = replace(row, statistic=f"p{100 * q:.10g}")
     histograms, biases, found = measure.series.histograms, trust.biases, None
     if histograms and biases:
-        units = histograms.short[measure.table.schedule.compared.any(axis=0)]
+        compared = np.asarray(measure.table.schedule.compared.any(axis=0))
         step, kept_bits = value_step(measure.series.sums[:, :100]), measure.series.metric.kept_bits
-        found = quantile_effect(histograms.keys, units, q, look, step, kept_bits)
+        found = quantile_effect(histograms.keys, histograms.short[compared], q, look, step, kept_bits)
+        if found and (edges := measure.series.edges):
+            found = across_buckets(found, *edges, compared, q, look)
     if not (found and biases):
         reason = f"A quantile needs histograms from {MIN_PAIRS} pairs of blocks."
         return concluded(replace(row, reasons=(reason,)), trust)

@@ -107,6 +107,9 @@ class Histograms:
     keys: Integers
     short: Floats
 
+    def first(self, pairs: int) -> "Histograms":
+        return Histograms(self.keys, self.short[:pairs])
+
 
 class Totals(NamedTuple):
     """By cluster and block."""
@@ -129,6 +132,8 @@ class Series:
     """In the kept window."""
     washout: Totals | None = None
     """Outside the kept window, confirmed or not."""
+    edges: tuple[Histograms, Histograms] | None = None
+    """If values came in a source's buckets: the histograms of their lower and of their upper edges."""
 
 
 @dataclass(frozen=True)
@@ -197,10 +202,11 @@ class Table:
                 each.counts[blocks],
                 each.sums[blocks],
                 each.metric,
-                (whole := each.histograms) and Histograms(whole.keys, whole.short[:pairs]),
+                each.histograms and each.histograms.first(pairs),
                 cut(each.invalid),
                 cut_totals(each.excluded),
                 cut_totals(each.washout),
+                each.edges and (each.edges[0].first(pairs), each.edges[1].first(pairs)),
             )
             for name, each in self.series.items()
         }

@@ -9,6 +9,8 @@ reports have a state, which those of the first releases lack.
 """
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from itertools import groupby
+from operator import attrgetter
 
 import msgspec
 
@@ -55,6 +57,13 @@ class Caches(msgspec.Struct, array_like=True):
     """By open block, then by cache. Ascending and disjoint."""
     tick_us: int = 1
     """Times may have been floored to this. So is the start of a doubt, or a measurement could slip out."""
+    longest_interval_us: dict[str, int] = {}
+    """By open block. A source's measurements are timed at the end of the interval in which they finished, so
+    a doubt lasts this much longer, and takes in every interval that touched it."""
+
+    def note_interval(self, plan: BlockPlan, interval_us: int) -> None:
+        if interval_us > self.longest_interval_us.get(_key(plan), 0):
+            self.longest_interval_us[_key(plan)] = interval_us
 
     def enrol(self, name: str, born_us: int) -> None:
         while name not in self.known and len(self.known) >= MAX_CACHES:
@@ -120,10 +129,18 @@ class Caches(msgspec.Struct, array_like=True):
 
     def doubts(self, plan: BlockPlan) -> tuple[Doubt, ...]:
         """By cache, then in order of time."""
-        return tuple(self._doubts(plan)) if self.known else ()
+        doubts = tuple(self._doubts(plan)) if self.known else ()
+        if not (longer_us := self.longest_interval_us.get(_key(plan))):
+            return doubts
+        return tuple(
+            Doubt(cache, *span)
+            for cache, own in groupby(doubts, attrgetter("cache"))
+            for span in union((each.from_us, min(each.to_us + longer_us, plan.end_us)) for each in own)
+        )
 
     def forget(self, plan: BlockPlan) -> None:
         self.vouched.pop(_key(plan), None)
+        self.longest_interval_us.pop(_key(plan), None)
 
     def _forget_retired(self, before_us: int) -> None:
         for name, cache in list(self.known.items()):

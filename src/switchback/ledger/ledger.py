@@ -20,7 +20,7 @@ from typing import Literal
 
 import msgspec
 
-from switchback.ledger import sealing
+from switchback.ledger import sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import Fold
@@ -161,7 +161,11 @@ class Ledger:
             if watermark_us > stream.watermark_us:
                 sealing.note_report(state, stream, watermark_us, record.held_back_us)
                 stream.watermark_us = watermark_us
-        if (cache := batch.cache) is not None:
+        if stream.role == "source" and stream.ended_us is None:
+            sources.claim(state, batch.stream)
+        if (cache := batch.cache) is not None and cache.source:
+            sources.take(state, batch.stream, cache.source)
+        elif cache is not None:
             if record.clock_in_doubt:
                 cache = msgspec.structs.replace(cache, vouches=(), idle=())
             state.caches.take(stream.node, cache, (t.plan for t in state.tallies), state.at_us)
@@ -275,6 +279,8 @@ class Ledger:
             state.roster.welcome_back(join.stream)
         if join.role == "agent":
             state.caches.enrol(join.node, stream.born_us)
+        elif join.role == "source":
+            sources.claim(state, join.stream)
         self._hear(stream)
 
     def _leave(self, leave: Leave) -> None:
@@ -284,6 +290,7 @@ class Ledger:
         lost_until_us = min(leave.lost_until_us or 0, state.at_us)
         state.roster.add_gap(leave.stream, stream.watermark_us, lost_until_us, "lost")
         stream.ended_us = max(stream.watermark_us, stream.latest_us, lost_until_us)
+        sources.release(state, leave.stream)
         state.progress[leave.stream].closed = True
         if not state.tallies:
             self._forget()
@@ -296,6 +303,7 @@ class Ledger:
             reason: Literal["operator", "silent"] = "silent" if mark.by is None else "operator"
             state.roster.add_gap(mark.stream, stream.watermark_us, state.at_us, reason)
             stream.ended_us = state.at_us
+            sources.release(state, mark.stream)
             if state.format > 1:
                 state.roster.list_as_gone(mark.stream, state.at_us)
             if state.format > 1 and not state.tallies:

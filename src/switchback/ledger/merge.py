@@ -11,7 +11,7 @@ from operator import attrgetter
 import msgspec
 
 from switchback.ledger.roster import MAX_GONE, condensed
-from switchback.ledger.seal import Doubt, Gone, Member, Missing, Seal
+from switchback.ledger.seal import SERVING_ROLES, Doubt, Gone, Member, Missing, Seal
 from switchback.ledger.shards import END, FIRST
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
@@ -68,8 +68,8 @@ def merge(cluster: str, sealed_us: int, parts: Sequence[SealPart]) -> Seal:
     missing = condensed(part.missing) if part.tally.format > 1 else part.missing
     seal = part.tally.finish(cluster, sealed_us, part.roster, missing, part.gone[-MAX_GONE:])
     left_out = sum(part.left_out.values())
-    has_apps = "app" in part.left_out or any(member.role == "app" for member in part.roster)
-    serving = part.left_out.get("app", 0) if has_apps else left_out
+    apps = sum(part.left_out.get(role, 0) for role in SERVING_ROLES)
+    serving = apps if apps or any(member.role in SERVING_ROLES for member in part.roster) else left_out
     return msgspec.structs.replace(
         seal, doubts=part.doubts, unlisted=seal.unlisted + left_out, unlisted_serving=serving
     )

@@ -12,6 +12,8 @@ from switchback.schedule.plan import BlockPlan
 GONE_LISTED_US = 24 * 3600 * SECOND_US
 MAX_GONE = 1024
 """Seals list a stream as gone for that long, if it is among this many of the latest."""
+OWNER_KEPT_US = 600 * SECOND_US
+"""Before the open blocks. A process that began since then is known to have had no owner, if it has none."""
 MAX_SPANS_IN_SEAL = 20_000
 """Past this, each stream's later spans are named as one."""
 _MAX_GAPS = 256
@@ -38,11 +40,21 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
         return self.born_us < plan.end_us and (self.ended_us is None or self.ended_us >= plan.start_us)
 
 
+class Owner(msgspec.Struct, array_like=True, gc=False):
+    stream: str
+    from_us: int
+    before: str | None
+    """The last owner that reported, until this one has."""
+    ended_us: int | None = None
+
+
 class Roster(msgspec.Struct, array_like=True):
     streams: dict[str, RosterEntry] = {}
     """An ended stream stays until every block that it touched is sealed."""
     gone: dict[str, Gone] = {}
     """Oldest first."""
+    owners: dict[str, Owner] = {}
+    """By the name of a source; see `ledger.sources`."""
 
     def active(self, stream_id: str) -> bool:
         return stream_id in self.streams and self.streams[stream_id].ended_us is None
@@ -108,6 +120,9 @@ class Roster(msgspec.Struct, array_like=True):
                 stream.gaps = tuple(gap for gap in stream.gaps if gap.to_us > time_us)
             if stream.ended_us is not None and stream.ended_us < time_us and not stream.gaps:
                 del self.streams[stream_id]
+        for name, owner in list(self.owners.items()):
+            if owner.ended_us is not None and owner.ended_us < time_us - OWNER_KEPT_US:
+                del self.owners[name]
 
 
 def condensed(missing: list[Missing]) -> list[Missing]:

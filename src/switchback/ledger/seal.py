@@ -31,13 +31,16 @@ class ExcludedSummary(msgspec.Struct, frozen=True, array_like=True):
     slice_sums: tuple[float, ...]
 
 
+SERVING_ROLES = ("app", "source")
+
+
 class Member(msgspec.Struct, frozen=True, array_like=True):
     stream: str
     node: str
     role: str
 
 
-MissingReason = Literal["silent", "operator", "dropped", "lost", "unscheduled"]
+MissingReason = Literal["silent", "operator", "dropped", "lost", "unscheduled", "unread"]
 
 
 class Missing(msgspec.Struct, frozen=True, array_like=True):
@@ -49,7 +52,8 @@ class Missing(msgspec.Struct, frozen=True, array_like=True):
     to_us: int
     reason: MissingReason
     """silent: past `missing_after`. operator: marked by one. dropped: declared by the node. lost: in the
-    node's crash. unscheduled: the block reached the log only after this span (no stream is named)."""
+    node's crash. unscheduled: the block reached the log only after this span (no stream is named).
+    unread: an agent could not tell all that a source counted."""
     count: int | None = None
     """How many measurements a node dropped. They may include some from the blocks on either side."""
 
@@ -103,8 +107,8 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     """How many of those a large seal left out, and would otherwise be among `serving`."""
 
     def serving(self) -> set[str]:
-        """The listed streams that share the cluster's requests: its apps, or all if it has none."""
-        apps = {member.stream for member in self.roster if member.role == "app"}
+        """The listed streams that share the cluster's requests: its apps and sources, or else all."""
+        apps = {member.stream for member in self.roster if member.role in SERVING_ROLES}
         return apps or {member.stream for member in self.roster}
 
     @property

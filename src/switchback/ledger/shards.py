@@ -1,8 +1,8 @@
 """How a cluster's streams are divided among its shards, and what the shards are called.
 
 A shard holds the streams whose ids lie in one range. A range is bounded by two hex digits, which compare with
-ids as text. The first shard has the cluster's own name, and also holds every agent's stream, because the
-cluster's doubts are worked out in one place. Any other is named for the start of its range: `cache-01/80`.
+ids as text. The first shard has the cluster's own name, and also holds every agent's and source's stream,
+because doubts and owners are worked out in one place. Any other is named for its start: `cache-01/80`.
 """
 
 from collections.abc import Iterable
@@ -33,7 +33,7 @@ def middle_of(start: str, end: str) -> str:
 
 def place_of(stream: str, role: str) -> str:
     """The stream belongs to the range that holds this."""
-    return FIRST if role == "agent" else stream
+    return FIRST if role in ("agent", "source") else stream
 
 
 def shard_for(cluster: str, shards: Iterable[str], stream: str, role: str) -> str:

@@ -236,11 +236,14 @@ def _check_settings(version: Version, other: History) -> None:
     for held, start_us, end_us in reversed(list(_driven(other))):
         settings = new.driven_settings & held.driven_settings
         clusters = new.weights.keys() & held.weights.keys()
-        if (
-            settings
-            and clusters
-            and max(start_us, new.start_of(version.first_block)) < min(end_us, new.end_us)
-        ):
+        together = clusters and max(start_us, new.start_of(version.first_block)) < min(end_us, new.end_us)
+        if together and (metric := _made_differently(new, held)):
+            raise refuse(
+                f"metrics.{metric}",
+                f"{other.name} makes a metric of this name in another way, on {min(clusters)} until "
+                f"{format_instant(end_us)}, and the two would be added up. Give this one another name.",
+            )
+        if together and settings:
             note = "" if other.halted_us is None else ", when the last lease from before its halt runs out"
             raise refuse(
                 "arms",
@@ -248,6 +251,15 @@ def _check_settings(version: Version, other: History) -> None:
                 f"{format_instant(start_us)} until {format_instant(end_us)}{note}. Two experiments "
                 "cannot drive one setting at once. Choose other times, other clusters or another setting.",
             )
+
+
+def _made_differently(one: Experiment, other: Experiment) -> str | None:
+    ours, theirs = (
+        {rule.metric: (rule.series, rule.per, rule.scale) for rule in each.series_rules}
+        for each in (one, other)
+    )
+    shared = {*one.recorded_metrics} & {*other.recorded_metrics}
+    return min((name for name in shared if ours.get(name) != theirs.get(name)), default=None)
 
 
 def _driven(history: History) -> Iterator[tuple[Experiment, int, int]]:

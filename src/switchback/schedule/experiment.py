@@ -17,6 +17,7 @@ from switchback.schedule.assignment import Coin, Design
 from switchback.schedule.plan import slice_edges_us
 from switchback.wire.limits import guard_us_of
 from switchback.wire.rounding import EXACT_BITS
+from switchback.wire.series import SeriesRule
 
 MINUTE_US = 60 * SECOND_US
 DEFAULT_LEASE_US = 15 * MINUTE_US
@@ -47,6 +48,15 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     halt_below: float | None = None
     precision_percent: float | None = None
     """Nodes may round each value by up to this much of itself."""
+    series: str = ""
+    """If set, agents make this metric from what apps export to Prometheus or over OTLP."""
+    per: str = ""
+    """The series that count the measurements, unless `series` is a histogram, which counts its own."""
+    scale: float = 1.0
+
+    def edge_names(self, name: str) -> tuple[str, str] | None:
+        """The metrics that bound each value, if this one's quantiles come from a source's buckets."""
+        return (f"{name}.bucket_low", f"{name}.bucket_high") if self.series and self.quantiles else None
 
     @property
     def kept_bits(self) -> int:
@@ -109,7 +119,16 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     def recorded_metrics(self) -> tuple[str, ...]:
         """What nodes record and seals hold, sorted. A ratio's two parts stand in its place."""
         parts = (metric.ratio or (name,) for name, metric in self.metrics.items())
-        return tuple(sorted({name for names in parts for name in names}))
+        edges = (rule.edges or () for rule in self.series_rules)
+        return tuple(sorted({name for names in (*parts, *edges) for name in names}))
+
+    @property
+    def series_rules(self) -> tuple[SeriesRule, ...]:
+        return tuple(
+            SeriesRule(name, metric.series, metric.per, metric.scale, metric.edge_names(name))
+            for name, metric in self.metrics.items()
+            if metric.series
+        )
 
     @property
     def kept_bits(self) -> dict[str, int]:

@@ -59,6 +59,9 @@ METRIC_EXAMPLES = {
     "halt_above": "halt_above = 0.05",
     "halt_below": "halt_below = 0.8",
     "precision": 'precision = "0.1%"',
+    "series": "series = 'http_request_duration_seconds{route=\"/search\"}'",
+    "per": 'per = "http_requests_total"',
+    "scale": "scale = 1000",
 }
 _KINDS = {
     str: "text",
@@ -323,6 +326,9 @@ def _metric(field: str, value: Any) -> Metric:
         halt_above=number("halt_above"),
         halt_below=number("halt_below"),
         precision_percent=precision,
+        series=text("series"),
+        per=text("per"),
+        scale=1.0 if (scale := number("scale")) is None else scale,
     )
 
 

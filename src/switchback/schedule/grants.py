@@ -100,6 +100,8 @@ class Schedule:
                 blocks.start,
                 arms(self._designs[version.number], cluster, blocks.start, len(blocks)),
                 (version.experiment.control, version.experiment.treatment),
+                rules := version.experiment.series_rules,
+                version.experiment.washout_us if rules else 0,
             )
             for version, blocks in self.history.spans(first_block, end_block)
             if cluster in version.experiment.weights

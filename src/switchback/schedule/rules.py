@@ -13,6 +13,7 @@ from switchback.errors import InputError
 from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.plan import KEPT_SLICES
+from switchback.schedule.selectors import parse_selectors
 from switchback.wire.limits import MAX_LABEL_CHARACTERS, MAX_METRICS, NAME_PATTERN
 
 MAX_CLUSTERS = 2000
@@ -20,6 +21,8 @@ MAX_BLOCKS = 1_000_000
 MAX_SEALED_METRICS_PER_S = 2000
 """Clusters times metrics, for each second of a block. Every server reads every seal, so more do not help."""
 MAX_QUANTILES = 16
+MAX_SERIES_RULES = 16
+"""Every grant carries them."""
 MAX_SETTINGS_BYTES = 4096
 """Of one arm, as JSON."""
 MAX_SETTINGS_DEPTH = 8
@@ -84,6 +87,9 @@ def check(experiment: Experiment) -> None:
     for name, metric in experiment.metrics.items():
         _check_metric(name, metric)
         _check_ratio(name, experiment.metrics)
+        _check_series(name, experiment.metrics)
+    if len(experiment.series_rules) > MAX_SERIES_RULES:
+        raise refuse("metrics", f"up to {MAX_SERIES_RULES} may have a `series`.")
     if (recorded := len(experiment.recorded_metrics)) > MAX_METRICS:
         raise refuse(
             "metrics", f"with the parts of the ratios there are {recorded}. Use up to {MAX_METRICS}."
@@ -261,6 +267,37 @@ def _check_ratio(name: str, metrics: dict[str, Metric]) -> None:
             raise refuse(f"metrics.{name}.{field}", f"use a name of 1 to {MAX_LABEL_CHARACTERS} characters.")
         if part in metrics and metrics[part].ratio:
             raise refuse(f"metrics.{name}.{field}", f"{part!r} is a ratio. Name a metric that nodes record.")
+
+
+def _check_series(name: str, metrics: dict[str, Metric]) -> None:
+    metric, field = metrics[name], f"metrics.{name}"
+    if not metric.series:
+        if metric.per or metric.scale != 1:
+            raise refuse(f"{field}.series", "`per` and `scale` apply to a series. Add one, or remove them.")
+        return
+    for key, text in ("series", metric.series), ("per", metric.per or metric.series):
+        try:
+            parse_selectors(text)
+        except InputError as error:
+            raise refuse(f"{field}.{key}", str(error)) from error
+    if metric.ratio:
+        raise refuse(f"{field}.series", "a ratio is made from two metrics. To divide series, use `per`.")
+    for selector in () if metric.per else parse_selectors(metric.series):
+        if selector.name.endswith(("_total", "_count", "_sum")):
+            raise refuse(
+                f"{field}.per",
+                f'{selector.name} is a total, so say what it is divided by: per = "http_requests_total". '
+                "For the mean of a histogram, name the histogram with no suffix.",
+            )
+    if metric.per and metric.quantiles:
+        raise refuse(f"{field}.quantiles", "only a histogram has quantiles. Remove them, or remove `per`.")
+    if metric.precision_percent is not None:
+        raise refuse(f"{field}.precision", "a series takes almost no room as it is. Remove this.")
+    if not 1e-12 <= metric.scale <= 1e12:
+        raise refuse(f"{field}.scale", "use a number from 1e-12 to 1e12, such as 1000 for seconds to ms.")
+    for edge in metric.edge_names(name) or ():
+        if edge in metrics or len(edge) > MAX_LABEL_CHARACTERS:
+            raise refuse(field, f"its buckets need the name {edge!r}, which is taken or too long. Rename it.")
 
 
 def _check_setting(field: str, value: Any, depth: int) -> None:

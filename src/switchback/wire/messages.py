@@ -20,9 +20,12 @@ import msgspec
 from switchback.timing import FIRST_INTERVAL_US
 from switchback.wire.limits import Count, Instant, Label, Name, StreamId
 from switchback.wire.rounding import Rounding
+from switchback.wire.series import SeriesRule
 from switchback.wire.vouch import CacheQuestion, CacheState
 
 PROTOCOL = 1
+Role = Literal["app", "cache", "agent", "source", "reader"]
+"""An agent opens a `source` for each process whose series it reads. A `reader` serves no requests itself."""
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -35,7 +38,7 @@ class Hello(Message, frozen=True, tag=1):
     cluster: Name
     stream: StreamId
     node: Label
-    role: Literal["app", "cache", "agent"]
+    role: Role
     age_us: Count
     """How long ago the stream began. It is on the roster from then."""
     unanswered_seq: Count
@@ -116,7 +119,7 @@ class Ack(Message, frozen=True, tag=18):
     """Every batch from this one to `next_seq` is stored. A sender skipped the one before."""
 
 
-class GrantedRun(msgspec.Struct, frozen=True, array_like=True):
+class GrantedRun(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Consecutive blocks under one version."""
 
     version: int
@@ -125,6 +128,9 @@ class GrantedRun(msgspec.Struct, frozen=True, array_like=True):
     """One byte a block: an `Arm`."""
     settings: tuple[dict[str, Any], dict[str, Any]]
     """Control's and treatment's, from the experiment file."""
+    rules: tuple[SeriesRule, ...] = ()
+    washout_us: int = 0
+    """Given only with `rules`."""
 
 
 class ExperimentGrant(msgspec.Struct, frozen=True, array_like=True):
@@ -155,6 +161,8 @@ class Grant(Message, frozen=True, tag=19):
     """With this, batches on this connection may be sent in format 2."""
     question: CacheQuestion | None = None
     """For an agent."""
+    uncounted_from_us: int | None = None
+    """Set if the stream owns the source with its name. No other stream has counted an increase after this."""
 
 
 class Closed(Message, frozen=True, tag=20):

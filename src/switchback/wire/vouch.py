@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from switchback.wire.limits import MAX_GROUPS, Count, Instant, Label
+from switchback.wire.series import SourceReport
 from switchback.wire.stamp import Arm
 
 MAX_DEBT_BYTES = 8 << 10
@@ -73,3 +74,5 @@ class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     idle: Annotated[tuple[tuple[Instant, Instant], ...], Meta(max_length=MAX_GROUPS)] = ()
     """Half-open spans in which the cache served nothing. They need no vouch."""
     state: CacheState | None = None
+    source: SourceReport | None = None
+    """From a source's stream, which stands for no cache, and sets no other field."""

@@ -66,6 +66,12 @@ class Link(LinkState):
             else:
                 self._timer = call_later((session.wake_us - now_us + 1) / SECOND_US, self.poke)
 
+    def renew(self) -> None:
+        """Ask for a grant now."""
+        if self._open:
+            self._open[0].renew_within(0, self._clock.monotonic_us())
+            self.poke()
+
     def _leave_silent(self, connection: Connection) -> None:
         self.dialer.fell_silent()
         connection.abort()

@@ -129,9 +129,9 @@ class Session:
             for experiment in grant.experiments:
                 left_us = experiment.expires_us - link.fix.at(now_us).high_us if link.fix else 0
                 wait_us = min(wait_us, experiment.lease_us // 3, left_us // 2 if left_us > 0 else SECOND_US)
-            self._renew_within(max(wait_us, 50_000), now_us)
+            self.renew_within(max(wait_us, 50_000), now_us)
 
-    def _renew_within(self, wait_us: int, now_us: int) -> None:
+    def renew_within(self, wait_us: int, now_us: int) -> None:
         self._renew_us = now_us + int(wait_us * self._link.random.uniform(0.5, 1))
         self._ride_renew_us = max(self._renew_us - self._link.interval_us, now_us + wait_us // 4)
 
@@ -169,7 +169,7 @@ class Session:
             self._waiting_us = min(self._waiting_us, now_us)
         if now_us >= (self._ride_renew_us if messages else self._renew_us):
             messages.insert(0, wire.Renew())
-            self._renew_within(OVERDUE_US, now_us)
+            self.renew_within(OVERDUE_US, now_us)
         if now_us >= self._next_ping_us or (messages and now_us + link.interval_us >= self._ping_us):
             messages.insert(0, wire.Ping(now_us))
             self._overdue_pings += now_us >= self._overdue_us

@@ -7,7 +7,7 @@ whole or not at all, and only the newest record has to outlive its batches.
 import contextlib
 import struct
 from collections.abc import Iterator
-from typing import Annotated, Literal
+from typing import Annotated
 from zlib import crc32
 
 import msgspec
@@ -18,6 +18,7 @@ from switchback.node.dating import Dating
 from switchback.wire.batch import Dropped
 from switchback.wire.frames import decode
 from switchback.wire.limits import Count, Instant, Label, StreamId
+from switchback.wire.messages import Role
 
 MAGIC = b"SWCUT"
 VERSION = 2
@@ -34,7 +35,7 @@ class NewerFormatError(FormatError):
 class Origin(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stream: StreamId
     node: Label
-    role: Literal["app", "cache", "agent"]
+    role: Role
     boot: str
     """Names the machine's boot. Monotonic times mean nothing in another."""
     born_us: Count

@@ -18,6 +18,7 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
 from switchback.ledger.seal import Report
 from switchback.ledger.shards import END
+from switchback.ledger.sources import uncounted_from_us
 from switchback.ledger.split import upper_half
 from switchback.log.chain import Draft, LogWriter
 from switchback.log.lanes import chapter_lane, step_lane
@@ -159,6 +160,7 @@ class Shard:
                 cache,
                 rounding,
                 question if hello.role == "agent" else None,
+                uncounted_from_us(state, hello.node, hello.stream),
             )
         return None
 

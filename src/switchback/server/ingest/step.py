@@ -27,6 +27,7 @@ from switchback.ledger.records import (
     TotalsReported,
 )
 from switchback.ledger.seal import LateNote, Report, Seal
+from switchback.ledger.sources import check_owner
 from switchback.ledger.totals import Minutes, Outside, are_due
 from switchback.schedule.plan import BlockPlan
 from switchback.server.ingest import limits
@@ -229,6 +230,8 @@ class StepBuilder:
             seq = batch.seq
             if batch.stream != hello.stream:
                 raise FormatError("the batch is of another stream")
+            if hello.role == "source" and seq >= mark.next_seq:
+                check_owner(self._ledger.state, hello.node, batch)
             planes = unpack_payload(batch) if seq >= mark.next_seq else b""
         except FormatError as error:
             owed.last = Refuse("bad_batch", str(error), seq)
