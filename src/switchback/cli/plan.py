@@ -63,6 +63,20 @@ class _Past:
     "--history", "metric", metavar="METRIC", help="Plan from what nodes recorded outside experiments."
 )
 @click.option("--cluster", "clusters", multiple=True, help="With --history: only this cluster. May repeat.")
+@click.option("--prometheus", metavar="URL", help="Plan from this Prometheus's history of --series.")
+@click.option("--series", metavar="SELECTOR", help="As in an experiment file: a histogram, or a counter.")
+@click.option("--per", metavar="SELECTOR", help="The counter by which a counter is divided.")
+@click.option("--scale", type=float, default=1.0, metavar="N", help="Multiplies --series.")
+@click.option("--by", metavar="LABEL", default="cluster", show_default=True, help="Names a series' cluster.")
+@click.option(
+    "--lookback",
+    "lookback_us",
+    metavar="TIME",
+    default="14d",
+    show_default=True,
+    callback=read_duration_us,
+    help="How much of Prometheus's history to read.",
+)
 @click.option(
     "--effect", metavar="SIZE", help="The smallest effect worth finding: 0.5 in the metric's units, or 2%."
 )
@@ -119,6 +133,12 @@ def plan_command(
     name: str | None,
     metric: str | None,
     clusters: tuple[str, ...],
+    prometheus: str | None,
+    series: str | None,
+    per: str | None,
+    scale: float,
+    by: str,
+    lookback_us: int,
     effect: str | None,
     duration_us: int | None,
     history_block_us: int | None,
@@ -135,15 +155,19 @@ def plan_command(
     FILE is CSV or Parquet with the columns cluster, block, count and sum, and optionally slice and arm.
     With neither --effect nor --duration, it shows what 14 days can find.
     """
-    if [bool(file), bool(name), bool(metric)].count(True) != 1:
+    if [bool(file), bool(name), bool(metric), bool(prometheus)].count(True) != 1:
         raise InputError(
             "Give either a FILE of history, --history with a metric that nodes record, "
-            "or --from with the name of an experiment."
+            "--prometheus with its URL, or --from with the name of an experiment."
         )
+    if bool(prometheus) != bool(series) or (per and not series):
+        raise InputError("--prometheus and --series go together: --series http_request_duration_seconds.")
     if clusters and not metric:
         raise InputError("--cluster goes with --history.")
     if file:
         past = _from_file(file, history_block_us, washout_slices)
+    elif prometheus and series:
+        past = _from_prometheus(prometheus, series, per, scale, by, lookback_us)
     elif name:
         past = _from_pilot(Client().get(f"/v1/experiments/{segment(name)}/pilot", type=pilot.Pilot))
     else:
@@ -228,6 +252,15 @@ def _from_totals(totals: TotalsView) -> _Past:
     advice = f"This history runs from {when}. {_DEFAULT_ADVICE}"
     clusters, block_us = tuple(totals.clusters), DEFAULT_BLOCK_US
     return _Past(clusters, counts[:, first:end], sums[:, first:end], step_us, block_us, block_us // 2, advice)
+
+
+def _from_prometheus(
+    url: str, series: str, per: str | None, scale: float, by: str, lookback_us: int
+) -> _Past:
+    from switchback.cli import prometheus  # Its HTTP client is slow to import.
+
+    history = prometheus.read_history(prometheus.Query(url, series, per, scale, by, lookback_us))
+    return _Past(*history, prometheus.STEP_US, DEFAULT_BLOCK_US, DEFAULT_BLOCK_US // 2, _DEFAULT_ADVICE)
 
 
 def _from_pilot(found: pilot.Pilot) -> _Past:

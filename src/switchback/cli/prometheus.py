@@ -1,0 +1,139 @@
+"""A metric's history from Prometheus, by range queries."""
+
+import asyncio
+import math
+import os
+import time
+from typing import NamedTuple
+
+import aiohttp
+import msgspec
+import numpy as np
+
+from switchback.analysis.table import Floats
+from switchback.clock import SECOND_US
+from switchback.errors import InputError, UnavailableError
+from switchback.schedule.durations import UNITS_US, format_duration
+from switchback.schedule.selectors import Selector, parse_selectors, plain_name
+
+TOKEN_VARIABLE = "SWITCHBACK_PROMETHEUS_TOKEN"
+STEP_US = 5 * UNITS_US["m"]
+"""`increase` needs two samples in a step, and the default is one a minute."""
+MAX_HISTORY_US = 90 * UNITS_US["d"]
+_STEPS_A_QUERY = 288
+"""A day. A longer query of a large fleet would pass Prometheus's limit on samples."""
+_TIMEOUT_S = 130
+"""Just over Prometheus's own, so that it can give its reason."""
+
+
+class Query(NamedTuple):
+    url: str
+    series: str
+    per: str | None
+    scale: float
+    by: str
+    """The label that tells clusters apart."""
+    history_us: int
+
+
+class _Result(msgspec.Struct):
+    metric: dict[str, str]
+    values: list[tuple[float, str]] = []
+
+
+class _Data(msgspec.Struct):
+    result: list[_Result]
+
+
+class _Answer(msgspec.Struct):
+    status: str
+    data: _Data | None = None
+    error: str = ""
+    warnings: list[str] = []
+
+
+def read_history(query: Query) -> tuple[tuple[str, ...], Floats, Floats]:
+    """The clusters, and their counts and sums by step, from the first step that has any."""
+    if not query.url.startswith(("http://", "https://")):
+        raise InputError("Write --prometheus as a URL, such as http://prometheus:9090.")
+    if not 2 * STEP_US <= query.history_us <= MAX_HISTORY_US:
+        raise InputError(f"--lookback must be from 10m to {format_duration(MAX_HISTORY_US)}.")
+    if not 1e-12 <= query.scale <= 1e12:
+        raise InputError("--scale must be from 1e-12 to 1e12, such as 1000 for seconds to ms.")
+    tops = _selectors("--series", query.series)
+    bottoms = _selectors("--per", query.per) if query.per else tops
+    if not query.per and tops[0].name.endswith(("_total", "_count", "_sum")):
+        raise InputError(f"{tops[0].name} is a total, so say what it is divided by, with --per.")
+    counts, sums = asyncio.run(_read(query, bottoms, tops))
+    if not (clusters := tuple(sorted(name for name, steps in counts.items() if steps.any()))):
+        raise InputError(
+            f"Prometheus has no increase of {query.per or query.series} in the last "
+            f"{format_duration(query.history_us)}. Check the name, and that it is a counter or a histogram."
+        )
+    if not sums:
+        raise InputError(f"Prometheus has no series that match {query.series}. Check the name and labels.")
+    if "" in clusters:
+        raise InputError(
+            f"Some of these series have no label {query.by!r}. Name the label that tells clusters apart, "
+            "with --by."
+        )
+    counted = np.array([counts[name] for name in clusters])
+    summed = np.array([sums.get(name, counted[0] * 0) for name in clusters]) * (counted > 0)
+    used = np.flatnonzero(counted.any(axis=0))
+    steps = np.s_[:, used[0] : used[-1] + 1]
+    return clusters, counted[steps], summed[steps] * query.scale
+
+
+def _selectors(option: str, text: str) -> tuple[Selector, ...]:
+    try:
+        return parse_selectors(text)
+    except InputError as error:
+        raise InputError(f"{option}: {error}") from error
+
+
+async def _read(
+    query: Query, bottoms: tuple[Selector, ...], tops: tuple[Selector, ...]
+) -> tuple[dict[str, Floats], dict[str, Floats]]:
+    step_s, steps = STEP_US // SECOND_US, query.history_us // STEP_US
+    first_s = (int(time.time()) // step_s - steps + 1) * step_s
+    counts, sums, by = dict[str, Floats](), dict[str, Floats](), plain_name(query.by)
+    token = os.environ.get(TOKEN_VARIABLE)
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    async with aiohttp.ClientSession(headers=headers, timeout=aiohttp.ClientTimeout(_TIMEOUT_S)) as session:
+        for into, selectors, suffix in (counts, bottoms, "_count"), (sums, tops, "_sum"):
+            for selector in selectors:
+                # A name with no suffix may be a histogram's or a counter's.
+                named = selector.name.endswith(("_total", "_count", "_sum"))
+                names = [selector.name + suffix] * (not named) + [selector.name] * (named or bool(query.per))
+                text = " or ".join(
+                    f"sum by ({by}) (increase({name}{{{selector.labels}}}[{step_s}s]))" for name in names
+                )
+                for at in range(0, steps, _STEPS_A_QUERY):
+                    last = min(at + _STEPS_A_QUERY, steps) - 1
+                    span = {"start": first_s + at * step_s, "end": first_s + last * step_s, "step": step_s}
+                    for result in await _ask(session, query.url, {"query": text, **span}):
+                        row = into.setdefault(result.metric.get(by, ""), np.zeros(steps))
+                        for time_s, value in result.values:
+                            step = round((time_s - first_s) / step_s)
+                            if at <= step <= last and math.isfinite(number := float(value)):
+                                row[step] += number
+    return counts, sums
+
+
+async def _ask(session: aiohttp.ClientSession, url: str, fields: dict[str, str | int]) -> list[_Result]:
+    try:
+        async with session.get(f"{url.rstrip('/')}/api/v1/query_range", params=fields) as response:
+            status, body = response.status, await response.read()
+    except (aiohttp.ClientError, TimeoutError, ValueError) as error:
+        cause = error.strerror if isinstance(error, OSError) else None
+        raise UnavailableError(f"Prometheus cannot be reached: {cause or type(error).__name__}.") from error
+    try:
+        answer = msgspec.json.decode(body, type=_Answer)
+    except (msgspec.MsgspecError, UnicodeDecodeError) as error:
+        fix = f"Set ${TOKEN_VARIABLE}" if status in (401, 403) else "Give the URL that comes before /api/v1"
+        raise InputError(f"That is not an answer of Prometheus's API (status {status}). {fix}.") from error
+    if answer.status != "success" or answer.data is None:
+        raise InputError(f"Prometheus refused the query {fields['query']}: {answer.error[:300]}")
+    if answer.warnings:
+        raise UnavailableError(f"Prometheus's answer may be incomplete: {answer.warnings[0][:300]}")
+    return answer.data.result
