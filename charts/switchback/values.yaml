@@ -25,7 +25,10 @@ servers:
 #     env:
 #       - name: SWITCHBACK_VALKEY_PASSWORD
 #         valueFrom: {secretKeyRef: {name: valkey, key: password}}
-#     listen: true    # serve OFREP, record calls and OTLP to other pods, behind the agents' token
+#     listen: true    # serve OFREP and record calls to other pods, behind the agents' token
+#   cache-02:         # measures with the pods' own metrics, scraped or sent over OTLP
+#     args: [--cluster, cache-02, --valkey-cluster, "valkey://valkey.cache-02.svc:6379",
+#            --discover, "http://discovery.monitoring.svc/targets", --otlp, "0.0.0.0:4318"]
 agents: {}
 
 agentDefaults:

@@ -119,15 +119,25 @@ class Rig:
             print(f"--- {log}\n{log.read_text()}")
 
     def create(
-        self, name="e", block="1h", arms=POLICIES, metrics=("x",), lease="15m", clusters=("a", "b"), more=""
+        self,
+        name="e",
+        block="1h",
+        arms=POLICIES,
+        metrics=("x",),
+        lease="15m",
+        clusters=("a", "b"),
+        more="",
+        washout="0",
+        table=None,
     ):
-        """Return the cluster that starts on treatment."""
+        """Return the cluster that starts on treatment. `table` is a whole [metrics], with the primary first."""
+        primary = table.split()[1] if table else metrics[0]
         for lead_s in (2, 5, 15):
             start = datetime.fromtimestamp(time.time() + lead_s, UTC).isoformat()
             (file := self.folder / f"{name}.toml").write_text(
                 f'name = "{name}"\nclusters = {json.dumps(clusters)}\nstart = {start}\nblock = "{block}"\n'
-                f'washout = "0"\nduration = "4h"\nhold = "none"\nseed = 1\nlease = "{lease}"\n'
-                f'primary = "{metrics[0]}"\n{more}\n[arms]\n{arms}\n[metrics]\n'
+                f'washout = "{washout}"\nduration = "4h"\nhold = "none"\nseed = 1\nlease = "{lease}"\n'
+                f'primary = "{primary}"\n{more}\n[arms]\n{arms}\n{table or "[metrics]"}\n'
                 + "".join(f'{metric}.better = "higher"\n' for metric in metrics)
             )
             if (created := self.cli("create", file, check=False)).returncode == 0:

@@ -2,7 +2,7 @@
 
 import functools
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
 import msgspec
@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler
 
 from switchback.agent.cache.observer import CacheObserver
 from switchback.agent.http_errors import Failure, answer
+from switchback.agent.series.source import Source
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US
 from switchback.service.exposition import EXPOSITION, Scrape
@@ -29,13 +30,21 @@ class AgentState(msgspec.Struct, kw_only=True):
     acknowledged: int
     late: int
     waiting_batches: int
+    sources: dict[str, str]
+    """Why each is not being read. Empty text if it is."""
 
 
 class Monitor:
-    def __init__(self, stream: AgentStream, observers: Callable[[], Sequence[CacheObserver]]) -> None:
+    def __init__(
+        self,
+        stream: AgentStream,
+        observers: Callable[[], Sequence[CacheObserver]],
+        sources: Collection[Source],
+    ) -> None:
         self.statuses = Counter({200: 0, 202: 0, 503: 0})
         self._stream = stream
         self._observers = observers
+        self._sources = sources
 
     def beside(self, others: list[web.RouteDef]) -> list[web.RouteDef]:
         """Those routes and its own, with a description of them all."""
@@ -82,6 +91,7 @@ class Monitor:
             acknowledged=spool.acknowledged,
             late=spool.late,
             waiting_batches=len(spool.backlog.entries),
+            sources={source.name: source.problem for source in self._sources},
         )
 
     def _scrape(self) -> Scrape:
@@ -94,6 +104,13 @@ class Monitor:
             scrape.counter("agent_responses", "Answers to apps' calls, by status.", count, code=str(code))
         scrape.gauge("agent_backlog_batches", "Batches that await an answer.", len(spool.backlog.entries))
         scrape.gauge("agent_spool_free_bytes", "Room under the spool's limit.", spool.backlog.room_bytes)
+        states = Counter(
+            "standby" if each.is_anothers else "unread" if each.problem else "read" for each in self._sources
+        )
+        for state in ("read", "unread", "standby") if states else ():
+            scrape.gauge(
+                "agent_sources", "Targets, exporters and lists, by state.", states[state], state=state
+            )
         if now := stream.now():
             error_s = (now.high_us - now.low_us) / 2 / SECOND_US
             scrape.gauge("agent_clock_error_seconds", "The most that its fleet time can be off.", error_s)

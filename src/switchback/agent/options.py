@@ -7,6 +7,15 @@ from switchback.agent.cache.targets import Target
 from switchback.agent.cache.topology import Deployment
 from switchback.clock import SECOND_US
 from switchback.config import ClientConfig
+from switchback.schedule.selectors import Matcher
+
+
+class Scraping(NamedTuple):
+    urls: tuple[str, ...]
+    discoveries: tuple[str, ...]
+    matchers: tuple[Matcher, ...]
+    """On the labels of discovered targets."""
+    every_us: int
 
 
 class Options(NamedTuple):
@@ -21,6 +30,8 @@ class Options(NamedTuple):
     monitor: tuple[str, int] | None
     """A port for health and metrics alone."""
     token: str | None
+    scraping: Scraping | None = None
+    otlp: tuple[str, int] | None = None
 
     @property
     def timeout_s(self) -> float:

@@ -29,9 +29,12 @@ from switchback.agent.cache.watchdog import Duty, Orders, Watch, Watchdog
 from switchback.agent.http_errors import application
 from switchback.agent.monitor import Monitor
 from switchback.agent.options import Options
+from switchback.agent.series.receiver import Receiver
+from switchback.agent.series.scraper import Scraper
+from switchback.agent.series.source import MAX_SOURCES, Sources
 from switchback.agent.shipper import Shipper
 from switchback.agent.state_dir import StateDir
-from switchback.agent.stream import AgentStream, link_config_of, open_stream
+from switchback.agent.stream import CLOSE_TIMEOUT_S, AgentStream, link_config_of, open_stream
 from switchback.errors import InputError, SwitchbackError, UnavailableError
 from switchback.node.halt_file import HaltFile
 from switchback.node.spool.folder import DiskFolder
@@ -39,8 +42,8 @@ from switchback.node.spool.orphans import adopt_orphans, boot_id, cluster_spools
 from switchback.service.listener import MAX_CONNECTIONS, bind, serving
 from switchback.service.logs import add_task_fields
 from switchback.wire.addresses import address_of
+from switchback.wire.messages import Role
 
-CLOSE_TIMEOUT_S = 5.0
 _CHECK_EVERY_S = 0.5
 _COMPLAIN_AFTER_S = 3.0
 
@@ -51,7 +54,9 @@ def run(options: Options) -> None:
     """Until SIGTERM or SIGINT."""
     inherited = leave_first_process()
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard, max(soft, 4 * MAX_CONNECTIONS)), hard))
+    resource.setrlimit(
+        resource.RLIMIT_NOFILE, (min(hard, max(soft, 4 * MAX_CONNECTIONS + 8 * MAX_SOURCES)), hard)
+    )
     watchdog = Watchdog(inherited)
     try:
         asyncio.run(_until_signalled(options, watchdog))
@@ -122,11 +127,18 @@ async def _serve(
     folder = new_folder(spools, stream_id)
     if not isinstance(folder, DiskFolder):
         raise InputError(f"The agent cannot write in {spools}. Make room, or give another --state-dir.")
-    stream = open_stream(link_config, folder, stream_id, options.name, "agent" if target else "app")
+    role: Role = "agent" if target else "app" if options.listen else "reader"
+    stream = open_stream(link_config, folder, stream_id, options.name, role)
+    sources = Sources(link_config, spools)
+    scraper = Scraper(options.scraping, sources, options.name) if options.scraping else None
+    receiver = Receiver(stream, sources) if options.otlp else None
+    readers = [each for each in (scraper, receiver) if each]
 
     async def drive(address: str, server: ValkeyTarget, its_membership: Membership) -> None:
         add_task_fields(cache=address)
-        its_options = options._replace(name=address, target=server, listen=None, monitor=None)
+        its_options = options._replace(
+            name=address, target=server, listen=None, monitor=None, scraping=None, otlp=None
+        )
         await _run_named(its_options, watchdog, its_membership, spools)
 
     driver: Follower | Reconciler | None = None
@@ -145,11 +157,11 @@ async def _serve(
     shipper = Shipper(stream, folder.path, observer, receipts)
 
     async with contextlib.AsyncExitStack() as listening:
-        if options.listen or options.monitor:
+        if options.listen or options.monitor or options.otlp:
             port = Port(stream, shipper, Signer(state_dir.key()), link_config.clock)
-            monitor = Monitor(stream, lambda: driver.observers if driver else [])
+            monitor = Monitor(stream, lambda: driver.observers if driver else [], sources.open)
             try:
-                await _listen(listening, options, port, monitor)
+                await _listen(listening, options, port, monitor, receiver)
             except InputError:
                 folder.destroy()
                 raise
@@ -158,16 +170,20 @@ async def _serve(
             sending = tasks.create_task(stream.link.run())
             shipping = tasks.create_task(shipper.run())
             driving = tasks.create_task(driver.run()) if driver else None
+            reading = [tasks.create_task(each.run()) for each in readers]
             chores = [tasks.create_task(HaltFile(options.state_dir).watch(stream.on_halt_file))]
             if not shared_spools:
                 chores += map(tasks.create_task, (adopt_orphans(spools, link_config), _watch(stream)))
             fault = await _until_stopped(membership.stop, state_dir)
+            for each in readers:
+                each.stop()
             if driver and driving:
                 driver.stop()
                 await driving
             if watch:
                 tasks.create_task(_beat_until_done(watch, sending))
             await listening.aclose()
+            await asyncio.gather(*reading)
             shipper.stop()
             await shipping
             for chore in chores:
@@ -181,7 +197,11 @@ async def _serve(
 
 
 async def _listen(
-    listening: contextlib.AsyncExitStack, options: Options, port: Port, monitor: Monitor
+    listening: contextlib.AsyncExitStack,
+    options: Options,
+    port: Port,
+    monitor: Monitor,
+    receiver: Receiver | None,
 ) -> None:
     for address, routes, option, announcement in (
         (options.listen, port.routes(), "--listen", "Listening on http://%s for apps."),
@@ -192,6 +212,11 @@ async def _listen(
             listener = _bind(*address, option)
             await listening.enter_async_context(serving(app, listener))
             log.info(announcement, address_of(*listener.getsockname()[:2]))
+    if options.otlp and receiver:
+        listener = _bind(*options.otlp, "--otlp")
+        app = application(receiver.routes(), options.token, monitor.statuses)
+        await listening.enter_async_context(serving(app, listener))
+        log.info("Taking OTLP at http://%s/v1/metrics.", address_of(*listener.getsockname()[:2]))
 
 
 async def _until_stopped(stopped: asyncio.Event, state_dir: StateDir) -> OSError | None:

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Sequence
 from functools import partial
 from random import Random
-from typing import Literal
 
 from switchback.agent.cache.observer import Observations
 from switchback.clock import Fix, SystemClock
@@ -18,9 +17,10 @@ from switchback.node.spool.orphans import boot_id
 from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
 from switchback.wire.batch import Rows
-from switchback.wire.messages import Grant
+from switchback.wire.messages import Grant, Role
 from switchback.wire.vouch import CacheQuestion, CacheState
 
+CLOSE_TIMEOUT_S = 5.0
 ROOM_NEEDED_BYTES = 128 << 20
 """More than the largest cut."""
 
@@ -88,11 +88,13 @@ def link_config_of(config: ClientConfig, cluster: str) -> LinkConfig:
     return LinkConfig(cluster, config.node_token, config.ingest, opener, SystemClock(), Random())
 
 
-def open_stream(
-    link_config: LinkConfig, folder: Folder, stream: str, name: str, role: Literal["app", "agent"]
-) -> AgentStream:
+def open_stream(link_config: LinkConfig, folder: Folder, stream: str, name: str, role: Role) -> AgentStream:
+    return AgentStream(link_config, new_spool(link_config, folder, stream, name, role))
+
+
+def new_spool(link_config: LinkConfig, folder: Folder, stream: str, name: str, role: Role) -> Spool:
     now_us = link_config.clock.monotonic_us()
     origin = Origin(stream, name, role, boot_id(), now_us, link_config.clock.wall_us() - now_us)
     spool = Spool(folder, origin)
     spool.log([])
-    return AgentStream(link_config, spool)
+    return spool

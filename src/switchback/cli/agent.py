@@ -16,12 +16,15 @@ from switchback.agent.cache.notice import CacheName, send_notice
 from switchback.agent.cache.targets import CommandTarget, Target, ValkeyTarget
 from switchback.agent.cache.topology import Deployment
 from switchback.agent.cache.valkey import DEFAULT_PARAMETERS
-from switchback.agent.options import Options
+from switchback.agent.options import Options, Scraping
+from switchback.agent.series.discovery import Discovery, is_url, scrape_url, without_password
+from switchback.agent.series.source import MAX_SOURCES
 from switchback.cli.output import say
 from switchback.clock import SECOND_US
 from switchback.config import load_config
 from switchback.errors import InputError
 from switchback.schedule.durations import parse_duration_us
+from switchback.schedule.selectors import parse_matchers
 from switchback.service.logs import add_fields, start_logging
 from switchback.wire.limits import check_cluster_name, check_label
 from switchback.wire.vouch import CacheState
@@ -50,6 +53,16 @@ TOKEN_VARIABLE = "SWITCHBACK_AGENT_TOKEN"
 @click.option(
     "--hits", metavar="METRIC", help="Record Valkey's lookups under this name: 1 for a hit, else 0."
 )
+@click.option("--scrape", metavar="URL", multiple=True, help="Read these Prometheus metrics. May repeat.")
+@click.option(
+    "--discover",
+    metavar="FILE|URL",
+    multiple=True,
+    help="Scrape the targets of a Prometheus file or HTTP discovery. May repeat.",
+)
+@click.option("--match", metavar="LABELS", help='Only discovered targets with these: job="fares".')
+@click.option("--scrape-every", metavar="TIME", default="10s", show_default=True, help="Between scrapes.")
+@click.option("--otlp", metavar="[IP:]PORT", help="Take OpenTelemetry metrics over HTTP, usually on 4318.")
 @click.option("--listen", metavar="[IP:]PORT", help="Serve OFREP and record calls, by default on loopback.")
 @click.option("--monitor", metavar="[IP:]PORT", help="Serve only health and metrics. --listen has them too.")
 @click.option("--poll", metavar="TIME", help="Between readings. [default: 100ms for Valkey, else 1s]")
@@ -69,6 +82,11 @@ def agent(
     read: str | None,
     settings: tuple[str, ...],
     hits: str | None,
+    scrape: tuple[str, ...],
+    discover: tuple[str, ...],
+    match: str | None,
+    scrape_every: str,
+    otlp: str | None,
     listen: str | None,
     monitor: str | None,
     poll: str | None,
@@ -76,7 +94,7 @@ def agent(
     state_dir: Path | None,
     retire: bool,
 ) -> None:
-    """Drive a cache's settings, or serve experiments to apps in any language."""
+    """Drive a cache's settings, read the metrics that apps export, or serve apps in any language."""
     check_cluster_name(cluster)
     for option, text in (("--name", name), ("--hits", hits)):
         if text is not None:
@@ -94,15 +112,18 @@ def agent(
         target = Deployment(target, bool(sentinel), primary, os.environ.get(SENTINEL_PASSWORD_VARIABLE))
     if hits and not url:
         raise InputError("--hits reads Valkey's INFO, so it needs --valkey.")
-    if not (target or listen or (retire and name)):
+    scraping = _scraping(scrape, discover, match, scrape_every)
+    if not (target or listen or scraping or otlp or (retire and name)):
         raise InputError(
             "Give --name of the cache to retire, as `switchback status` shows it."
             if retire
-            else "The agent has nothing to do. Give --valkey, or --apply and --read, or --listen."
+            else "The agent has nothing to do. Give --valkey, or --apply and --read, or --listen, "
+            "--scrape, --discover or --otlp."
         )
     address = _address("--listen", listen) if listen else None
     monitored = _address("--monitor", monitor) if monitor else None
-    name = name or _default_name(target, address)
+    exported = _address("--otlp", otlp) if otlp else None
+    name = name or _default_name(target, address or exported)
     config = load_config(None)
     if retire:
         asyncio.run(send_notice(CacheName(config, cluster, name), CacheState(0, "down"), retire=True))
@@ -111,7 +132,31 @@ def agent(
     start_logging("agent")
     add_fields(cluster=cluster, agent=name)
     token = os.environ.get(TOKEN_VARIABLE) or None
-    sidecar.run(Options(config, cluster, name, state_dir, target, poll_us, hits, address, monitored, token))
+    options = Options(config, cluster, name, state_dir, target, poll_us, hits, address, monitored, token)
+    sidecar.run(options._replace(scraping=scraping, otlp=exported))
+
+
+def _scraping(
+    urls: tuple[str, ...], places: tuple[str, ...], match: str | None, every: str
+) -> Scraping | None:
+    if match and not places:
+        raise InputError("--match chooses among discovered targets, so it needs --discover.")
+    if len(urls) > MAX_SOURCES:
+        raise InputError(f"An agent reads up to {MAX_SOURCES:,} targets. Divide them among agents.")
+    option = "--scrape"
+    try:
+        urls, option = tuple(map(scrape_url, urls)), "--match"
+        matchers = parse_matchers((match or "").strip().removeprefix("{").removesuffix("}"))
+        for place in places:
+            option = f"--discover {without_password(place)}"
+            if is_url(place):
+                scrape_url(place)
+            else:
+                Discovery(place, matchers).from_files()
+    except InputError as error:
+        raise InputError(f"{option}: {str(error).rstrip('.')}.") from error
+    every_us = _duration_us("--scrape-every", every, 100_000)
+    return Scraping(urls, tuple(dict.fromkeys(places)), matchers, every_us) if urls or places else None
 
 
 def _target(
@@ -179,7 +224,7 @@ def _default_name(target: Target | Deployment | None, address: tuple[str, int] |
     elif target:
         port = ",".join(target.settings)
     else:
-        port = str(address[1] if address else "")
+        port = str(address[1] if address else "scrape")
     return f"{socket.gethostname()[:64]}:{port[-63:]}"
 
 

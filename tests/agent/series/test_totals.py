@@ -1,0 +1,180 @@
+"""Real services, agents and a server. What is sealed is compared with the services' own diaries."""
+
+import json
+import re
+import signal
+import sys
+import time
+from pathlib import Path
+
+import pyarrow.parquet
+import pytest
+
+from switchback.spans import union
+from tests.agent.rig import Agent, Cache, call, free_port
+from tests.waiting import until
+
+METRICS = """
+[metrics]
+ms = { better = "lower", series = "request_seconds", scale = 1000, quantiles = [0.9] }
+error = { better = "lower", series = 'request_seconds_count{code=~"5.."}', per = "request_seconds_count" }
+"""
+SLACK_S = 0.25
+"""Between a line of a diary and the count that follows it, on a loaded machine."""
+
+
+class Service:
+    def __init__(self, rig, *otlp):
+        self._rig, self._otlp, self.port = rig, otlp, free_port()
+        self.diary, self.address = rig.folder / f"diary-{self.port}", f"127.0.0.1:{self.port}"
+        self.start()
+
+    def start(self):
+        script = Path(__file__).with_name("counting_service.py")
+        self.process = self._rig.start(sys.executable, script, self.port, self.diary, *self._otlp)
+        self.serve()
+
+    def lines(self):
+        text = self.diary.read_text() if self.diary.exists() else ""
+        return [tuple(map(float, line.split())) for line in text.split("\n")[:-1]]
+
+    def serve(self, requests=250):
+        wanted = len(self.lines()) + requests
+        until(lambda: len(self.lines()) >= wanted)
+
+    def restart(self):
+        self.process.kill()
+        self.process.wait()
+        self.start()
+
+    def finish(self):
+        self.process.terminate()
+
+
+def create(rig, arms="", washout="0"):
+    rig.create(block="3s", arms=arms, metrics=(), clusters=("a",), washout=washout, table=METRICS)
+    until(lambda: rig.json("blocks", "e"))
+
+
+def listing(rig, *services):
+    (new := rig.folder / "new.json").write_text(json.dumps([{"targets": [s.address for s in services]}]))
+    return new.rename(rig.folder / "targets.json")
+
+
+def scraper(rig, *options):
+    return Agent(rig, "--cluster", "a", "--scrape-every", "300ms", *options)
+
+
+def compare(rig, services):
+    """Return the blocks, and how many requests were served, and how many of those were not counted."""
+    for service in services:
+        service.finish()
+    blocks = rig.sealed_past("e", "a", time.time() + 2)
+    counted = sum(sum(block["counts"].values()) for block in blocks)
+    served = in_doubt = 0
+    for service in services:
+        gaps = (gap for block in blocks for gap in block["missing"] if str(service.port) in gap["node"])
+        spans = union((gap["from_us"] / 1e6 - SLACK_S, gap["to_us"] / 1e6) for gap in gaps)
+        served += len(lines := service.lines())
+        in_doubt += sum(any(start <= time_s < end for start, end in spans) for time_s, *_ in lines)
+    assert served - in_doubt <= counted <= served
+    assert rig.json("audit", "e")["ok"]
+    return blocks, served, served - counted
+
+
+def exported(rig):
+    rig.cli("export", "e", rig.folder / "export")
+    return pyarrow.parquet.read_table(rig.folder / "export/raw/e@a.parquet").flatten().to_pydict()
+
+
+def test_two_agents_count_each_request_once_with_its_exact_sums(rig):
+    agents = [scraper(rig, "--discover", listing(rig), "--name", name) for name in "xy"]
+    create(rig, washout="1s")
+    services = [Service(rig), Service(rig)]
+    listing(rig, *services)
+    services[0].serve(1500)
+    blocks, _, lost = compare(rig, services)
+    assert lost == 0 and not any(block["missing"] for block in blocks)
+    assert sum(agent.said().count("Another agent owns it") for agent in agents) == 2
+    rows, lines = exported(rig), [line for service in services for line in service.lines()]
+    assert sum(rows["metrics.ms"]) == pytest.approx(1000 * sum(line[1] for line in lines), rel=1e-9)
+    assert sum(rows["metrics.error"]) == sum(line[2] for line in lines)
+    busy = [block for block in blocks if block["counts"]["included"]]
+    assert len(busy) > 1 and all(block["excluded"].keys() <= {"mixed"} for block in blocks)
+    assert all(block["excluded"]["mixed"] for block in busy[1:])
+
+
+def test_scraped_totals_hold_through_kills_and_resets(rig):
+    agent = scraper(rig, "--discover", listing(rig))
+    create(rig)
+    services = one, two = [Service(rig), Service(rig)]
+    listing(rig, *services)
+    for fault in (
+        one.restart,
+        lambda: two.process.send_signal(signal.SIGUSR1),
+        lambda: (agent.kill(), agent.start()),
+        lambda: (agent.process.terminate(), agent.process.wait(), agent.start()),
+        lambda: (two.process.kill(), listing(rig, one)),
+    ):
+        one.serve(600)
+        fault()
+    one.serve(600)
+    blocks, served, lost = compare(rig, services)
+    assert 0 < lost < served * 0.75
+    assert {gap["reason"] for block in blocks for gap in block["missing"]} == {"unread", "lost"}
+    assert not blocks[-1]["missing"]
+
+
+def test_a_target_that_stops_answering_is_named_and_then_counted(rig):
+    agent = scraper(rig, "--discover", listing(rig), "--monitor", "0")
+    create(rig)
+    listing(rig, service := Service(rig))
+    service.serve()
+    service.process.send_signal(signal.SIGSTOP)
+    named = rig.sealed_past("e", "a", time.time() + 3)[-1]["missing"]
+    assert [(gap["node"], gap["reason"]) for gap in named] == [
+        (f"http://{service.address}/metrics", "unread")
+    ]
+    health = call(re.search(r"Serving (\S+)", agent.said())[1] + "/health")[1]
+    assert "did not answer" in health["sources"][named[0]["node"]]
+    service.process.send_signal(signal.SIGCONT)
+    service.serve()
+    assert compare(rig, [service])[2] == 0
+
+
+def test_otlp_totals_hold_through_kills(rig):
+    port = free_port()
+    agent, url = Agent(rig, "--cluster", "a", "--otlp", port), f"http://127.0.0.1:{port}/v1/metrics"
+    create(rig)
+    kinds = [(each, kind) for each in ("CUMULATIVE", "DELTA") for kind in ("Explicit", "Exponential")]
+    services = [Service(rig, url, *kind) for kind in kinds]
+    for fault in services[0].restart, services[3].restart, lambda: (agent.kill(), agent.start()):
+        services[1].serve(600)
+        fault()
+    services[1].serve(1200)
+    _, served, lost = compare(rig, services)
+    assert 0 < lost < served * 0.75
+
+
+def test_an_interval_that_touches_a_caches_doubt_is_excluded(rig):
+    cache = Cache(rig)
+    scraper(rig, "--discover", listing(rig), "--valkey", cache.url)
+    create(rig, arms='control.policy = "allkeys-lru"\ntreatment.policy = "allkeys-lfu"')
+    listing(rig, service := Service(rig))
+    for _ in range(8):
+        service.serve(130)
+        cache.client.config_set("hz", 10)
+    blocks, _, lost = compare(rig, [service])
+    assert lost == 0
+    rows = exported(rig)
+    ends_us = sorted({int(time.timestamp() * 1e6) for time in rows["time"]})
+    before_us = dict(zip(ends_us[1:], ends_us, strict=False))
+    included_us = {
+        int(time.timestamp() * 1e6)
+        for time, tally in zip(rows["time"], rows["tally"], strict=True)
+        if tally == "included"
+    }
+    stories = (rig.json("blocks", "e", "--cluster", "a", "--block", block["block"]) for block in blocks)
+    doubts_us = [doubt["from_us"] for story in stories for doubt in story["detail"]["doubts"]]
+    assert included_us and len(doubts_us) > 4
+    assert not any(before_us.get(end, end) < at < end for end in included_us for at in doubts_us)
