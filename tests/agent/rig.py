@@ -130,7 +130,7 @@ class Rig:
         washout="0",
         table=None,
     ):
-        """Return the cluster that starts on treatment. `table` is a whole [metrics], with the primary first."""
+        """Return the cluster that starts on treatment. `table` is all of [metrics], the primary first."""
         primary = table.split()[1] if table else metrics[0]
         for lead_s in (2, 5, 15):
             start = datetime.fromtimestamp(time.time() + lead_s, UTC).isoformat()
