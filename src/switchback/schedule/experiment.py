@@ -52,7 +52,7 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     """If set, agents make this metric from what apps export to Prometheus or over OTLP."""
     per: str = ""
     """The series that count the measurements, unless `series` is a histogram, which counts its own."""
-    scale: float = 1.0
+    scale: float | None = None
 
     def edge_names(self, name: str) -> tuple[str, str] | None:
         """The metrics that bound each value, if this one's quantiles come from a source's buckets."""
@@ -125,7 +125,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     @property
     def series_rules(self) -> tuple[SeriesRule, ...]:
         return tuple(
-            SeriesRule(name, metric.series, metric.per, metric.scale, metric.edge_names(name))
+            SeriesRule(name, metric.series, metric.per, metric.scale or 1.0, metric.edge_names(name))
             for name, metric in self.metrics.items()
             if metric.series
         )

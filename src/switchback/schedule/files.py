@@ -328,7 +328,7 @@ def _metric(field: str, value: Any) -> Metric:
         precision_percent=precision,
         series=text("series"),
         per=text("per"),
-        scale=1.0 if (scale := number("scale")) is None else scale,
+        scale=number("scale"),
     )
 
 

@@ -272,7 +272,7 @@ def _check_ratio(name: str, metrics: dict[str, Metric]) -> None:
 def _check_series(name: str, metrics: dict[str, Metric]) -> None:
     metric, field = metrics[name], f"metrics.{name}"
     if not metric.series:
-        if metric.per or metric.scale != 1:
+        if metric.per or metric.scale is not None:
             raise refuse(f"{field}.series", "`per` and `scale` apply to a series. Add one, or remove them.")
         return
     for key, text in ("series", metric.series), ("per", metric.per or metric.series):
@@ -293,7 +293,7 @@ def _check_series(name: str, metrics: dict[str, Metric]) -> None:
         raise refuse(f"{field}.quantiles", "only a histogram has quantiles. Remove them, or remove `per`.")
     if metric.precision_percent is not None:
         raise refuse(f"{field}.precision", "a series takes almost no room as it is. Remove this.")
-    if not 1e-12 <= metric.scale <= 1e12:
+    if metric.scale is not None and not 1e-12 <= metric.scale <= 1e12:
         raise refuse(f"{field}.scale", "use a number from 1e-12 to 1e12, such as 1000 for seconds to ms.")
     for edge in metric.edge_names(name) or ():
         if edge in metrics or len(edge) > MAX_LABEL_CHARACTERS:
