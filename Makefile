@@ -80,12 +80,13 @@ chromium: install .tools/chromium
 
 node-example: install .tools/node
 	ln -sf ../../.tools/node $(BIN)/node
-	cd examples/node && PATH="$$(dirname "$$(realpath ../../.tools/node)"):$$PATH" npm ci --silent --ignore-scripts
+	PATH="$$(dirname "$$(realpath .tools/node)"):$$PATH"; \
+		for each in node valkey; do (cd examples/$$each && npm ci --silent --ignore-scripts) || exit; done
 
 .tools/node:
 	scripts/get-tool.sh .tools node
 
-valkey-example: valkey
+valkey-example: valkey node-example
 	$(BIN)/python examples/valkey/run.py
 
 # After a change to the dependencies in pyproject.toml.

@@ -1,27 +1,26 @@
-"""LRU against LFU on real Valkey or Redis servers, checked against servers that never flip.
+"""LRU against LFU on a real Valkey cluster, behind a Node.js service that knows nothing of the experiment.
 
-Each cluster has three copies of one web app, each with its own cache, and all three get the same requests.
-An agent flips the first cache. The others stay on LRU and on LFU, and their difference is the truth.
+There are three copies of the service and its cluster, and all get the same requests, the same rolling deploy
+and the same crash. An agent flips the first, and scrapes its pods. The others stay on LRU and on LFU, and
+their difference is the truth.
 """
 
 import argparse
 import asyncio
-import contextlib
 import json
 import os
-import shutil
-import socket
 import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
 import aiohttp
 import numpy as np
-import redis
+from deployment import REGIONS, Deployment, Processes, program
 
 BIN = Path(sys.executable).parent
 ROUTES_A_SEARCH = 40
@@ -29,7 +28,7 @@ ZIPF = 0.9
 
 EXPERIMENT = """
 name = "eviction"
-clusters = {clusters}
+clusters = ["cache-01"]
 start = {start}
 block = "{block_s}s"
 washout = "{washout_s}s"
@@ -37,136 +36,107 @@ duration = "{duration_s}s"
 seed = {seed}
 primary = "hit"
 hold = "none"
+settles_within = "{washout_s}s"
 
 [arms]
 control = {{ policy = "allkeys-lru" }}
 treatment = {{ policy = "allkeys-lfu" }}
 
-[metrics]
-hit = {{ better = "higher" }}        # from the app
-cache_hit = {{ better = "higher" }}  # from the agent, which reads INFO
+[metrics.hit]
+better = "higher"
+series = "fare_cache_hits_total"
+per = "fare_cache_hits_total + fare_cache_misses_total"
+
+[metrics.latency_ms]
+better = "lower"
+series = "http_request_duration_seconds"
+scale = 1000
+quantiles = [0.9]
 """
 
 
 class Size(NamedTuple):
-    clusters: int
     searches_per_s: int
     routes: int
+    """In each region."""
     cache_bytes: int
+    """Of each server."""
     fare_lasts_s: int
     """No key outlives this, so nothing of the last block is left after a washout that is as long."""
     warm_up_s: int
     block_s: int
     washout_s: int
     blocks: int
+    scrape_every: str
 
 
-FULL = Size(2, 200, 20_000, 2_000_000, fare_lasts_s=12, warm_up_s=25, block_s=25, washout_s=15, blocks=24)
-SHORT = Size(1, 100, 1_500, 200_000, fare_lasts_s=2, warm_up_s=5, block_s=3, washout_s=2, blocks=20)
+FULL = Size(200, 7_000, 1_500_000, 8, warm_up_s=15, block_s=20, washout_s=10, blocks=30, scrape_every="1s")
+SHORT = Size(120, 1_500, 500_000, 2, warm_up_s=4, block_s=4, washout_s=2, blocks=20, scrape_every="200ms")
 
 
 def switchback(*arguments: object) -> str:
     return subprocess.check_output([BIN / "switchback", *map(str, arguments)], text=True)
 
 
-def find_server() -> str:
-    search = os.pathsep.join([*os.get_exec_path(), str(BIN)])
-    server = shutil.which("valkey-server", path=search) or shutil.which("redis-server")
-    return server or sys.exit("This needs valkey-server or redis-server. `make valkey` gets one.")
-
-
-class Processes(contextlib.ExitStack):
-    def __init__(self, folder: Path) -> None:
-        super().__init__()
-        self.folder = folder
-
-    def start(self, *command: object, **options) -> None:
-        process = subprocess.Popen(list(map(str, command)), stdout=sys.stderr, cwd=self.folder, **options)
-        self.callback(process.wait)
-        self.callback(process.terminate)
-
-    def cache(self, name: str, policy: str, size: Size) -> tuple[str, redis.Redis]:
-        path = self.folder / f"{name}.sock"
-        self.start(find_server(), "--port", 0, "--unixsocket", path, "--save", "", "--logfile", f"{name}.log")
-        deadline_s = time.monotonic() + 60
-        while not path.exists() and time.monotonic() < deadline_s:
-            time.sleep(0.05)
-        client = redis.Redis(unix_socket_path=str(path))
-        client.config_set("latency-tracking", "no")  # Its tables would take a different share of each cache.
-        client.config_set("maxmemory", client.info("memory")["used_memory"] + size.cache_bytes)
-        client.config_set("maxmemory-policy", policy)
-        return f"unix://{path}", client
-
-    def app(self, cache_url: str, size: Size, cluster: str = "") -> str:
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self.start(
-                *(sys.executable, "-m", "uvicorn", "app:app", "--app-dir", Path(__file__).resolve().parent),
-                *("--fd", listener.fileno(), "--log-level", "warning", "--lifespan", "off"),
-                *("--timeout-keep-alive", 600),
-                pass_fds=[listener.fileno()],
-                env=os.environ
-                | {
-                    "CACHE_URL": cache_url,
-                    "CLUSTER": cluster,
-                    "FARE_LASTS_MS": str(size.fare_lasts_s * 1000),
-                },
-            )
-            return f"http://127.0.0.1:{listener.getsockname()[1]}/fares"
-
-
-async def search(session: aiohttp.ClientSession, url: str, routes: str) -> None:
-    async with session.get(url, params={"routes": routes}) as response:
-        await response.read()
-
-
-async def send_traffic(urls: list[str], size: Size, seed: list[int], until_s: float) -> None:
-    """At least one search, so that a time in the past waits for the apps to start."""
-    random = np.random.default_rng(seed)
+async def send_traffic(
+    session: aiohttp.ClientSession, copies: list[Deployment], size: Size, seed: int, until_s: float
+) -> None:
+    """At a fixed rate, whatever the answers do."""
+    random, due_s = np.random.default_rng(seed), time.time()
     popularity = np.cumsum(np.arange(1, size.routes + 1) ** -ZIPF)
-    async with aiohttp.ClientSession(raise_for_status=True) as session:
-        due_s = time.time()
-        while True:
+    async with asyncio.TaskGroup() as tasks:
+        while due_s < until_s:
             ranks = popularity.searchsorted(random.random(ROUTES_A_SEARCH) * popularity[-1])
-            routes = ",".join(map(str, ranks.tolist()))
-            await asyncio.gather(*(search(session, url, routes) for url in urls))
-            if time.time() >= until_s:
-                return
+            query = {"region": REGIONS[random.integers(3)], "routes": ",".join(map(str, ranks.tolist()))}
+            for index in random.permutation(len(copies)):
+                tasks.create_task(copies[index].search(session, query))
             due_s += 1 / size.searches_per_s
             await asyncio.sleep(due_s - time.time())
 
 
-def lookups(caches: list[redis.Redis]) -> np.ndarray:
-    stats = [cache.info("stats") for cache in caches]
-    return np.sum([[each["keyspace_hits"], each["keyspace_misses"]] for each in stats], axis=0)
+def means(totals: Counter) -> dict[str, float]:
+    hits, misses = totals["fare_cache_hits_total"], totals["fare_cache_misses_total"]
+    seconds, requests = (totals[f"http_request_duration_seconds_{part}"] for part in ("sum", "count"))
+    return {"hit": hits / (hits + misses), "latency_ms": 1000 * seconds / requests}
 
 
-async def experiment(processes: Processes, size: Size, seed: int) -> dict[str, float]:
-    """Return the hit rates of the caches that never flip."""
-    apps, fixed = {}, {"lru": [], "lfu": []}
-    for cluster in (f"cache-{number + 1:02}" for number in range(size.clusters)):
-        url, _ = processes.cache(cluster, "allkeys-lru", size)
-        agent = ("agent", "--cluster", cluster, "--name", cluster, "--valkey", url, "--hits", "cache_hit")
-        processes.start(BIN / "switchback", *agent)
-        apps[cluster] = [processes.app(url, size, cluster)]
-        for policy, caches in fixed.items():
-            url, client = processes.cache(f"{cluster}-{policy}", f"allkeys-{policy}", size)
-            caches.append(client)
-            apps[cluster].append(processes.app(url, size))
-    await asyncio.gather(*(send_traffic(urls, size, [seed], 0) for urls in apps.values()))
+async def experiment(processes: Processes, size: Size, seed: int) -> dict[str, dict[str, float]]:
+    """Return the means of the copies that never flip."""
+    policies = {"flipped": "allkeys-lru", "lru": "allkeys-lru", "lfu": "allkeys-lfu"}
+    copies = [Deployment(processes, name, policy, size.fare_lasts_s) for name, policy in policies.items()]
+    await asyncio.gather(*(copy.start(size.cache_bytes) for copy in copies))
+    flipped, *fixed = copies
+    processes.start(
+        *(BIN / "switchback", "agent", "--cluster", "cache-01"),
+        *("--valkey-cluster", f"valkey://127.0.0.1:{flipped.servers[1].port}"),
+        *("--discover", flipped.targets_file, "--scrape-every", size.scrape_every),
+        stderr=processes.enter_context((processes.folder / "agent.log").open("w")),
+    )
 
     start_s, duration_s = int(time.time()) + size.warm_up_s + 5, size.blocks * size.block_s
-    start = datetime.fromtimestamp(start_s, UTC).isoformat()
-    fields = {"clusters": json.dumps(list(apps)), "start": start, "duration_s": duration_s, "seed": seed}
-    (file := processes.folder / "eviction.toml").write_text(EXPERIMENT.format_map(size._asdict() | fields))
+    fields = {"start": datetime.fromtimestamp(start_s, UTC).isoformat(), "duration_s": duration_s}
+    file = processes.folder / "eviction.toml"
+    file.write_text(EXPERIMENT.format_map(size._asdict() | fields | {"seed": seed}))
     print(switchback("create", file), end="", file=sys.stderr)
-    async with asyncio.TaskGroup() as tasks:
-        for number, urls in enumerate(apps.values()):
-            tasks.create_task(send_traffic(urls, size, [seed, number], start_s + duration_s))
-        await asyncio.sleep(start_s - time.time())
-        before = {policy: lookups(caches) for policy, caches in fixed.items()}
-    counts = {policy: lookups(caches) - before[policy] for policy, caches in fixed.items()}
-    return {policy: float(hits / (hits + misses)) for policy, (hits, misses) in counts.items()}
+
+    async def at(share: float, news: str) -> None:
+        await asyncio.sleep(start_s + share * duration_s - time.time())
+        print(news, file=sys.stderr)
+
+    async with aiohttp.ClientSession(raise_for_status=True) as session:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(send_traffic(session, copies, size, seed, start_s + duration_s))
+            await at(0, "The experiment has begun.")
+            before = [await copy.totals(session) for copy in fixed]
+            await at(0.3, "Deploying the service, one pod at a time.")
+            await asyncio.gather(*(copy.deploy(session) for copy in copies))
+            await at(0.6, "Killing a primary.")
+            for copy in copies:
+                copy.crash_a_primary()
+        after = [await copy.totals(session) for copy in fixed]
+    if not all(copy.has_failed_over() for copy in copies):
+        sys.exit("A replica did not take over.")
+    return {name: means(new - old) for name, new, old in zip(("lru", "lfu"), after, before, strict=True)}
 
 
 def run(folder: Path, size: Size, seed: int) -> tuple[dict, str]:
@@ -174,32 +144,31 @@ def run(folder: Path, size: Size, seed: int) -> tuple[dict, str]:
     with Processes(folder) as processes:
         processes.callback(switchback, "down", folder / "install")
         switchback("up", folder / "install")
-        rates = asyncio.run(experiment(processes, size, seed))
+        always = asyncio.run(experiment(processes, size, seed))
         deadline_s = time.monotonic() + 120
-        while (
-            len(blocks := json.loads(switchback("blocks", "eviction", "--json")))
-            < size.clusters * size.blocks
-        ):
+        while len(blocks := json.loads(switchback("blocks", "eviction", "--json"))) < size.blocks:
             if time.monotonic() > deadline_s:
-                sys.exit(switchback("blocks", "eviction"))
+                sys.exit((folder / "agent.log").read_text() + switchback("blocks", "eviction"))
             time.sleep(1)
         results = json.loads(switchback("results", "eviction", "--json"))
-        truth = rates["lfu"] - rates["lru"]
         estimates = {
-            row["metric"]: {k: row[k] for k in ("effect", "low", "high")} for row in results["metrics"]
+            row["metric"]: {k: row[k] for k in ("effect", "low", "high")}
+            | {"truth": always["lfu"][row["metric"]] - always["lru"][row["metric"]]}
+            for row in results["metrics"]
+            if row["statistic"] == "mean"
         }
         report = {
-            "always": rates,
-            "truth": truth,
+            "always": always,
             "estimates": estimates,
             "agrees": all(
-                each["effect"] is not None and each["low"] <= truth <= each["high"]
+                each["low"] is not None and each["low"] <= each["truth"] <= each["high"]
                 for each in estimates.values()
             ),
             "verdict": results["verdict"],
             "reasons": results["reasons"],
             "counts": {k: sum(block["counts"][k] for block in blocks) for k in blocks[0]["counts"]},
             "cache_unconfirmed": sum(block["excluded"].get("cache_unconfirmed", 0) for block in blocks),
+            "missing": [gap for block in blocks for gap in block["missing"]],
             "audit_ok": json.loads(switchback("audit", "eviction", "--json"))["ok"],
         }
         return report, switchback("results", "eviction")
@@ -207,22 +176,21 @@ def run(folder: Path, size: Size, seed: int) -> tuple[dict, str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--short", action="store_true", help="80 seconds with a tiny cache, not 11 minutes")
+    parser.add_argument("--short", action="store_true", help="100 seconds with tiny caches, not 11 minutes")
     parser.add_argument("--seed", type=int, default=8271)
     parser.add_argument("--json", action="store_true", help="print only JSON")
     options = parser.parse_args()
-    subprocess.run([find_server(), "--version"], stdout=sys.stderr, check=True)
+    subprocess.run([program("valkey-server", "redis-server"), "--version"], stdout=sys.stderr, check=True)
     with tempfile.TemporaryDirectory(prefix="valkey-") as folder:
         report, results = run(Path(folder), SHORT if options.short else FULL, options.seed)
     if options.json:
         return print(json.dumps(report, indent=2))
-    always = report["always"]
     print(results)
-    print(f"Always LRU hit {always['lru']:.2%} and always LFU {always['lfu']:.2%}.")
-    print(f"{'The true effect':<24}{100 * report['truth']:+.2f} points")
-    for metric, each in report["estimates"].items():
-        effect, low, high = (100 * (each[k] or 0) for k in ("effect", "low", "high"))
-        print(f"{'Switchback, ' + metric:<24}{effect:+.2f} points, from {low:+.2f} to {high:+.2f}")
+    for metric, scale, unit in ("hit", 100, "points"), ("latency_ms", 1, "ms"):
+        lru, lfu = (scale * report["always"][policy][metric] for policy in ("lru", "lfu"))
+        effect, low, high = (scale * (report["estimates"][metric][k] or 0) for k in ("effect", "low", "high"))
+        print(f"{metric}: always LRU {lru:.2f}, always LFU {lfu:.2f}. The truth is {lfu - lru:+.2f} {unit}.")
+        print(f"    Switchback found {effect:+.2f}, from {low:+.2f} to {high:+.2f}.")
     print("They agree." if report["agrees"] else "They do NOT agree.")
     sys.exit(0 if report["agrees"] else 1)
 

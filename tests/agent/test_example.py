@@ -9,8 +9,8 @@ def test_lru_against_lfu_agrees_with_servers_that_never_flip():
     command = [sys.executable, ROOT / "examples/valkey/run.py", "--short", "--json"]
     report = json.loads(subprocess.check_output(command))
     assert report["audit_ok"] and report["cache_unconfirmed"] > 0
-    assert report["truth"] > 0 and report["estimates"].keys() == {"hit", "cache_hit"}
+    assert report["estimates"].keys() == {"hit", "latency_ms"}
+    assert report["estimates"]["hit"]["truth"] > 0 and report["estimates"]["hit"]["effect"] > 0
     for estimate in report["estimates"].values():
         # Twice the interval, since a 95% one misses one time in twenty.
-        assert abs(estimate["effect"] - report["truth"]) < estimate["high"] - estimate["low"]
-        assert estimate["effect"] > 0
+        assert abs(estimate["effect"] - estimate["truth"]) < estimate["high"] - estimate["low"]
