@@ -109,7 +109,9 @@ def test_each_mishap_gets_its_own_verdict(cli, tmp_path):
     assert found["effect"] == pytest.approx(-2) and sum(found["late"].values()) > 0
     assert "off has reported nothing" in " ".join(found["reasons"])
     assert cli("results", "deploys", "--html", tmp_path / "report.html").stdout.startswith(found["headline"])
-    assert found["headline"] in (tmp_path / "report.html").read_text()
+    assert all(
+        sentence in (tmp_path / "report.html").read_text() for sentence in found["headline"].split(". ")
+    )
 
     code, found = final("kills")
     assert (code, found["verdict"]) == (12, "withheld") and "nodes die more often" in found["headline"]

@@ -134,6 +134,8 @@ def test_each_experiment_has_its_own_retention_and_the_longest_wins(one_server, 
     def expired(name):
         audit = report("audit", name)
         export = report("export", name, tmp_path / f"{name}-{time.time()}")
+        if report("audit", name)["expired"] != audit["expired"]:  # Some expired between the two commands.
+            return expired(name)
         assert audit["problems"] == [] and bool(export["measurements"]) == bool(audit["blocks"])
         return {each["cluster"]: each["blocks"] for each in audit["expired"]}
 
