@@ -68,11 +68,11 @@ second delays nothing, so that second is spared. I first spared it for every blo
 
 `python -m verification.scenarios NAME --size ci`, one run each at a load of about 50. From a batch's cut to its answer, the limit is 5 s.
 
-| The busiest owner, which leads etcd | Longest wait |
+| The busiest owner, which leads etcd and is the assigner | Longest wait |
 |---|---|
-| Is killed, or paused, and is the assigner too | 1.5 s, 2.2 s |
-| Is cut off, in four ways | 1.5 to 2.3 s |
-| Is cut off one way, in five ways | 2.0 to 2.8 s |
+| Is killed, or paused | 1.5 s, 2.2 s |
+| Is cut off, in four ways | 1.8 to 2.3 s |
+| Is cut off one way, in five ways | 1.9 to 2.9 s |
 
 The relay stays. Two of those nine cuts are between the nodes and an owner that etcd and its peers can reach. No heartbeat shows that, and moving the shard could only strand other nodes.
 
