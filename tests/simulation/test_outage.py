@@ -4,7 +4,7 @@ import pytest
 
 from switchback.clock import SECOND_US
 from switchback.ledger import sealing
-from switchback.timing import BATCH_INTERVAL_US, NEWBORN_WAIT_US
+from switchback.timing import BATCH_INTERVAL_US, NEWBORN_WAIT_US, seal_delay_us
 from verification.simulation.loop import simulate
 from verification.simulation.outage import CUT_OFF, KINDS, SPARED, outage
 
@@ -21,7 +21,8 @@ def check(run):
 def test_ten_minutes_cut_off():
     check(run := simulate(outage(1, "partition", 600)))
     assert len(run.seals[CUT_OFF].roster) == 9
-    assert run.seals[SPARED].sealed_us < run.seals[SPARED].plan.end_us + 4 * SECOND_US
+    spared = run.seals[SPARED]
+    assert spared.sealed_us < spared.plan.end_us + seal_delay_us(spared.plan.end_us - spared.plan.start_us)
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -58,6 +58,8 @@ async def long_storm(world: World) -> None:
         short = [faults.server, faults.trap, faults.partition, faults.replay, faults.node_dies]
         for event in random.sample([_cut_off, _servers_down, _vanish, _redeploy, _redeploy], 3):
             tasks.create_task(event(world, random.uniform(0, LASTS_S / 4)))
+        if random.random() < 0.5:
+            tasks.create_task(_cut_often(world, end_us))
         while true_us() < end_us:
             tasks.create_task(random.choice(short)())
             await asyncio.sleep(random.uniform(0, 30))
@@ -66,6 +68,15 @@ async def long_storm(world: World) -> None:
         faults.healed.set()
         world.evidence.note("HEALING")
     await asyncio.sleep(LONGEST_DELAY_S + 1)
+
+
+async def _cut_often(world: World, end_us: int) -> None:
+    """As apps do that flush each second. Late answers grow with batches, and not with measurements."""
+    while true_us() < end_us:
+        for node in world.nodes:
+            if node.serving and node.process.running:
+                node.process.soon(node.stream.cut)
+        await asyncio.sleep(1)
 
 
 async def _begin(world: World, wait_s: float, name: str) -> list[Node]:
