@@ -189,6 +189,24 @@ async def test_the_next_server_gets_the_batches_with_the_hello():
 
 
 @simulated
+async def test_a_node_whose_relay_was_refused_tries_the_owner_itself():
+    with World() as world:
+        node = await world.ready_node()
+        await asyncio.sleep(2)
+        world.set("paused", world.owner)
+        world.owner, world.platform.commit_s = "b:1", 1
+        node.stream.link.dialer.welcomed(["b:1"])
+        node.stream.cut(heartbeat=True)
+        while len(world.platform.sessions) < 2:
+            await asyncio.sleep(0.01)
+        world.platform.sessions[-1].send(wire.Refuse("unavailable", "cannot reach the owner either"))
+        await asyncio.sleep(1)
+        hellos = [sent for _, sent in world.platform.heard if isinstance(sent, wire.Hello)]
+        assert [hello.unreachable for hello in hellos if hello.unreachable] == ["a:1"]
+        assert not hellos[-1].unreachable
+
+
+@simulated
 async def test_a_crowd_that_reconnects_to_a_slow_owner_calls_nobody_else():
     with World() as world:
         nodes = [world.node() for _ in range(50)]

@@ -104,6 +104,11 @@ class Dialer:
         self._owner = self.unreachable = self._connected
         self.turn_away()
 
+    def refused(self) -> None:
+        """A relay that failed is not asked for again, until the owner itself has failed us anew."""
+        self.unreachable = ""
+        self.turn_away()
+
     def turn_away(self) -> None:
         """After a mere hang-up the same server is called first, which saves a Redirect. Not this time."""
         self._order.sort(key=self._connected.__eq__)

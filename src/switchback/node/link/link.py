@@ -150,7 +150,7 @@ class Link(LinkState):
     async def _refused(self, refusal: wire.Refuse) -> None:
         self.take_halts(refusal.halted, self._clock.monotonic_us())
         self.dialer.problem = f"refused ({refusal.code}): {refusal.message!r}"
-        self.dialer.turn_away()
+        self.dialer.refused()
         self.wary = True
         if refusal.code == "unavailable":
             return
