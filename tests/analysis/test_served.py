@@ -49,3 +49,19 @@ def test_results_and_a_plan_come_from_sealed_blocks(
     assert found["seals"]["digest"] in cli("results", "eviction").stdout
     assert 'block = "500ms"' in cli("plan", "--from", "eviction", "--effect", "1%").stdout
     assert "nothing" in cli("results", "nothing", check=False).stderr
+
+    times = ("--from", (start + timedelta(seconds=3.2)).isoformat(), "--to")
+    incident = (*times, (start + timedelta(seconds=3.4)).isoformat(), "--reason", "<b>INC-7</b>")
+    assert "Blocks 6 to 7 of eviction are set aside" in cli("set-aside", "eviction", *incident).stdout
+    assert (
+        "UTC offset"
+        in cli("set-aside", "eviction", *times, "2027-02-03", "--reason", "x", check=False).stderr
+    )
+    after = json.loads(cli("results", "eviction", "--json", "--html", tmp_path / "report.html").stdout)
+    assert (after["set_aside"]["pairs"], after["seals"]) == ([3], found["seals"])
+    assert after["metrics"][0]["count"] < found["metrics"][0]["count"]
+    event = json.loads(cli("history", "eviction", "--json").stdout)[-1]
+    assert (event["action"], "admin" in event["by_name"]) == ("set_aside", True)
+    report = (tmp_path / "report.html").read_text()
+    assert report.count("&lt;b&gt;INC-7") == 2
+    assert "With every pair" in report

@@ -71,6 +71,9 @@ def test_the_server(one_server, tmp_path):
     wanted = msgspec.to_builtins({"segments": [decode_head(head).tail]})
     api.ask("POST", "/v1/backup/segments", json.loads(json.dumps(wanted)))
     api.ask("POST", ROOT + "/edit", {"experiment": experiment | {"blocks": 4002}}, name="e")
+    incident = {"from_us": 0, "to_us": experiment["start_us"] + 1, "reason": "x"}
+    api.ask("POST", ROOT + "/set-aside", incident, name="e")
+    assert api.ask("GET", "/v1/totals")[0] == 400
     api.ask("POST", ROOT + "/halt", name="e")
     api.ask("POST", "/v1/retention", {"keep_us": None})
     api.ask("POST", "/v1/clock", {})

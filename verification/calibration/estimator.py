@@ -19,7 +19,7 @@ from switchback.analysis.table import NO_ARM, Schedule, Series, Table
 from switchback.ledger.seal import Seal
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import History, SetAside
 from verification.calibration import latency
 from verification.calibration.layout import Floats, Ints
 from verification.calibration.world import Run
@@ -59,6 +59,21 @@ def panel_of(seals: Iterable[Seal]) -> Panel:
 
 def from_panel(panel: Panel, experiment: Experiment) -> Results:
     return results(panel, msgspec.structs.replace(History.begin(experiment), horizon=experiment.blocks))
+
+
+def setting_aside(panel: Panel, experiment: Experiment, stretches: Iterable[range]) -> Results:
+    """Those pairs, once the experiment has ended."""
+    start_of, end_us = experiment.start_of, experiment.end_us
+    set_asides = tuple(
+        SetAside(
+            from_us=start_of(2 * s.start), to_us=start_of(2 * s.stop), reason="", created_us=end_us, author=""
+        )
+        for s in stretches
+    )
+    history = msgspec.structs.replace(
+        History.begin(experiment), horizon=experiment.blocks, set_asides=set_asides
+    )
+    return results(panel, history)
 
 
 def planned_pairs(counts: Ints, sums: Floats, row_us: int, effect: float, experiment: Experiment) -> int:

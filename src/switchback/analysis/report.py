@@ -111,6 +111,20 @@ class LateCounts(msgspec.Struct, frozen=True):
     treatment: int = 0
 
 
+class Answer(msgspec.Struct, frozen=True):
+    verdict: Verdict
+    effect: float | None
+    low: float | None
+    high: float | None
+
+
+class BothAnswers(msgspec.Struct, frozen=True):
+    pairs: tuple[int, ...]
+    """Those of the run that are set aside. Pair g is blocks 2g and 2g + 1."""
+    with_all: Answer
+    without: Answer
+
+
 class Results(msgspec.Struct, frozen=True, kw_only=True):
     """The top-level numbers are those of the primary metric. The verdict allows for the guardrails too."""
 
@@ -141,6 +155,7 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     """The primary metric, then the guardrails."""
     seals: SealsUsed | None = None
     late: LateCounts = LateCounts()
+    set_aside: BothAnswers | None = None
 
 
 class PastLook(msgspec.Struct, frozen=True):

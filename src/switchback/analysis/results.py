@@ -6,10 +6,13 @@ measured something else, or have already been looked at.
 
 A run has one planned end, which spends most of the error. It is the end that was set before any numbers could
 be seen. Someone who moves it afterwards may be reacting to them, so every other end is an interim look.
+
+A pair that is set aside keeps its arms, on which the blocks after it depend, and is read as an idle one.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -22,7 +25,8 @@ from switchback.analysis.panel import Panel
 from switchback.analysis.pilot import Pilot, from_table
 from switchback.analysis.ratios import ratio_series
 from switchback.analysis.report import Conclusion, LateCounts, Results, SealsUsed, Verdict
-from switchback.analysis.table import NO_ARM, Round, Schedule, Series, Stage, Table, ratio
+from switchback.analysis.set_aside import with_set_asides
+from switchback.analysis.table import NO_ARM, Flags, Round, Schedule, Series, Stage, Table, ratio
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
@@ -31,11 +35,15 @@ from switchback.wire.stamp import Arm
 
 
 def results(panel: Panel, history: History) -> Results:
-    table, seals, notes = read_run(panel, history)
+    return with_set_asides(history, partial(_judged, panel, history))
+
+
+def _judged(panel: Panel, history: History, aside: Collection[int]) -> tuple[Results, Table]:
+    table, seals, notes = read_run(panel, history, aside)
     seen = _seen_versions(history, table.first_block, table.first_block + 2 * table.pairs)
 
     def verdict_under(experiment: Experiment) -> Verdict:
-        series = _series(panel, history, experiment, table)
+        series = _series(panel, history, experiment, table, aside)
         # A guardrail that was never recorded, as when it was misspelt, showed nobody any numbers.
         series = {name: each for name, each in series.items() if name == table.primary or each.counts.any()}
         return analyze(replace(table, series=series, settles_within_us=experiment.settles_within_us)).verdict
@@ -52,7 +60,10 @@ def results(panel: Panel, history: History) -> Results:
             f"{late.treatment:,} in treatment blocks and {late.control:,} in control. They are in no "
             "estimate, and the checks count them as lost."
         )
-    return msgspec.structs.replace(found, experiment=history.name, seals=seals, notes=tuple(notes), late=late)
+    found = msgspec.structs.replace(
+        found, experiment=history.name, seals=seals, notes=tuple(notes), late=late
+    )
+    return found, table
 
 
 def _after_trip(found: Results, trip: Trip) -> Conclusion:
@@ -73,8 +84,10 @@ def pilot(panel: Panel, history: History) -> Pilot:
     return from_table(table, last.block_us, last.edges_us)
 
 
-def read_run(panel: Panel, history: History) -> tuple[Table, SealsUsed | None, list[str]]:
-    """The run as a table, the seals in it, and notes on what was left out."""
+def read_run(
+    panel: Panel, history: History, aside: Collection[int] = ()
+) -> tuple[Table, SealsUsed | None, list[str]]:
+    """The run as a table, the seals in it, and notes on what was left out. `aside` numbers pairs."""
     last_block = _last_block(history)
     end = sealed_everywhere(history, panel.sealed_until)
     start = _restart(history, end)
@@ -89,6 +102,7 @@ def read_run(panel: Panel, history: History) -> tuple[Table, SealsUsed | None, l
     clusters = clusters or tuple(sorted(current.weights))
     tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
     schedule, late = _schedule(history, clusters, blocks), panel.late(clusters, blocks)
+    kept = kept_blocks(blocks, aside)
     requests, late_share = tallies.confirmed + tallies.excluded, ratio(late, late + tallies.whole)
     table = Table(
         clusters=clusters,
@@ -103,13 +117,13 @@ def read_run(panel: Panel, history: History) -> tuple[Table, SealsUsed | None, l
         washout_us=current.washout_us,
         settles_within_us=current.settles_within_us,
         planned_pairs=(last_block - start) // 2,
-        confirmed=tallies.confirmed,
-        excluded=tallies.excluded,
+        confirmed=tallies.confirmed * kept,
+        excluded=tallies.excluded * kept,
         # A node that is cut off for long enough to be late has no grant, and runs control.
-        off_arm=tallies.off_arm + late_share * requests * (schedule.arms == Arm.TREATMENT),
-        missing=absences.lost_share(requests, late_share),
-        deaths=absences.deaths(),
-        late=late,
+        off_arm=(tallies.off_arm + late_share * requests * (schedule.arms == Arm.TREATMENT)) * kept,
+        missing=absences.lost_share(requests, late_share) * kept,
+        deaths=tuple(each * kept for each in absences.deaths()),
+        late=late * kept,
         exclusion_causes=panel.exclusion_causes(clusters, blocks),
         first_block=start,
     )
@@ -131,12 +145,18 @@ def read_run(panel: Panel, history: History) -> tuple[Table, SealsUsed | None, l
             f"The duration was changed from {planned} after numbers could be seen. "
             "Only a look at that first end gets the narrower final interval."
         )
-    return replace(table, series=_series(panel, history, current, table)), seals, notes
+    return replace(table, series=_series(panel, history, current, table, aside)), seals, notes
 
 
-def _series(panel: Panel, history: History, experiment: Experiment, table: Table) -> dict[str, Series]:
+def kept_blocks(blocks: range, aside: Collection[int]) -> Flags:
+    return np.isin(np.arange(blocks.start, blocks.stop) // 2, list(aside), invert=True)
+
+
+def _series(
+    panel: Panel, history: History, experiment: Experiment, table: Table, aside: Collection[int]
+) -> dict[str, Series]:
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
-    series = {}
+    series, kept = {}, kept_blocks(blocks, aside)
     for name, metric in experiment.metrics.items():
         if metric.ratio is None:
             earlier = (version.experiment.metrics.get(name, metric) for version, _ in history.spans())
@@ -146,14 +166,17 @@ def _series(panel: Panel, history: History, experiment: Experiment, table: Table
             if edges := metric.edge_names(name):
                 low, high = (panel.series(edge, metric, table.clusters, blocks).histograms for edge in edges)
                 series[name] = replace(series[name], edges=(low, high) if low and high else None)
+            series[name] = series[name].only_in(kept)
             continue
-        top, bottom = (panel.series(part, metric, table.clusters, blocks) for part in metric.ratio)
+        top, bottom = (
+            panel.series(part, metric, table.clusters, blocks).only_in(kept) for part in metric.ratio
+        )
         recorded = np.zeros(len(blocks))
         for version, span in history.spans(blocks.start, blocks.stop):
             in_seals = set(metric.ratio) <= set(version.experiment.recorded_metrics)
             recorded[span.start - blocks.start : span.stop - blocks.start] = in_seals
         lengths_us = np.diff(experiment.edges_us)[: KEPT.stop]
-        requests = (panel.tallies(table.clusters, blocks).confirmed * recorded)[..., None]
+        requests = (panel.tallies(table.clusters, blocks).confirmed * recorded * kept)[..., None]
         requests = requests * lengths_us / lengths_us[KEPT].sum()
         series[name] = ratio_series(metric, top, bottom, requests, table.schedule.arms, KEPT)
     return series

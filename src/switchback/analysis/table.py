@@ -135,6 +135,25 @@ class Series:
     edges: tuple[Histograms, Histograms] | None = None
     """If values came in a source's buckets: the histograms of their lower and of their upper edges."""
 
+    def only_in(self, blocks: Flags) -> "Series":
+        """With nothing in the other blocks, which must be whole pairs."""
+        if blocks.all():
+            return self
+
+        def kept(merged: Histograms) -> Histograms:
+            return Histograms(merged.keys, merged.short * blocks[0::2, None, None])
+
+        return Series(
+            self.counts * blocks[:, None],
+            self.sums * blocks[:, None],
+            self.metric,
+            self.histograms and kept(self.histograms),
+            None if self.invalid is None else self.invalid * blocks,
+            self.excluded and Totals(*(each * blocks for each in self.excluded)),
+            self.washout and Totals(*(each * blocks for each in self.washout)),
+            self.edges and (kept(self.edges[0]), kept(self.edges[1])),
+        )
+
 
 @dataclass(frozen=True)
 class Table:

@@ -42,6 +42,7 @@ COMMANDS = {
     "audit": ("scans", "Recompute seals from the raw measurements."),
     "export": ("scans", "Write sealed blocks and their measurements as Parquet."),
     "results": ("results", "Show an experiment's effect and verdict."),
+    "set-aside": ("set_aside", "Leave an unrelated incident's hours out of the analysis."),
     "page": ("page", "Open the web page, with no certificate warning."),
     "analyze": ("analyze", "Analyze a finished experiment from a CSV file."),
     "agent": ("agent", "Drive a cache's settings, or serve apps in other languages."),

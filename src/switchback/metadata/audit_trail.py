@@ -1,8 +1,8 @@
 """Who did what to credentials, retention, rosters and the install itself.
 
 An act's key is put in the very transaction that carries the act out, and needs no compare of its own. Each
-book keeps only its latest keys, so that a storm of marks cannot push out the rest. Creates, edits and halts
-are not here: an experiment's history holds them for good.
+book keeps only its latest keys, so that a storm of marks cannot push out the rest. Creates, edits, halts
+and set-asides are not here: an experiment's history holds them for good.
 """
 
 from collections.abc import Sequence
@@ -20,7 +20,7 @@ KEPT_KEYS = 1000
 _NAMED_NODES = 3
 
 Book = Literal["install", "marks"]
-Action = Literal["create", "edit", "halt", "mark", "credentials", "retention", "restore"]
+Action = Literal["create", "edit", "halt", "set_aside", "mark", "credentials", "retention", "restore"]
 
 
 class Act(msgspec.Struct, frozen=True, array_like=True):

@@ -1,10 +1,11 @@
-"""Create, edit and halt, as functions from the histories that exist to the one to store.
+"""Create, edit, halt and set aside, as functions from the histories that exist to the one to store.
 
 Each returns the stored history itself when there is nothing to write, so repeating a request is harmless.
 A client names its request, which tells a retry of a write that did happen from a new request: the retry
 gets the first answer, and cannot undo an edit that someone else made in between.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterator, Mapping
 
@@ -17,13 +18,17 @@ from switchback.schedule.experiment import MINUTE_US, Experiment
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.grants import frozen, lease_us
 from switchback.schedule.rules import check_sealing_rate, refuse, with_like_arms
-from switchback.schedule.versions import History, Loss, Trip, Version
+from switchback.schedule.versions import History, Loss, SetAside, Trip, Version
 from switchback.wire.limits import MAX_EXPERIMENTS
 
 START_MARGIN_US = SECOND_US // 2
 MAX_VERSIONS = 100
 MAX_HISTORY_BYTES = 1_000_000
 """etcd takes 1.5 MiB in one request."""
+MAX_SET_ASIDES = 3
+MAX_SET_ASIDE_SHARE = 0.1
+"""Of the planned pairs, rounded up."""
+MAX_REASON_CHARACTERS = 300
 
 
 class Change(msgspec.Struct, frozen=True, kw_only=True):
@@ -54,6 +59,15 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
             blocks=experiment.blocks,
             end_us=experiment.end_us,
         )
+
+
+class SetAsideChange(msgspec.Struct, frozen=True):
+    """The whole pairs that a set-aside covers."""
+
+    first_block: int
+    last_block: int
+    from_us: int
+    to_us: int
 
 
 def create(
@@ -107,6 +121,37 @@ def halt(
             f"{history.name} finished at {format_instant(history.end_us)}, so there is nothing to halt."
         )
     return msgspec.structs.replace(history, halted_us=now_us, halted_by=author, trip=trip)
+
+
+def set_aside(history: History, new: SetAside) -> tuple[History, SetAsideChange]:
+    grid, earlier = history.experiment, history.set_asides
+    if not (new.reason.strip() and len(new.reason) <= MAX_REASON_CHARACTERS and new.reason.isprintable()):
+        raise refuse("reason", f"say what happened, on one line of up to {MAX_REASON_CHARACTERS} characters.")
+    if new.to_us <= new.from_us:
+        raise InputError("The time to set aside must end after it begins.")
+    pairs = new.pairs(grid)
+    if new.from_us >= history.end_us or not pairs:
+        raise InputError(
+            f"{history.name} has no block in that time. It runs from {format_instant(grid.start_us)} "
+            f"to {format_instant(history.end_us)}."
+        )
+    first, end = 2 * pairs.start, 2 * pairs.stop
+    change = SetAsideChange(first, end - 1, grid.start_of(first), grid.start_of(end))
+    before = {pair for each in earlier for pair in each.pairs(grid)}
+    if before.issuperset(pairs):
+        return history, change
+    if len(earlier) >= MAX_SET_ASIDES:
+        raise InputError(
+            f"{history.name} already has {MAX_SET_ASIDES} incidents set aside, the limit. "
+            "If there were more, they are part of how the fleet runs."
+        )
+    most = math.ceil(MAX_SET_ASIDE_SHARE * (grid.blocks // 2))
+    if (total := len(before.union(pairs))) > most:
+        raise InputError(
+            f"That would set aside {total:,} pairs of blocks in all. The limit is {most:,}, which is "
+            f"{MAX_SET_ASIDE_SHARE:.0%} of {history.name}. Give a shorter time, or run a new experiment."
+        )
+    return msgspec.structs.replace(history, set_asides=(*earlier, new)), change
 
 
 def end_by_restore(history: History, first_unsealed: Mapping[str, int], now_us: int) -> History:

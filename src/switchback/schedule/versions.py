@@ -14,6 +14,7 @@ from blake3 import blake3
 
 from switchback.clock import SECOND_US
 from switchback.errors import FormatError
+from switchback.schedule.durations import format_instant
 from switchback.schedule.experiment import Experiment
 
 FORMAT = 1
@@ -66,6 +67,28 @@ class Trip(msgspec.Struct, frozen=True, kw_only=True):
         return f"{self.metric} broke its `{self.rule}` limit under treatment"
 
 
+class SetAside(msgspec.Struct, frozen=True, kw_only=True):
+    """The time of an unrelated incident. The analysis also answers without the pairs that touch it."""
+
+    from_us: int
+    to_us: int
+    reason: str
+    created_us: int
+    author: str
+
+    def pairs(self, grid: Experiment) -> range:
+        return range(max(grid.block_at(self.from_us), 0) // 2, (grid.blocks_before(self.to_us) + 1) // 2)
+
+    def is_blind(self, grid: Experiment) -> bool:
+        """Whether it was made before its first pair began."""
+        return self.created_us <= grid.start_of(2 * self.pairs(grid).start)
+
+    def described(self, grid: Experiment) -> str:
+        pairs = self.pairs(grid)
+        blocks = f"blocks {2 * pairs.start:,} to {2 * pairs.stop - 1:,}" if pairs else "no block"
+        return f"{blocks}, for {format_instant(self.from_us)} to {format_instant(self.to_us)}: {self.reason}"
+
+
 class History(msgspec.Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     versions: tuple[Version, ...]
@@ -79,6 +102,8 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     """Set if the halt was automatic."""
     webhook: str = ""
     """Often a secret, so it is in no version, and the API leaves it out."""
+    set_asides: tuple[SetAside, ...] = ()
+    """In the order in which they were made. None is ever removed."""
 
     @classmethod
     def begin(cls, experiment: Experiment, now_us: int = 0, author: str = "", request: str = "") -> "History":

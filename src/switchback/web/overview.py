@@ -53,7 +53,9 @@ class Findings(msgspec.Struct, frozen=True):
 
 
 def findings(panel: Panel, history: History) -> Findings:
-    return Findings(results(panel, history), past_looks(read_run(panel, history)[0]), _grid(panel, history))
+    found = results(panel, history)
+    aside = both.pairs if (both := found.set_aside) and both.without.effect == found.effect else ()
+    return Findings(found, past_looks(read_run(panel, history, aside)[0]), _grid(panel, history))
 
 
 def overview(

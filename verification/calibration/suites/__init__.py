@@ -14,6 +14,7 @@ from verification.calibration.suites import (
     power,
     rare_loss,
     recorded,
+    set_aside,
     speed,
 )
 
@@ -29,6 +30,7 @@ SUITES = (
     rare_loss,
     mishaps,
     pool,
+    set_aside,
     recorded,
     peer,
     speed,

@@ -18,11 +18,11 @@ from switchback.errors import FormatError, InputError, NotFoundError, Unavailabl
 from switchback.metadata import audit_trail
 from switchback.metadata.store import MAX_OPERATIONS, MetaStore, Outcome
 from switchback.schedule import changes, rules
-from switchback.schedule.changes import MAX_HISTORY_BYTES, Change
+from switchback.schedule.changes import MAX_HISTORY_BYTES, Change, SetAsideChange
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.grants import Schedule, frozen, rounding
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History, Trip, decode_history
+from switchback.schedule.versions import History, SetAside, Trip, decode_history
 from switchback.server.catalog.change_list import RecentWrites
 from switchback.server.catalog.credentials import (
     Access,
@@ -237,6 +237,16 @@ class Catalog:
         def decide(now_us: int) -> tuple[dict[str, bytes], History]:
             history = changes.halt(self.history(name), now_us, author, trip, asked_us)
             return self._history_put(history), history
+
+        return await self._write(decide)
+
+    async def set_aside(
+        self, name: str, from_us: int, to_us: int, reason: str, author: str = ""
+    ) -> SetAsideChange:
+        def decide(now_us: int) -> tuple[dict[str, bytes], SetAsideChange]:
+            new = SetAside(from_us=from_us, to_us=to_us, reason=reason, created_us=now_us, author=author)
+            history, change = changes.set_aside(self.history(name), new)
+            return self._history_put(history), change
 
         return await self._write(decide)
 

@@ -41,6 +41,8 @@ def _acts_in(history: History) -> Iterator[Act]:
     for version in history.versions:
         action: Action = "edit" if version.previous else "create"
         yield Act(version.created_us, version.author, action, name, describe_version(history, version))
+    for each in history.set_asides:
+        yield Act(each.created_us, each.author, "set_aside", name, each.described(history.experiment))
     if (halted_us := history.loss.halted_us if history.loss else history.halted_us) is not None:
         by = "switchback" if history.trip else history.halted_by
         yield Act(halted_us, by, "halt", name, describe_halt(history, halted_us))

@@ -12,7 +12,7 @@ from aiohttp import web
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule import rules
 from switchback.schedule.assignment import Coin
-from switchback.schedule.changes import Change
+from switchback.schedule.changes import Change, SetAsideChange
 from switchback.schedule.experiment import DEFAULT_COIN, Experiment
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.versions import History
@@ -23,6 +23,7 @@ from switchback.server.halting.halts import AskedHalt, Halts
 from switchback.server.http.base import caller, open_to_halt_role, works_offline
 from switchback.server.http.routes import get, post
 from switchback.server.results.disk_forecast import Forecaster
+from switchback.wire.limits import Instant
 
 
 class SubmittedExperiment(Experiment, frozen=True, kw_only=True):
@@ -40,6 +41,12 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Where to post the experiment's events. An edit removes it with "", and keeps it with null."""
     force: bool = False
     """Go ahead even if the disks are forecast to fill."""
+
+
+class Incident(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    from_us: Instant
+    to_us: Instant
+    reason: str
 
 
 class _Window(msgspec.Struct, frozen=True):
@@ -102,6 +109,11 @@ def routes(
         change = await catalog.edit(experiment, caller(request).id, body.request, body.webhook)
         return msgspec.structs.replace(change, disk=found)
 
+    async def set_aside(request: web.Request, body: Incident) -> SetAsideChange:
+        """Set aside the pairs of blocks that an unrelated incident touched, for good."""
+        name, author = request.match_info["name"], caller(request).id
+        return await catalog.set_aside(name, body.from_us, body.to_us, body.reason, author)
+
     @works_offline
     @open_to_halt_role
     async def halt(request: web.Request) -> Summary | PartialHalt:
@@ -122,6 +134,7 @@ def routes(
         get("/v1/experiments/{name}", show),
         get("/v1/experiments/{name}/schedule", schedule),
         post("/v1/experiments/{name}/edit", edit),
+        post("/v1/experiments/{name}/set-aside", set_aside),
         post("/v1/experiments/{name}/halt", halt, {Summary: 200, PartialHalt: 503}),
     ]
 

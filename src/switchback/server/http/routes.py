@@ -48,6 +48,8 @@ def _route(
         given = {}
         if "query" in hints:
             named = {name: _read(request, name, kinds[name]) for name in kinds if name in request.query}
+            if absent := [field.name for field in fields if field.required and field.name not in named]:
+                raise InputError(f"The query needs `{absent[0]}`.")
             given["query"] = hints["query"](**named)
         if "body" in hints:
             given["body"] = await read_json(request, hints["body"])

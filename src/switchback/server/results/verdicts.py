@@ -32,7 +32,9 @@ class Brief(NamedTuple):
 async def basis_of(history: History, snapshot: Snapshot) -> Basis:
     recent = await snapshot.recent(history.name, history.clusters())
     end = sealed_everywhere(history, lambda cluster, _: recent.sealed_until.get(cluster, 0))
-    key = f"{len(history.versions)} {history.halted_us} {end} {recent.late}"
+    key = f"{len(history.versions)} {history.halted_us} {end} {recent.late}" + " aside" * len(
+        history.set_asides
+    )
     return Basis(key, bool(recent.sealed_until), end == history.blocks)
 
 
