@@ -24,6 +24,7 @@ ROW = struct.Struct(f"{len(ROW_FIELDS)}d")
 RETURNED = 8 * ROW_HEAD.index("returned")
 NAMES = [experiment.name for experiment in EXPERIMENTS]
 TICK_US = 5000
+LOOK_US = 100_000  # At whether it is connected. That excuses nothing, but helps to explain a finding.
 DRAINED = 7  # The exit status of a process that handled SIGTERM.
 JOBS_PER_S, ROWS_PER_JOB = 20, 40
 
@@ -197,7 +198,7 @@ class Worker:
         if not (spec["unaware"] or spec["quiet"]):
             helper.start()
         slow: list[tuple[float, float, Any, list[float]]] = []
-        reply = self.node.begin()
+        reply, looked, link = self.node.begin(), 0, (True, "")
         while (tick := now()) < spec["until"] and not self.stop.exists():
             if spec["fork_at"] and tick > spec["fork_at"]:
                 self.fork()
@@ -214,6 +215,10 @@ class Worker:
                 self.finish(request, row)
             while slow and slow[0][0] < tick:
                 self.finish(*heapq.heappop(slow)[2:])
+            if tick > looked + LOOK_US and not spec["parent"]:  # A child that asks would start a stream.
+                looked, stats = tick, self.node.stats()
+                if link != (link := (stats.connected, stats.problem)):
+                    self.diary.note("link", node=spec["number"], connected=stats.connected, why=stats.problem)
             sleep_until(tick + TICK_US)
         if spec["unaware"]:
             sys.exit(DRAINED * spec["drains"])
