@@ -28,7 +28,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--servers", type=int, nargs="+", choices=(1, 3), default=[3, 1])
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS))
-    parser.add_argument("--jobs", type=int, default=4, help="runs side by side")
+    parser.add_argument("--jobs", type=int, default=6, help="runs side by side")
     parser.add_argument("--seconds", type=int, default=120, help="of load in the part faults, at least 60")
     parser.add_argument("--rate", type=int, default=1600, help="requests a second in each of its processes")
     parser.add_argument("--judge", type=Path, help="only judge the record that an earlier run left here")
