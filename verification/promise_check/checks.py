@@ -277,6 +277,10 @@ def nothing_partial(r: Record) -> Findings:
         lacking &= times < max(seal["end_us"] for seal in final["blocks"]) - TIME_ERROR_US
         slack = np.full(len(times), TIME_ERROR_US)
         slack[s["sent"]] = 0  # A late measurement's time is known exactly.
+        speaker = np.zeros(
+            len(times), int
+        )  # Whose stream has it, if any does. A child's may be its parent's.
+        speaker[s["sent"]] = s["speaker"]
         numbers = {node["stream"]: number for number, node in r.nodes.items()}
         for seal in final["blocks"]:
             spans = [(m["stream"], m["from_us"], m["to_us"]) for m in seal["missing"]]
@@ -284,9 +288,11 @@ def nothing_partial(r: Record) -> Findings:
             for stream, since, until in spans + [
                 (n["stream"], seal["start_us"], seal["end_us"]) for n in strangers
             ]:
-                span = r.span(numbers.get(stream, 0))
-                if lacking[span].any():
-                    lacking[span] &= (times[span] < since - slack[span]) | (times[span] > until + slack[span])
+                number = numbers.get(stream, 0)
+                for span in (r.span(n) for n, node in r.nodes.items() if number in (n, node["parent"])):
+                    if lacking[span].any():
+                        outside = (times[span] < since - slack[span]) | (times[span] > until + slack[span])
+                        lacking[span] &= outside | ~np.isin(speaker[span], (0, number))
         yield from flag(lacking, r.sent["id"], f"{name}: neither counted nor named missing")
 
 

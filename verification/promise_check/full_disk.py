@@ -1,5 +1,6 @@
 """Fills every server's disk with the raw data of a block that stays open, and gets out by a retention."""
 
+import shutil
 import time
 from collections.abc import Callable
 from functools import partial
@@ -17,7 +18,7 @@ NAMES = [f"m{i}" for i in range(200)]
 
 class FullDisk(Stage):
     experiments = (PATIENT, HASTY, HALTED._replace(lease_s=600))
-    seconds = 120
+    seconds = 100
 
     def start_servers(self) -> None:
         """etcd takes 128 MB of a disk."""
@@ -58,9 +59,13 @@ class FullDisk(Stage):
                 time.sleep(0.2)
             expect("the disks fill", full, True)
             with self.faults.fault("full"):
-                while (acknowledged := self.acknowledges(3)) and now() < self.faults.at(0.55):
-                    time.sleep(1)  # Small batches may still fit where a large one did not.
-                expect("acknowledgements while they are full", acknowledged, False)
+                for (
+                    volume
+                ) in servers.volumes.values():  # Small batches may still fit where a large one did not.
+                    total, _, free = shutil.disk_usage(volume)
+                    (volume / "filler").write_bytes(bytes(max(0, free - total // 10)))
+                time.sleep(3)
+                expect("acknowledgements while they are full", self.acknowledges(3), False)
                 since = now()
                 self.diary.note("halt", answer=servers.ask("halt", HALTED.name), since=since)
                 time.sleep(1.5)  # The halt has a second, and needs the servers for it.

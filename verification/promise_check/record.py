@@ -100,6 +100,7 @@ def _load_stored(folder: Path, name: str, sent: Columns, nodes: dict[int, Event]
     ):
         stored[key] = _codes(table[key], words)
     stored["node"] = np.array([*nodes, -1])[_codes(table["stream"], (n["stream"] for n in nodes.values()))]
+    stored["speaker"] = stored["node"].copy()
     stored["late"] = np.array(table["late"])
     stored["time"] = np.array(table["time"].cast(pa.int64()))
     stored["sent"] = np.minimum(np.searchsorted(sent["id"], stored["id"]), len(sent["id"]) - 1)
