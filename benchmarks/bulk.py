@@ -81,6 +81,8 @@ class Sent(msgspec.Struct):
     """By Unix second."""
     longest_wait_s: float
     """From a batch's cut to its answer."""
+    stall_s: float
+    """The most that a sender's own timer was late under load. Over a second, it was the bottleneck."""
     unfinished: int
     caught_up_s: float
     """From the end of the outage until the last of its batches was answered."""
@@ -146,7 +148,7 @@ class Process:
             config.node_token, config.ingest, Source(load.precision, load.reuse), Counts(), Random()
         )
         self._end_s = load.start + load.seconds
-        self._caught_up_s = self._last_cut_s = 0.0
+        self._caught_up_s = self._last_cut_s = self._stall_s = 0.0
         self._acknowledged_by_s: dict[int, int] = {}
         self._connections_by_s: Counter[int] = Counter()
         self._closing: set[asyncio.Task[None]] = set()
@@ -173,6 +175,7 @@ class Process:
             self._acknowledged_by_s,
             dict(self._connections_by_s),
             self._shared.counts.longest_wait_us / 1e6,
+            self._stall_s,
             len(stuck) + len(self._closing),
             self._caught_up_s,
             self._last_cut_s + 0.1,
@@ -184,6 +187,8 @@ class Process:
         while True:
             second = int(time.time())
             await asyncio.sleep(second + 1.001 - time.time())
+            if self._load.start <= second < self._end_s - 1:
+                self._stall_s = max(self._stall_s, time.time() - second - 1)
             self._acknowledged_by_s[second] = self._shared.counts.acknowledged - before
             before = self._shared.counts.acknowledged
 
@@ -255,6 +260,7 @@ def merge(parts: list[Sent]) -> Sent:
         dict(sorted(by_s.items())),
         dict(sum((Counter(part.connections_by_s) for part in parts), Counter())),
         max(part.longest_wait_s for part in parts),
+        max(part.stall_s for part in parts),
         sum(part.unfinished for part in parts),
         max(part.caught_up_s for part in parts),
         max(part.ended_s for part in parts),

@@ -45,7 +45,7 @@ _OVERLOAD = {**_REAL, "cores": 1, "together": True, "rate": 40e6, "processes": 1
 ROWS = {
     "farepath": {**_REAL, "cores": 2},
     "workers": {**_REAL, "cores": 2, "nodes": 24_000, "ramp": 30, "processes": 4},
-    "tenfold": {**_TENFOLD, "processes": 6, "reuse": 10, "settle": 40, "boundary": 60, "seconds": 100},
+    "tenfold": {**_TENFOLD, "processes": 12, "reuse": 10, "settle": 40, "boundary": 60, "seconds": 100},
     "fiftyfold": _FIFTYFOLD,
     "fiftyfold-kill": {**_FIFTYFOLD, "kill": 14, "boundary": 35, "seconds": 62},
     "split": {**_SPLIT, "seconds": 60, "kill": 30, "audit": True},
@@ -164,6 +164,7 @@ def run(options: argparse.Namespace, install: Install) -> dict:
             sum(sent.connections_by_s.get(from_s + n, 0) for n in range(5))
             for from_s in range(min(sent.connections_by_s), max(sent.connections_by_s) + 1, 5)
         ],
+        "sender_stall_s": sent.stall_s,
         "sender_cpu_s_per_million": sent.cpu_s / millions,
         "load_average": os.getloadavg()[0],
     }

@@ -73,8 +73,12 @@ The Pong is about 15% of a message. It could ride with the Ack, saying how long 
 | Farepath | 0.094 to 0.135 over five runs. The one beside the last release gave 0.120 against 0.217. |
 | 24,000 streams | 0.30 and 0.31 |
 | Both, with the main job, all at once on another machine | 0.147 to 0.175, and 0.42 to 0.45 (three runs) |
+| Tenfold, in a window of 36 s with a boundary | 19.9 million a second at 0.158, with 1.2 GB a server. Seals were readable after 16 s, not 12. |
 | Ten minutes of the busiest cluster | 7.8 s alone, 13.2 s beside the rest of Farepath |
 | Three times capacity | 57.8 million a second, where capacity was 56.5. One run just above capacity took only 40, on a core that other work shared. |
+
+Tenfold first fell to 12 million a second for half a minute after the boundary, with the servers mostly idle. Six sender processes were too few: each
+works out ten experiments' new stamps for 5,000 nodes. With twelve it held. The benchmark now reports how late a sender's own timers ran.
 
 24,000 streams had made 77,000 to 92,000 connections as they joined. Handshakes looked like load, which started workers and moved shards, and each move made its nodes
 call again. With shards placed by their rosters it is 40,000 to 43,000. Of those 16,000 are redirects: a new node does not know its owner.
