@@ -48,17 +48,18 @@ def check_owner(state: State, name: str, batch: Batch) -> None:
 
 
 def take(state: State, stream_id: str, report: SourceReport) -> None:
-    roster = state.roster
-    owner = roster.owners.get(roster.streams[stream_id].node)
+    roster, stream = state.roster, state.roster.streams[stream_id]
+    owner = roster.owners.get(stream.node)
     if owner and owner.before and owner.stream == stream_id:
         if before := roster.streams.get(owner.before):
-            until_us = roster.streams[stream_id].watermark_us
             before.gaps = tuple(
-                msgspec.structs.replace(gap, to_us=min(gap.to_us, max(until_us, gap.from_us)))
+                msgspec.structs.replace(gap, to_us=min(gap.to_us, max(stream.watermark_us, gap.from_us)))
                 for gap in before.gaps
             )
         owner.before = None
     for from_us, to_us in report.unread:
+        if stream.gaps and (last := stream.gaps[-1]).reason == "unread" and last.to_us == from_us:
+            from_us, stream.gaps = last.from_us, stream.gaps[:-1]
         roster.add_gap(stream_id, from_us, to_us, "unread")
     for tally in state.tallies:
         if tally.plan.start_us <= report.time_us < tally.plan.end_us:

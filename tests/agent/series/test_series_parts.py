@@ -51,6 +51,9 @@ def test_every_spelling_of_a_line_reads_alike_the_first_time_and_the_next():
         '  asked_total{code="200", path="a b\\"} 7"}\t{} ',
         'asked_total{code="200",path="a b\\"} 7",empty=""} {} 1395066363000',
         'asked_total{code="200",path="a b\\"} 7"} {}\r',
+        'asked_total{code="200",path="a b\\"} 7"}\t{} 17',
+        'asked_total{code="200",path="a b\\"} 7"} {}\t17',
+        'asked_total{code="200",path="a b\\"} 7"}  {}  17',
     ]
     series = Series("asked_total", frozenset({("code", "200"), ("path", 'a b"} 7')}))
     for line in lines:
@@ -90,12 +93,9 @@ def test_scrapes_count_everything_outside_the_spans_that_they_name(seed, tells_i
             counts[code] += 1
             served += 1
         text = "".join(f'asked_total{{code="{code}"}} {count}\n' for code, count in counts.items())
-        previous, interval = (
-            event,
-            scrape(increases, at_s, text + f"process_start_time_seconds {started_s}" * tells_its_start),
-        )
+        interval = scrape(increases, at_s, text + f"process_start_time_seconds {started_s}" * tells_its_start)
         assert total(interval) <= served
-        if previous >= 0.1 and at_s > 100:
+        if event >= 0.1 and at_s > 100:
             assert total(interval) == served and not interval.unread
         elif tells_its_start and at_s > 100:
             assert total(interval) == 1 and interval.unread == [((at_s - 10) * S, at_s * S + 1)]

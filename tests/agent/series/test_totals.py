@@ -1,8 +1,10 @@
 """Real services, agents and a server. What is sealed is compared with the services' own diaries."""
 
+import gzip
 import json
 import re
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -178,3 +180,64 @@ def test_an_interval_that_touches_a_caches_doubt_is_excluded(rig):
     doubts_us = [doubt["from_us"] for story in stories for doubt in story["detail"]["doubts"]]
     assert included_us and len(doubts_us) > 4
     assert not any(before_us.get(end, end) < at < end for end in included_us for at in doubts_us)
+
+
+def test_the_otlp_port_answers_in_kind_and_counts_a_retry_once(rig):
+    port = free_port()
+    Agent(rig, "--cluster", "a", "--otlp", port)
+    create(rig)
+    url, now_ns = f"http://127.0.0.1:{port}/v1/metrics", time.time_ns()
+
+    def send(end_ns=now_ns, **headers):
+        point = {
+            "startTimeUnixNano": str(now_ns - 10**6),
+            "timeUnixNano": str(end_ns),
+            "count": "7",
+            "sum": 1,
+        }
+        metric = {
+            "name": "request.seconds",
+            "histogram": {"aggregationTemporality": 1, "dataPoints": [point]},
+        }
+        body = json.dumps({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]}).encode()
+        body = gzip.compress(body) if headers else body
+        return call(url, body, **{"Content-Type": "application/json"}, **headers)
+
+    assert send() == send(**{"Content-Encoding": "gzip"}) == (200, {})
+    status, answer = send(now_ns * 2)
+    assert status == 400 and "ahead of the agent's clock" in answer["message"]
+    for body, status in (b"[", 400), (b" " * (21 << 20), 413):
+        headers = {"Content-Type": "application/json", "Content-Encoding": "gzip"}
+        assert call(url, gzip.compress(body), **headers)[0] == status
+    rig.processes[0].terminate()
+    blocks = rig.sealed_past("e", "a", time.time() + 3)
+    assert sum(sum(block["counts"].values()) for block in blocks) == 7
+    assert [gap["reason"] for gap in blocks[-1]["missing"]] == ["unread"], "nobody reads it any more"
+
+
+def test_a_discovery_that_fails_keeps_its_targets_and_is_named(rig):
+    port, _ = free_port(), listing(rig)
+    lister = rig.start(
+        sys.executable, "-m", "http.server", "-b", "127.0.0.1", port, stderr=subprocess.DEVNULL
+    )
+    scraper(rig, "--discover", f"http://127.0.0.1:{port}/targets.json")
+    create(rig)
+    listing(rig, service := Service(rig))
+    service.serve(500)
+    lister.kill()
+    service.serve()
+    blocks, _, lost = compare(rig, [service])
+    assert lost == 0 and ["targets.json" in gap["node"] for gap in blocks[-1]["missing"]] == [True]
+
+
+def test_a_standby_takes_over_and_counts_nothing_twice(rig):
+    first = scraper(rig, "--discover", listing(rig), "--name", "first")
+    create(rig)
+    listing(rig, service := Service(rig))
+    second = scraper(rig, "--scrape", service.address, "--name", "second")
+    until(lambda: "Another agent owns it" in second.said())
+    service.serve()
+    first.process.terminate()
+    service.serve(1000)
+    blocks, served, lost = compare(rig, [service])
+    assert lost < served / 2 and not blocks[-1]["missing"]

@@ -16,6 +16,7 @@ from switchback.errors import InputError
 
 ACCEPT = "text/plain;version=0.0.4,*/*;q=0.1"
 START = "process_start_time_seconds"
+_NUMBER = re.compile(rb"[-+.0-9A-Za-z]+")
 _MOST = 1e100
 _SUFFIXES = "_bucket", "_count", "_sum", "_created"
 
@@ -64,7 +65,8 @@ class _Lines:
         line = None
         if name == START or (name in self._names and "quantile" not in labels):
             line = _Line(Series(name, frozenset(each for each in labels.items() if each[1])), suffix, upper)
-        if sample.timestamp is None and (head := text.rpartition(b" ")[0]):
+        head, *numbers = text.rsplit(b" ", 1 if sample.timestamp is None else 2)
+        if len(numbers) == 1 + (sample.timestamp is not None) and all(map(_NUMBER.fullmatch, numbers)):
             if len(self.known) >= 4 * MAX_SERIES:
                 self.known.clear()
             self.known[head] = line
@@ -85,6 +87,8 @@ def parse_exposition(body: bytes, names: frozenset[str], openmetrics: bool = Fal
         if openmetrics:
             text = text.rpartition(b" # {")[0] or text
         head, _, number = text.rpartition(b" ")
+        if head not in known:  # The line may end with a timestamp, which nothing here uses.
+            head, _, number = head.rpartition(b" ")
         try:
             line, value = known[head], float(number)
         except (KeyError, ValueError):

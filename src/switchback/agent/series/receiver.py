@@ -11,16 +11,14 @@ from google.protobuf import json_format
 from google.protobuf.message import Message
 from google.rpc.status_pb2 import Status
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceResponse
-from opentelemetry.proto.metrics.v1.metrics_pb2 import ResourceMetrics
 
 from switchback.agent.series.otlp import by_source, parse_export, points_of
-from switchback.agent.series.points import Reading
+from switchback.agent.series.points import Point, Reading, Series
 from switchback.agent.series.source import MAX_SOURCES, Source, Sources, warn_once
 from switchback.agent.series.stamps import granted_rules
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import InputError, UnavailableError
-from switchback.schedule.selectors import plain_name
 from switchback.service.bodies import read_body
 
 MAX_BODY_BYTES = 20 << 20
@@ -30,6 +28,7 @@ USUAL_EVERY_US = 60 * SECOND_US
 MISSED_EXPORTS = 3
 """After this many, and no sooner than an exporter's own timeout, a source has gone."""
 EXPORT_TIMEOUT_US = 10 * SECOND_US
+MAX_AHEAD_US, MAX_AGE_US = 60 * SECOND_US, 3600 * SECOND_US
 _GRANT_WITHIN_S = 5.0
 _PROTOBUF, _JSON = "application/x-protobuf", "application/json"
 _REMEMBERED = 16
@@ -39,7 +38,7 @@ _REMEMBERED = 16
 class _Exporter:
     opened: "asyncio.Future[Source]"
     heard_us: int
-    """On the monotonic clock."""
+    """When it last had anything new, on the monotonic clock. Blocks wait for it until its patience ends."""
     end_us: int = 0
     """Of its latest point, by its own clock."""
     gaps_us: deque[int] = field(default_factory=lambda: deque(maxlen=_REMEMBERED))
@@ -93,16 +92,16 @@ class Receiver:
             body = await read_body(request, MAX_BODY_BYTES)
             if self._stopping.is_set() or not (self._stream.ready and (arrived := self._stream.now())):
                 raise UnavailableError("The agent is stopping, or has not reached a Switchback server yet.")
-            wall_offset_us = arrived.middle_us - self._clock.wall_us()
+            wall_us = self._clock.wall_us()
             names = granted_rules(self._stream.grant_state).names
-            exports = {
-                name: resources
-                for name, resources in by_source(parse_export(body, kind == _JSON, names)).items()
-                if name in self._exporters or _has_any(resources, names)
-            }
-            for resources in exports.values() if len(exports) > 1 else ():
-                points_of(resources, names)  # A refusal is final, so it must come before anything counts.
-            takes = (self._take(*each, names, arrived, wall_offset_us) for each in exports.items())
+            async with self._sources.turn():  # A refusal is final, so it comes before anything counts.
+                resources = by_source(parse_export(body, kind == _JSON, names))
+                exports = [
+                    (name, _timely(points_of(each, names), wall_us)) for name, each in resources.items()
+                ]
+            takes = (
+                self._take(*each, names, arrived, arrived.middle_us - wall_us) for each in exports if each[1]
+            )
             for outcome in await asyncio.gather(*takes, return_exceptions=True):
                 if outcome:
                     raise outcome
@@ -118,30 +117,27 @@ class Receiver:
     async def _take(
         self,
         name: str,
-        resources: list[ResourceMetrics],
+        points: list[tuple[Series, Point]],
         names: frozenset[str],
         arrived: Interval,
         wall_offset_us: int,
     ) -> None:
-        points = points_of(resources, names)
         if (exporter := self._exporters.get(name)) is None:
             if len(self._exporters) >= MAX_SOURCES or not self._tasks or self._stopping.is_set():
                 raise UnavailableError(f"The agent is stopping, or has its limit of {MAX_SOURCES:,} sources.")
-            exporter = self._exporters[name] = _Exporter(asyncio.get_running_loop().create_future(), 0)
+            opened = asyncio.get_running_loop().create_future()
+            exporter = self._exporters[name] = _Exporter(opened, self._clock.monotonic_us())
             self._tasks.create_task(self._keep(name, exporter))
-        exporter.heard_us = self._clock.monotonic_us()
         source = await asyncio.shield(exporter.opened)
         await source.until_ready(_GRANT_WITHIN_S)
         if self._exporters.get(name) is not exporter or not source.rules.names <= names:
             raise UnavailableError("The agent is stopping, or is just learning of an experiment.")
-        if not points:
-            return
         end_us = max(point.end_us for _, point in points)
         if end_us > exporter.end_us:
             exporter.delays_us.append(arrived.high_us - end_us)
             if exporter.end_us:
                 exporter.gaps_us.append(end_us - exporter.end_us)
-            exporter.end_us = end_us
+            exporter.end_us, exporter.heard_us = end_us, self._clock.monotonic_us()
         # Its clock may agree with the agent's, and the rest be delay. Or the least delay is all its clock's.
         late_us = min(arrived.high_us - end_us, *exporter.delays_us)
         shift_us = min(wall_offset_us, late_us)
@@ -149,9 +145,13 @@ class Receiver:
         source.see(reading, source.rules, exporter.patience_us)
 
 
-def _has_any(resources: list[ResourceMetrics], names: frozenset[str]) -> bool:
-    scopes = (scope for each in resources for scope in each.scope_metrics)
-    return any(plain_name(metric.name) in names for scope in scopes for metric in scope.metrics)
+def _timely(points: list[tuple[Series, Point]], wall_us: int) -> list[tuple[Series, Point]]:
+    for series, point in points:
+        if not -MAX_AGE_US <= point.end_us - wall_us <= MAX_AHEAD_US:
+            raise InputError(
+                f"A point of {series.name} is over an hour old, or over a minute ahead of the agent's clock."
+            )
+    return points
 
 
 def _answer(kind: str, status: int, message: Message) -> web.Response:

@@ -39,6 +39,7 @@ class Scraper:
         """By discovery."""
         self._unlisted: dict[str, asyncio.Event] = {}
         """By target that is being read. Set once it should be let go."""
+        self._lists: list[Source] = []
         self._stopping = asyncio.Event()
 
     def stop(self) -> None:
@@ -69,6 +70,7 @@ class Scraper:
         every_s = self._every_s if "://" in discovery.place else min(self._every_s, FILES_EVERY_S)
         listed_us = 0
         async with self._sources.opened(name_of(discovery.place, f"{self._agent}'s list "), "reader") as own:
+            self._lists.append(own)
             while not self._stopping.is_set():
                 began = own.now()
                 try:
@@ -82,6 +84,7 @@ class Scraper:
                     own.say("")
                     listed_us = began.low_us if began else 0
                 await _wait(self._stopping, every_s)
+            self._lists.remove(own)
             own.end(lost=bool(own.problem))
 
     async def _read(self, session: aiohttp.ClientSession, url: str, listed_us: int) -> None:
@@ -90,6 +93,8 @@ class Scraper:
             source.listed_us = listed_us
             while not (source.ready or unlisted.is_set()):
                 await source.until_ready(FILES_EVERY_S)
+            for own in () if source.ready else self._lists:  # It came and went while no server answered.
+                own.name_unread(listed_us)
             phase_s, answered = source.link.random.random() * self._every_s, False
             while source.ready:
                 leaving = unlisted.is_set()
@@ -116,9 +121,10 @@ class Scraper:
             shift_us = ended.middle_us - clock.wall_us() - CLOCK_SLACK_US
             if kind in ("text/html", "application/json"):
                 raise InputError(f"it answers with {kind}, and not with metrics. Check the URL's path")
-            points, started_us = parse_exposition(body, rules.names, "openmetrics" in kind)
-            reading = Reading(points, began.low_us, ended.high_us, shift_us, True, started_us)
-            source.see(reading, rules, 2 * self._scraping.every_us + TIMEOUT_S * SECOND_US)
+            async with self._sources.turn():
+                points, started_us = parse_exposition(body, rules.names, "openmetrics" in kind)
+                reading = Reading(points, began.low_us, ended.high_us, shift_us, True, started_us)
+                source.see(reading, rules, 2 * self._scraping.every_us + TIMEOUT_S * SECOND_US)
         except SwitchbackError as error:
             source.say(f"It is not read, since {str(error).rstrip('.')}.")
             source.rest(expected=True)

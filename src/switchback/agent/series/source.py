@@ -115,10 +115,9 @@ class Source(AgentStream):
         interval = self._increases.take(reading, rules, running)
         columns = self._columns.take(interval.increases, running)
         sound = not interval.partial and to_us - interval.from_us <= longest_us
-        stamps, time_us = stamped(
-            self.grant_state, self._clock.monotonic_us(), interval.from_us, to_us, sound
-        )
-        time_us, count = max(time_us, self._watermark_us), row_count(columns)
+        now_us, count = self._clock.monotonic_us(), row_count(columns)
+        span = interval.from_us, to_us
+        stamps, time_us = stamped(self.grant_state, now_us, span, self._watermark_us, sound)
         rows = to_rows(columns, stamps, time_us) if count <= MAX_ROWS else []
         dropped = Dropped(interval.from_us, to_us, min(count, 1 << 52)) if count > MAX_ROWS else None
         confirmed = rows and any(stamp.status is Status.CONFIRMED for stamp in stamps)
@@ -153,9 +152,13 @@ class Source(AgentStream):
                 self._report(now.low_us, unread)
             self._increases.read_us = now.low_us
 
+    def name_unread(self, from_us: int) -> None:
+        if now := self.now():
+            self._report(self._watermark_us, [(from_us or self._born_us, now.high_us)])
+
     def end(self, *, lost: bool, handing_over: bool = False) -> None:
         """With `lost`, name the time since the last reading. `handing_over` also names the time to come."""
-        if self.owns and (now := self.now()):
+        if self._increases and (now := self.now()):
             ahead_us = max((each.lease_us for each in self.grant_state.experiments), default=0)
             unread = self._unread_from_us, now.high_us + ahead_us * handing_over
             self._report(now.high_us, [unread] if lost and self.rules.rules else [])
@@ -202,6 +205,14 @@ class Sources:
         self.link_config = link_config
         self.open: set[Source] = set()
         self._spools = spools
+        self._turn = asyncio.Lock()
+
+    @contextlib.asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        """For work on a reading. However many arrive at once, the cache is polled between any two."""
+        async with self._turn:
+            await asyncio.sleep(0)
+            yield
 
     @contextlib.asynccontextmanager
     async def opened(self, name: str, role: Role = "source") -> AsyncIterator[Source]:

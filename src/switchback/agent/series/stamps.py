@@ -6,6 +6,7 @@ import msgspec
 
 from switchback.agent.series.points import Rules, rules_of
 from switchback.node.stamper import GrantState, due
+from switchback.spans import Span
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.series import SeriesRule
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -32,13 +33,15 @@ def blocks_at(grant_state: GrantState, time_us: int) -> list[int]:
 
 
 def stamped(
-    grant_state: GrantState, monotonic_us: int, from_us: int, to_us: int, sound: bool
+    grant_state: GrantState, monotonic_us: int, span: Span, earliest_us: int, sound: bool
 ) -> tuple[tuple[Stamp, ...], int]:
     """The stamps, and the time. An interval is confirmed only if it is `sound` and lies in one block.
 
     One that begins in a washout is timed in it, so that it is tallied there. That could hide a doubt or a
-    block's end from another experiment, so then it is excluded instead.
+    block's end from another experiment, so then it is excluded instead, as it is if that time is before
+    `earliest_us`.
     """
+    from_us, to_us = span
     decisions, _ = due(grant_state, monotonic_us)
     running = list(_running(grant_state.experiments, to_us))
     stamps, time_us = [], to_us
@@ -46,7 +49,7 @@ def stamped(
         start_us = grant.start_us + block * grant.block_us
         whole = sound and from_us >= start_us
         if run.washout_us and from_us < start_us + run.washout_us <= to_us:
-            if len(running) == 1:
+            if len(running) == 1 and earliest_us < start_us + run.washout_us:
                 time_us = start_us + run.washout_us - 1
             else:
                 whole = False
