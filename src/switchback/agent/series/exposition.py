@@ -32,6 +32,10 @@ class _Line(NamedTuple):
     upper: float
 
 
+_series = lru_cache(MAX_SERIES)(Series)
+"""A histogram's lines share one object, which a dictionary can then find without comparing labels."""
+
+
 class _Lines:
     """For one set of wanted names. Targets run the same program, so they share it."""
 
@@ -64,7 +68,7 @@ class _Lines:
             raise InputError(f"this is not a line of Prometheus's text format: {text[:200]!r}") from error
         line = None
         if name == START or (name in self._names and "quantile" not in labels):
-            line = _Line(Series(name, frozenset(each for each in labels.items() if each[1])), suffix, upper)
+            line = _Line(_series(name, frozenset(each for each in labels.items() if each[1])), suffix, upper)
         head, *numbers = text.rsplit(b" ", 1 if sample.timestamp is None else 2)
         if len(numbers) == 1 + (sample.timestamp is not None) and all(map(_NUMBER.fullmatch, numbers)):
             if len(self.known) >= 4 * MAX_SERIES:
