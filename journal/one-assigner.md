@@ -87,8 +87,9 @@ To shorten that risk, the assigner ignores their offers for balance. The first u
 
 ## Keys that grow
 
-Workers no longer have keys. A head is the only way to a cluster's totals and dedupe marks, so deleting one loses data. Only a cluster that no experiment ever
-named is forgotten, after a year. Moving cold heads into a segment would lose nothing, and would change every reader of heads. Heads of experiments' clusters stay, as the experiments do.
+Workers no longer have keys. A head is the only way to a cluster's totals and dedupe marks, so deleting one loses data. We built a rule that forgot, after a year, a cluster
+that no experiment had named (a522e47), and took it out again: nothing acknowledged may be deleted unless the user asks. So each cluster name ever used keeps one small key.
+Moving cold heads into a segment would lose nothing, and would change every reader of heads.
 
 ## What did not shrink
 
@@ -98,5 +99,5 @@ named is forgotten, after a year. Moving cold heads into a segment would lose no
 | Timing constants | 23 | 20 |
 | Of those, dampers on moves and workers | 10 | 3 |
 
-The review expected 500 lines fewer. What went was paid for by what is new: the election, the assignment's format, the link to workers, running beside 0.2, and forgetting clusters.
+The review expected 500 lines fewer. What went was paid for by what is new: the election, the assignment's format, the link to workers, and running beside 0.2.
 The count leaves out constants of work, such as `FULL_US`.

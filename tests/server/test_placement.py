@@ -6,9 +6,8 @@ from collections import Counter
 import msgspec
 import pytest
 
-from switchback.log.chain import HEADS
 from switchback.server.halting.halts import AskedHalt
-from switchback.server.placement import forgetting, load
+from switchback.server.placement import load
 from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
 from switchback.server.placement.heartbeat import SERVERS, Heartbeat
 from tests.server.clients import CLUSTER, started
@@ -223,34 +222,6 @@ async def test_a_halt_reaches_every_process_at_once(quorum, monkeypatch):
     await asyncio.sleep(0.15)
     told = [each for each in processes(world) if each.core.catalog.grants(CLUSTER)[0].halted]
     assert len(told) == (6 if quorum else 2)
-
-
-@simulated
-async def test_only_a_cluster_that_is_long_gone_and_in_no_experiment_is_forgotten(monkeypatch):
-    monkeypatch.setattr(load, "UNUSED_AFTER_US", 3_000_000)
-    monkeypatch.setattr(forgetting, "FORGET_AFTER_US", 30_000_000)
-    monkeypatch.setattr(forgetting, "LOOK_EVERY_S", 5)
-    world = await started(3)
-    await world.users.write("create", world.experiment("alpha", ["finished"]))
-
-    async def visit(cluster):
-        (node := world.node(cluster)).record()
-        assert await node.stream.flush(5)
-        return node
-
-    def clusters():
-        return {key.removeprefix(HEADS) for key in world.install.metadata.read(HEADS)}
-
-    await visit("finished"), await visit("gone")
-    await world.all_close()
-    await asyncio.sleep(20)
-    await visit("recent")
-    await world.all_close()
-    await visit("present")
-    assert clusters() == {"finished", "gone", "recent", "present"}
-    await asyncio.sleep(20)
-    assert clusters() == {"finished", "recent", "present"}
-    await visit("gone")
 
 
 @simulated

@@ -7,7 +7,6 @@ itself and its workers with what that learns.
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Callable
-from functools import partial
 
 import msgspec
 
@@ -23,7 +22,6 @@ from switchback.server.ingest.commit_loop import CommitLoop
 from switchback.server.ingest.connection import Connection
 from switchback.server.ingest.pace import Pace
 from switchback.server.metrics import Meters
-from switchback.server.placement.forgetting import keep_forgetting
 from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat_loop import HeartbeatLoop
 from switchback.server.placement.membership import Membership
@@ -156,7 +154,6 @@ class ServerCore(Core):
     ) -> None:
         super().__init__(membership, meta, segments, clock, copies_needed, first_tokens, open_relay)
         self._ask_time = ask_time
-        self._keep_forgetting = partial(keep_forgetting, membership, self.catalog, meta, segments)
         self._workers = Workers(self.health, clock, slots)
         self._heartbeats = HeartbeatLoop(
             membership, self.health, self.time, self.catalog, self.placement, self._workers, meta, clock
@@ -166,7 +163,7 @@ class ServerCore(Core):
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.time.run(self._ask_time))
             tasks.create_task(self._heartbeats.run(self._brief_all))
-            for loop in self._run_shards, self._workers.run, self.halts.run, self._keep_forgetting:
+            for loop in self._run_shards, self._workers.run, self.halts.run:
                 tasks.create_task(loop())
 
     async def leave(self) -> None:

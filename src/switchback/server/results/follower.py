@@ -226,9 +226,7 @@ class Follower:
 
     async def _follow_all(self, followed: _Followed, heads: dict[str, Head]) -> dict[str, str]:
         """Return why chains could not be read, by shard."""
-        for forgotten in followed.cursors.keys() - heads.keys():  # No experiment ever named it.
-            del followed.cursors[forgotten]
-        ends = {shard: head.reports for shard, head in heads.items()}
+        ends = dict.fromkeys(followed.cursors) | {shard: head.reports for shard, head in heads.items()}
         moved, errors = [shard for shard, end in ends.items() if end != followed.cursors.get(shard)], {}
 
         async def follow_some() -> None:
