@@ -74,7 +74,7 @@ The Pong is about 15% of a message. It could ride with the Ack, saying how long 
 | 24,000 streams | 0.30 and 0.31 |
 | Both, with the main job, all at once on another machine | 0.147 to 0.175, and 0.42 to 0.45 (three runs) |
 | Tenfold, in a window of 36 s with a boundary | 19.9 million a second at 0.158, with 1.2 GB a server. Seals were readable after 16 s, not 12. |
-| Ten minutes of the busiest cluster | 7.8 s alone, 13.2 s beside the rest of Farepath |
+| Ten minutes of the busiest cluster | 7.8 s alone. Beside the rest of Farepath 13.2 s, and 9.9 s once clusters could split, which this backlog made it do. |
 | Three times capacity | 57.8 million a second, where capacity was 56.5. One run just above capacity took only 40, on a core that other work shared. |
 
 Tenfold first fell to 12 million a second for half a minute after the boundary, with the servers mostly idle. Six sender processes were too few: each
