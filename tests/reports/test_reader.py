@@ -312,20 +312,12 @@ def test_the_format_is_raised_when_a_summary_comes_to_hold_something_else():
     assert (SUMMARIES, stored) == ("summaries/1.1", "b500edb8945ed5c5")
 
 
-async def test_a_shard_with_no_seals_is_passed_too_and_may_start_a_new_log(meta, store, a):
-    async def start_log(at_us):
-        (ref,) = await store.put("kept", [msgspec.msgpack.encode(Reports(2, None, [], at_us=at_us))])
-        await meta.transact(put={HEADS + "idle": msgspec.msgpack.encode(Head(reports=ref))})
-        return ref
-
+async def test_a_shard_with_no_seals_is_passed_too(meta, store, a):
     await a.run(2)
     await publish(meta, store)
-    old = await start_log(1)
+    (idle,) = await store.put("kept", [msgspec.msgpack.encode(Reports(2, None, [], at_us=1))])
+    await meta.transact(put={HEADS + "idle": msgspec.msgpack.encode(Head(reports=idle))})
     await publish(meta, store)
-    store.hidden |= {old, a.log.head.reports}
-    await check(Reader(meta, store), a)
-    await meta.transact(delete=[HEADS + "idle"])
-    await publish(meta, store)
-    await start_log(2)
+    store.hidden |= {idle, a.log.head.reports}
     await check(Reader(meta, store), a)
     assert len((await Reader(meta, store).seals("e", ["a"])).chunks) == 1

@@ -23,6 +23,8 @@ class Forecaster:
         self._catalog = catalog
         self._owners = owners
         self._retention = retention
+        self._reports: Sequence[SelfReport] = ()
+        self._asked_us = 0
 
     def as_it_stands(self, reports: Sequence[SelfReport]) -> DiskForecast | None:
         """None if no experiment is to come, or none has traffic."""
@@ -38,7 +40,7 @@ class Forecaster:
         now_us, stored = self._catalog.known_now().high_us, self._catalog.histories.get(experiment.name)
         try:  # A server that does not answer must not make it miss its start.
             async with asyncio.timeout(None if stored else (experiment.start_us - now_us) / SECOND_US / 4):
-                reports = await self._owners.reports()
+                reports = await self._recent_reports(now_us)
         except TimeoutError:
             return None
         await self._retention.policy()
@@ -54,6 +56,12 @@ class Forecaster:
             )
         sending = any(shard.measurements_per_s for shard in traffic if shard.cluster in experiment.weights)
         return after if sending else replace(after, measurements_per_s=0)
+
+    async def _recent_reports(self, now_us: int) -> Sequence[SelfReport]:
+        """Traffic is a long-run mean, so a script that creates many experiments need not ask for each."""
+        if not 0 <= now_us - self._asked_us < SECOND_US:
+            self._reports, self._asked_us = await self._owners.reports(), now_us
+        return self._reports
 
     def _disks(self, reports: Sequence[SelfReport]) -> Disks:
         """The server with the least room decides. Servers on one disk share it."""
