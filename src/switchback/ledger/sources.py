@@ -43,7 +43,7 @@ def uncounted_from_us(state: State, name: str, stream_id: str) -> int | None:
 def check_owner(state: State, name: str, batch: Batch) -> None:
     """An operator can mark a stream as gone while its grant lasts. Its heir then counts in its place."""
     owner = state.roster.owners.get(name)
-    if batch.groups and owner and owner.stream != batch.stream:
+    if owner and any(owner.stream != batch.stream or each.last_us < owner.from_us for each in batch.groups):
         raise FormatError("another agent has taken this source over")
 
 

@@ -1,0 +1,80 @@
+"""Who owns a source, and what its reports do to a seal."""
+
+from array import array
+
+import msgspec
+import pytest
+
+from switchback.errors import FormatError
+from switchback.ledger.ledger import Ledger
+from switchback.ledger.records import Deliver, Join, Leave, Mark, Open, Upgrade
+from switchback.ledger.roster import OWNER_KEPT_US
+from switchback.ledger.sources import check_owner, uncounted_from_us
+from switchback.schedule.plan import BlockPlan
+from switchback.wire.batch import Rows, decode_batch, encode_batch
+from switchback.wire.series import SourceReport
+from switchback.wire.stamp import Arm
+from switchback.wire.vouch import CacheReport, Vouch
+
+S = 1_000_000
+START = 10_000 * S
+A, B, C = "a" * 32, "b" * 32, "c" * 32
+
+
+class Story:
+    def __init__(self):
+        self.ledger = Ledger.empty("c")
+        plan = BlockPlan("e", 0, 1, Arm.CONTROL, START, START + 100 * S, 0, S, 1800 * S, ("x",))
+        self.at(0, Upgrade(), Open(plan), Join(A, "t", "source", START), Join(B, "t", "source", START))
+
+    def at(self, time_s, *records):
+        self.ledger.advance(START + time_s * S, time_s * S)
+        for record in records:
+            self.ledger.apply(record)
+        self.ledger = Ledger.restore(self.ledger.checkpoint())
+
+    def report(self, time_s, stream, report=None):
+        seq = self.ledger.state.progress[stream].next_seq
+        batch = decode_batch(encode_batch(stream, seq, START + time_s * S, []))
+        data = msgspec.msgpack.encode(msgspec.structs.replace(batch, cache=report))
+        self.at(time_s, Deliver(data, 0, False))
+
+    def owners(self):
+        return [uncounted_from_us(self.ledger.state, "t", stream) for stream in (A, B)]
+
+
+def test_the_next_owner_counts_from_where_the_last_ended_and_cuts_its_span_short():
+    story = Story()
+    story.report(5, B)
+    assert story.owners() == [START - OWNER_KEPT_US, None]
+    story.report(10, A, CacheReport(source=SourceReport(unread=((START + 9 * S, START + 900 * S),))))
+    story.at(11, Leave(A, None))
+    story.report(12, B)
+    assert story.owners() == [None, START + 10 * S]
+    story.report(15, B, CacheReport(source=SourceReport()))
+    story.report(100, B, CacheReport(source=SourceReport()))
+    (gap,) = story.ledger.seal("e", 0).missing
+    assert (gap.node, gap.reason, gap.from_us, gap.to_us) == ("t", "unread", START + 9 * S, START + 15 * S)
+
+
+def test_an_owner_that_was_marked_as_gone_cannot_deliver_what_its_heir_counted():
+    story = Story()
+    backlog = decode_batch(encode_batch(A, 0, START, [Rows((), [START + 30 * S], {"x": array("B", [1])})]))
+    check_owner(story.ledger.state, "t", backlog)
+    story.at(20, Mark(A, True, "operator"))
+    story.report(40, B)
+    for records in [Join(A, "t", "source", START)], [Leave(B, None), Join(A, "t", "source", START)]:
+        story.at(50, *records)
+        with pytest.raises(FormatError, match="taken this source over"):
+            check_owner(story.ledger.state, "t", backlog)
+    assert story.owners() == [START + 40 * S, None]
+
+
+def test_a_doubt_reaches_as_far_as_an_interval_that_touched_it():
+    story = Story()
+    story.at(0, Join(C, "cache", "agent", START))
+    story.report(60, A, CacheReport(source=SourceReport(10 * S, START + 60 * S)))
+    sure = (Vouch("e", 1, Arm.CONTROL, START + a * S, START + b * S) for a, b in ((0, 20), (21, 100)))
+    story.report(100, C, CacheReport(tuple(sure)))
+    (doubt,) = story.ledger.seal("e", 0).doubts
+    assert (doubt.from_us, doubt.to_us) == (START + 20 * S, START + 31 * S)
