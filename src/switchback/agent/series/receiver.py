@@ -99,6 +99,10 @@ class Receiver:
                 exports = [
                     (name, _timely(points_of(each, names), wall_us)) for name, each in resources.items()
                 ]
+            if names and not any(points for _, points in exports):
+                warn_once(
+                    f"An export has none of {', '.join(sorted(names))}. If none ever has, check the names."
+                )
             takes = (
                 self._take(*each, names, arrived, arrived.middle_us - wall_us) for each in exports if each[1]
             )

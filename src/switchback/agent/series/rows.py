@@ -30,6 +30,8 @@ class Columns:
     """What has no row yet waits for the next: an error may be counted just before its request is."""
 
     def __init__(self) -> None:
+        self.uncountable: set[str] = set()
+        """Metrics that take a counter for a histogram."""
         self._sums: dict[SeriesRule, Sum] = defaultdict(Sum)
 
     def take(self, increases: Iterable[tuple[Series, Point]], rules: Rules) -> dict[str, Runs]:
@@ -40,6 +42,8 @@ class Columns:
                     if point.buckets:
                         sums[rule].totals.append(point.total)
                         sums[rule].buckets.update(point.buckets)
+                    else:
+                        self.uncountable.add(rule.metric)
                     continue
                 # A histogram with no suffix stands for its sum above the line, and for its count below.
                 counts = point.buckets is not None and (suffix == "_count" or (is_per and not suffix))
