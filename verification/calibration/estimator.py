@@ -1,19 +1,20 @@
 """The only door to the analysis. The rest makes data or keeps score, and shares no code with it."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 
 import msgspec
 import numpy as np
 
 from switchback.analysis import planning
+from switchback.analysis.by_label import breakdown
 from switchback.analysis.decision import analyze
 from switchback.analysis.halting.limits import RECENT_READINGS, broken_limit
 from switchback.analysis.halting.twice_as_bad import RECENT_BLOCKS, KeptWindows, twice_as_bad
 from switchback.analysis.infer_design import infer_design
 from switchback.analysis.panel import Panel
 from switchback.analysis.quantiles import merge_blocks
-from switchback.analysis.report import Results
+from switchback.analysis.report import Breakdown, Results
 from switchback.analysis.results import results
 from switchback.analysis.table import NO_ARM, Schedule, Series, Table
 from switchback.ledger.seal import Seal
@@ -74,6 +75,17 @@ def setting_aside(panel: Panel, experiment: Experiment, stretches: Iterable[rang
         History.begin(experiment), horizon=experiment.blocks, set_asides=set_asides
     )
     return results(panel, history)
+
+
+def by_label(runs: Sequence[Run]) -> Breakdown:
+    """Each run is of one value's requests, in one world."""
+    name, first = runs[0].experiment.primary, runs[0]
+    by_value: dict[str | None, dict[str, Series]] = {}
+    for number, run in enumerate(runs):
+        counts, sums = (1.0 * a[..., KEPT].sum(axis=2, keepdims=True) for a in (run.counts, run.sums[name]))
+        by_value[str(number)] = {name: Series(counts, sums, run.experiment.metrics[name])}
+    whole = replace(first, counts=np.sum([run.counts for run in runs], axis=0))
+    return breakdown(_table(whole), "label", by_value, len(runs))
 
 
 def planned_pairs(counts: Ints, sums: Floats, row_us: int, effect: float, experiment: Experiment) -> int:

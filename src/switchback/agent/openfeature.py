@@ -9,6 +9,7 @@ import logging
 import os
 import threading
 from collections import OrderedDict
+from collections.abc import Mapping
 from copy import deepcopy
 from typing import Any
 
@@ -73,16 +74,23 @@ class SwitchbackProvider(AbstractProvider):
         evaluation_context: EvaluationContext | None = None,
         tracking_event_details: TrackingEventDetails | None = None,
     ) -> None:
-        """The event is a metric, of 1 unless it has a value. So is each numeric attribute."""
+        """The event is a metric, of 1 unless it has a value. So is each numeric attribute.
+
+        The attribute `labels` is a mapping of the measurement's labels.
+        """
         details = tracking_event_details or TrackingEventDetails()
         metrics = {name: v for name, v in details.attributes.items() if isinstance(v, int | float)}
         metrics[tracking_event_name] = 1 if details.value is None else details.value
+        given = details.attributes.get("labels")
+        labels: dict[str, Any] = {str(k): v for k, v in given.items()} if isinstance(given, Mapping) else {}
         name = _named(evaluation_context)
         with self._lock:
             request = self._pinned.pop(name, None)
         if request:
+            request.label(**labels)
             request.record(**metrics)
         elif not name and (visit := open_visit()):
+            visit.label(**labels)
             visit.metrics.update(metrics)
         else:
             self.untracked += 1

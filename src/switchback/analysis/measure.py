@@ -19,8 +19,11 @@ GUARDRAILS_SHARE = 0.25
 class Measure:
     """All but the attributes set here need `enough`."""
 
-    def __init__(self, table: Table, name: str, guardrails: int = 0) -> None:
-        """`guardrails` is 0 for the primary metric. For any other, it is how many others there are."""
+    def __init__(self, table: Table, name: str, guardrails: int = 0, sparse: bool = False) -> None:
+        """`guardrails` is 0 for the primary metric. For any other, it is how many others there are.
+
+        A `sparse` series is of some of the requests, so any block may have none and not be lost.
+        """
         self.table, self.series = table, table.series[name]
         self.name, self.guardrails = name, guardrails
         self.kept = slice(table.washout_slices, self.series.counts.shape[2])
@@ -31,6 +34,8 @@ class Measure:
         self.values = ratio(over_slices(self.series.sums, self.kept), self.counts)
         self.invalid = np.zeros_like(self.recorded) if self.series.invalid is None else self.series.invalid
         self.idle = self._idle_pairs().repeat(2, axis=1)
+        if sparse:
+            self.idle = self.idle | (self.recorded == 0) & (self.confirmed > 0)
         self.contrast = Contrast(table.schedule, self.counts, self.idle)
         self.enough = self.contrast.pairs >= MIN_PAIRS
 

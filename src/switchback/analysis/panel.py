@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from switchback.analysis.absences import Absences
 from switchback.analysis.panel_parts import (
+    LABEL_FIELDS,
     METRIC_FIELDS,
     SEAL_FIELDS,
     SLICES_USED,
@@ -107,10 +108,11 @@ class Panel:
         )
         put(self._tallies, clusters, blocks, np.array(tallies))
         put(self._absences, clusters, blocks, values[_TALLY_FIELDS:])
-        for name, metric in part.metrics.items():
-            grid, histograms = self._metric(name)
-            put(grid, *metric.rows.arrays(METRIC_FIELDS))
-            histograms.merge(metric, sign)
+        for metrics, fields in ((part.metrics, METRIC_FIELDS), (part.by_label, LABEL_FIELDS)):
+            for name, metric in metrics.items():
+                grid, histograms = self._metric(name, fields)
+                put(grid, *metric.rows.arrays(fields))
+                histograms.merge(metric, sign)
 
     def set_late(self, late: Mapping[str, Mapping[int, int]]) -> None:
         """Late measurements by cluster and block."""
@@ -151,6 +153,12 @@ class Panel:
         histograms = merged.over(range(blocks.start // 2, blocks.stop // 2))
         return Series(counts, sums, metric, histograms, invalid, Totals(*left_out[:2]), Totals(*left_out[2:]))
 
+    def label_series(self, key: str, metric: Metric, clusters: Sequence[str], blocks: range) -> Series:
+        """Each kept window is its one slice."""
+        grid, merged = self._metric(key, LABEL_FIELDS)
+        counts, sums = self._view(grid, clusters, blocks)[..., None]
+        return Series(counts, sums, metric, merged.over(range(blocks.start // 2, blocks.stop // 2)))
+
     def seals(self, clusters: Sequence[str], blocks: range) -> tuple[int, str]:
         """How many there are, and the digest of their digests, by cluster and then by block."""
         sealed = self.sealed(clusters, blocks)
@@ -169,9 +177,9 @@ class Panel:
     def _row(self, cluster: str) -> int:
         return self._rows.setdefault(cluster, len(self._rows))
 
-    def _metric(self, name: str) -> tuple[_Grid, PairHistograms]:
+    def _metric(self, name: str, fields: int = METRIC_FIELDS) -> tuple[_Grid, PairHistograms]:
         if name not in self._metrics:
-            self._metrics[name] = _Grid(METRIC_FIELDS, self._room), PairHistograms()
+            self._metrics[name] = _Grid(fields, self._room), PairHistograms()
         return self._metrics[name]
 
     def _view(self, grid: _Grid, clusters: Sequence[str], blocks: range) -> NDArray[Any]:

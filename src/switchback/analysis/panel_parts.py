@@ -26,6 +26,8 @@ SLICES_USED = KEPT.stop
 """The guard window is of no use here."""
 METRIC_FIELDS = 2 * SLICES_USED + 5
 """Each slice's count, each slice's sum, the kept invalid values, and `_left_out`."""
+LABEL_FIELDS = 2
+"""The kept window's count and sum. There may be hundreds of these series, so they have no slices."""
 _STUCK = (
     Status.APPLYING.label,
     Status.APPLY_FAILED.label,
@@ -81,6 +83,7 @@ class PanelPart(msgspec.Struct, frozen=True, array_like=True):
     """The fields of `Tallies`, and then of `Absences`."""
     digests: bytes = b""
     metrics: dict[str, MetricPart] = {}
+    by_label: dict[str, MetricPart] = {}
 
 
 class PairHistograms:
@@ -156,6 +159,7 @@ class PartBuilder:
         self._rows = _GrowingRows(SEAL_FIELDS)
         self._digests = bytearray()
         self._metrics: dict[str, tuple[_GrowingRows, PairHistograms]] = {}
+        self._label_keys: set[str] = set()
         self._unpaired: dict[tuple[str, int], tuple[Arm, dict[str, _Buckets]]] = {}
 
     def add(self, seal: Seal, digest: str) -> None:
@@ -172,6 +176,8 @@ class PartBuilder:
             by_slice = *summary.slice_counts[:SLICES_USED], *summary.slice_sums[:SLICES_USED]
             left_out = _left_out(summary, seal.excluded_metrics.get(name))
             self._metric(name)[0].append(place, (*by_slice, sum(summary.slice_invalid[KEPT]), *left_out))
+        for key, summary in seal.by_label.items():
+            self._metric(key, by_label=True)[0].append(place, (summary.count, summary.sum))
         self.add_histograms(seal)
 
     def add_histograms(self, seal: Seal) -> None:
@@ -179,9 +185,9 @@ class PartBuilder:
         excluded = sum(sum(counts[KEPT]) for counts in seal.excluded.values())
         pair, buckets = seal.plan.block // 2, dict[str, _Buckets]()
         if ran_its_arm(sum(seal.confirmed[KEPT]), excluded):
-            for name, summary in seal.metrics.items():
+            for name, summary in (seal.metrics | seal.by_label).items():
                 counts = np.fromiter(summary.bucket_counts, np.float64, len(summary.bucket_counts))
-                buckets[name] = self._metric(name)[1].columns(summary.buckets), counts
+                buckets[name] = self._metric(name, name in seal.by_label)[1].columns(summary.buckets), counts
         if other := self._unpaired.pop((seal.cluster, pair), None):
             for name in {*buckets, *other[1]}:
                 both = [(seal.plan.arm, buckets.get(name)), (other[0], other[1].get(name))]
@@ -191,13 +197,21 @@ class PartBuilder:
 
     def build(self) -> PanelPart:
         metrics = {name: merged.as_part(rows.frozen()) for name, (rows, merged) in self._metrics.items()}
+        by_label = {key: metrics.pop(key) for key in sorted(self._label_keys)}
         return PanelPart(
-            list(self._clusters), list(self._causes), self._rows.frozen(), bytes(self._digests), metrics
+            list(self._clusters),
+            list(self._causes),
+            self._rows.frozen(),
+            bytes(self._digests),
+            metrics,
+            by_label,
         )
 
-    def _metric(self, name: str) -> tuple[_GrowingRows, PairHistograms]:
+    def _metric(self, name: str, by_label: bool = False) -> tuple[_GrowingRows, PairHistograms]:
         if name not in self._metrics:
-            self._metrics[name] = _GrowingRows(METRIC_FIELDS), PairHistograms()
+            self._metrics[name] = _GrowingRows(LABEL_FIELDS if by_label else METRIC_FIELDS), PairHistograms()
+            if by_label:
+                self._label_keys.add(name)
         return self._metrics[name]
 
 

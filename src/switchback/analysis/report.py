@@ -158,6 +158,42 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     set_aside: BothAnswers | None = None
 
 
+class LabelEffect(msgspec.Struct, frozen=True, kw_only=True):
+    """From the short blocks. The fields are those of `MetricResult`."""
+
+    metric: str
+    statistic: str
+    primary: bool
+    better: Literal["lower", "higher"]
+    unit: str
+    count: int
+    control: float | None
+    effect: float | None
+    low: float | None
+    high: float | None
+    relative: Interval
+
+
+class LabelValue(msgspec.Struct, frozen=True):
+    value: str | None
+    """Null for every value that the experiment does not list, and for none."""
+    control_share: float | None
+    """Of the requests that record the primary metric."""
+    treatment_share: float | None
+    mix_changed: bool
+    """The two shares clearly differ, so its effects compare unlike requests."""
+    metrics: tuple[LabelEffect, ...]
+    """The primary metric, then the guardrails."""
+
+
+class Breakdown(msgspec.Struct, frozen=True):
+    """It describes, and gives no verdict. Its intervals allow for the number of values."""
+
+    label: str
+    values: tuple[LabelValue, ...]
+    pairs_set_aside: int = 0
+
+
 class PastLook(msgspec.Struct, frozen=True):
     pairs: int
     interval: Interval

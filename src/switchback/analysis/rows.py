@@ -10,7 +10,7 @@ from switchback.analysis.checks.evidence import confirm
 from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
-from switchback.analysis.quantiles import across_buckets, quantile_effect, value_step
+from switchback.analysis.quantiles import QuantileEffect, across_buckets, quantile_effect, value_step
 from switchback.analysis.report import Check, Interval, MetricResult, Verdict
 
 
@@ -60,16 +60,22 @@ def concluded(row: MetricResult, trust: Trust) -> MetricResult:
     return replace(row, verdict=verdict, reasons=tuple(reasons), next_steps=tuple(steps))
 
 
+def short_quantile(measure: Measure, q: float, look: Look) -> QuantileEffect | None:
+    """From the short blocks. None without histograms from enough pairs."""
+    series = measure.series
+    if not (histograms := series.histograms):
+        return None
+    compared = np.asarray(measure.table.schedule.compared.any(axis=0))
+    step, kept_bits = value_step(series.sums[:, :100]), series.metric.kept_bits
+    found = quantile_effect(histograms.keys, histograms.short[compared], q, look, step, kept_bits)
+    return across_buckets(found, *series.edges, compared, q, look) if found and series.edges else found
+
+
 def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, trust: Trust) -> MetricResult:
     """A quantile has no slices of its own, so it takes its mean's checks, and its biases in proportion."""
     row = replace(row, statistic=f"p{100 * q:.10g}")
-    histograms, biases, found = measure.series.histograms, trust.biases, None
-    if histograms and biases:
-        compared = np.asarray(measure.table.schedule.compared.any(axis=0))
-        step, kept_bits = value_step(measure.series.sums[:, :100]), measure.series.metric.kept_bits
-        found = quantile_effect(histograms.keys, histograms.short[compared], q, look, step, kept_bits)
-        if found and (edges := measure.series.edges):
-            found = across_buckets(found, *edges, compared, q, look)
+    biases = trust.biases
+    found = short_quantile(measure, q, look) if biases else None
     if not (found and biases):
         reason = f"A quantile needs histograms from {MIN_PAIRS} pairs of blocks."
         return concluded(replace(row, reasons=(reason,)), trust)

@@ -165,6 +165,6 @@ def _positions(source: str, header: list[str], required: tuple[str, ...]) -> dic
             f"{source} has no column named {' or '.join(f'`{name}`' for name in lacking)}. It needs "
             f"{', '.join(required)}, and its header has: {', '.join(header)[:200]}"
         )
-    if twice := [name for name in COLUMNS if names.count(name) > 1]:
+    if twice := [name for name in (*COLUMNS, *required) if names.count(name) > 1]:
         raise InputError(f"{source} has two columns named `{twice[0]}`. Remove one.")
-    return {name: names.index(name) for name in COLUMNS if name in names}
+    return {name: names.index(name) for name in (*COLUMNS, *required) if name in names}

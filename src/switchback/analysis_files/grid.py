@@ -1,19 +1,29 @@
 """Reads a user's CSV or Parquet file into arrays by cluster, block and slice."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
 
 from switchback.analysis.infer_design import infer_design
-from switchback.analysis.table import NO_ARM, Arms, Flags, Floats, Integers, Series, Table, over_slices
+from switchback.analysis.table import (
+    NO_ARM,
+    Arms,
+    Flags,
+    Floats,
+    Integers,
+    Schedule,
+    Series,
+    Table,
+    over_slices,
+)
 from switchback.analysis_files.block_numbers import block_numbers, require_steps_of_one
 from switchback.analysis_files.columns import Columns
 from switchback.analysis_files.formats import COLUMNS, MAX_ROWS, read_columns
 from switchback.errors import InputError
 from switchback.ledger.values import MAX_MAGNITUDE
 from switchback.schedule.experiment import Metric
-from switchback.schedule.rules import MAX_CLUSTERS
+from switchback.schedule.rules import MAX_CLUSTERS, MAX_LISTED_VALUES
 
 MAX_CELLS = MAX_ROWS
 """Clusters times blocks times slices."""
@@ -32,6 +42,8 @@ class Grid:
     has_row: Flags
     block_us: int | None = None
     """If the file gives its blocks as times."""
+    by_value: dict[str, tuple[Floats, Floats]] = field(default_factory=dict)
+    """The counts and sums of each value of the column that was asked for."""
 
     def table(self, washout_slices: int, name: str, metric: Metric) -> Table:
         slices = self.counts.shape[2]
@@ -40,17 +52,42 @@ class Grid:
                 f"--washout-slices {washout_slices} leaves nothing to measure: a block has {slices} "
                 f"{'slice' if slices == 1 else 'slices'}. Use at most {slices - 1}."
             )
-        likely = self.first_block % 2 if self.first_block > 1 else 0
-        schedule, blocks = infer_design(self.arms, (likely, 1 - likely))
+        schedule, blocks = self._design()
         reported = over_slices(self.has_row[:, blocks], slice(washout_slices, slices))
         missing = 1 - reported / (slices - washout_slices)
         series = Series(self.counts[:, blocks], self.sums[:, blocks], metric)
         return Table(self.clusters, schedule, washout_slices, name, {name: series}, missing=missing)
 
+    def series_by_value(self, table: Table) -> dict[str | None, dict[str, Series]]:
+        """For a breakdown of what `table` gave."""
+        blocks, kept = self._design()[1], slice(table.washout_slices, None)
+        metric = table.series[table.primary].metric
+        return {
+            value: {
+                table.primary: Series(
+                    over_slices(counts[:, blocks], kept)[..., None],
+                    over_slices(sums[:, blocks], kept)[..., None],
+                    metric,
+                )
+            }
+            for value, (counts, sums) in self.by_value.items()
+        }
 
-def read_grid(path: Path, optional: tuple[str, ...] = ()) -> Grid:
-    """Without `slice`, a block is one slice. Without `arm`, it ran control."""
-    columns = read_columns(path, tuple(name for name in COLUMNS if name not in ("slice", *optional)))
+    def _design(self) -> tuple[Schedule, slice]:
+        likely = self.first_block % 2 if self.first_block > 1 else 0
+        return infer_design(self.arms, (likely, 1 - likely))
+
+
+def read_grid(path: Path, optional: tuple[str, ...] = (), by: str | None = None) -> Grid:
+    """Without `slice`, a block is one slice. Without `arm`, it ran control.
+
+    With `by`, a slice has a row for each value of that column.
+    """
+    required = tuple(name for name in COLUMNS if name not in ("slice", *optional))
+    columns = read_columns(path, required if by is None else (*required, by))
+    values, value = ([""], None) if by is None else columns.labels(by)
+    if len(values) > MAX_LISTED_VALUES:
+        raise InputError(f"{path.name}: `{by}` has {len(values):,} values. The limit is {MAX_LISTED_VALUES}.")
     names, cluster = columns.labels("cluster")
     arm = _arm_of_rows(columns) if "arm" in columns else None
     block, first_block, block_us = block_numbers(columns)
@@ -65,10 +102,14 @@ def read_grid(path: Path, optional: tuple[str, ...] = ()) -> Grid:
         )
     require_steps_of_one(columns, "slice", part, np.unique(part))
     shape = len(names), int(block.max()) + 1, int(part.max()) - first_slice + 1
-    if shape[0] > MAX_CLUSTERS or shape[2] > MAX_SLICES or shape[0] * shape[1] * shape[2] > MAX_CELLS:
+    if (
+        shape[0] > MAX_CLUSTERS
+        or shape[2] > MAX_SLICES
+        or len(values) * shape[0] * shape[1] * shape[2] > MAX_CELLS
+    ):
         raise InputError(
             f"{path.name} spans {shape[0]:,} clusters, {shape[1]:,} blocks and {shape[2]:,} slices. The "
-            f"limits are {MAX_CLUSTERS:,} clusters, {MAX_SLICES:,} slices, and {MAX_CELLS:,} cells in all. "
+            f"limits are {MAX_CLUSTERS:,} clusters, {MAX_SLICES:,} slices, and {MAX_CELLS:,} cells in all{', counting each value' * bool(by)}. "
             "Slices must be numbered 0, 1, 2, not by their times."
         )
     if shape[0] * shape[1] * shape[2] > _FREE_CELLS + _MOST_CELLS_PER_ROW * len(block):
@@ -79,7 +120,9 @@ def read_grid(path: Path, optional: tuple[str, ...] = ()) -> Grid:
     _check_strays(columns, cluster)
     at_block = cluster * shape[1] + block
     at = at_block * shape[2] + (part - first_slice)
-    has_row, counts, sums = np.zeros(shape, bool), np.zeros(shape), np.zeros(shape)
+    at = at if value is None else at + value * (shape[0] * shape[1] * shape[2])
+    layers = len(values), *shape
+    has_row, counts, sums = np.zeros(layers, bool), np.zeros(layers), np.zeros(layers)
     has_row.reshape(-1)[at], counts.reshape(-1)[at], sums.reshape(-1)[at] = True, count, np.nan_to_num(total)
     if np.count_nonzero(has_row) < len(at):
         repeats = np.ones(len(at), bool)
@@ -92,7 +135,11 @@ def read_grid(path: Path, optional: tuple[str, ...] = ()) -> Grid:
     if arm is not None:
         problem = "differs from another slice of the same cluster and block. Give a block its scheduled arm"
         columns.refuse(arms.reshape(-1)[at_block] != arm, problem, "arm")
-    return Grid(tuple(names), first_block, arms, counts, sums, has_row, block_us)
+    if by is None:
+        return Grid(tuple(names), first_block, arms, counts[0], sums[0], has_row[0], block_us)
+    by_value = dict(zip(values, zip(counts, sums, strict=True), strict=True))
+    totals = counts.sum(axis=0), sums.sum(axis=0), np.asarray(has_row.any(axis=0))
+    return Grid(tuple(names), first_block, arms, *totals, block_us, by_value)
 
 
 def _check_values(columns: Columns, count: Floats, total: Floats) -> None:

@@ -75,6 +75,17 @@ class MetricDetail(msgspec.Struct, frozen=True):
     """Lower edge, upper edge and count, over the included measurements."""
 
 
+class LabelDetail(MetricDetail, frozen=True):
+    """One metric, over the measurements with one value of a label."""
+
+    metric: str
+    label: str
+    value: str | None
+    """Null for every value that the experiment does not list, and for none."""
+    count: int
+    sum: float
+
+
 class Unconfirmed(msgspec.Struct, frozen=True):
     """A span for which no agent vouched for a cache."""
 
@@ -104,6 +115,7 @@ class SealDetail(msgspec.Struct, frozen=True):
     gone: list[GoneStream] = []
     unlisted: int = 0
     """How many more streams reported and closed in order, for which `roster` had no room."""
+    by_label: list[LabelDetail] = []
 
 
 class Node(msgspec.Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from switchback.analysis.report import PastLook, Results
+from switchback.analysis.report import Breakdown, PastLook, Results
 from switchback.api.status import Standing
 from switchback.metadata.audit_trail import Event
 from switchback.schedule.experiment import Experiment
@@ -27,3 +27,4 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
     results: Results
     looks: list[PastLook]
     grid: Grid
+    breakdowns: list[Breakdown] = []

@@ -8,7 +8,9 @@ from typing import Literal
 
 import click
 
+from switchback.analysis.by_label import breakdown
 from switchback.analysis.decision import analyze
+from switchback.analysis_files.formats import COLUMNS
 from switchback.analysis_files.grid import read_grid
 from switchback.cli.output import json_option
 from switchback.cli.results import EXIT_CODES, detail_option, exit_code_option, show
@@ -43,6 +45,9 @@ from switchback.schedule.experiment import Metric
     help="You know that a flip has had all its effect after this long, such as 2m. The data still checks it.",
 )
 @click.option("--block", metavar="TIME", help="How long a block was, such as 20m.")
+@click.option(
+    "--by", metavar="COLUMN", help="Each slice has a row for each value of this column. Show their effects."
+)
 @detail_option
 @exit_code_option
 @json_option
@@ -53,6 +58,7 @@ def analyze_command(
     margin: str | None,
     settles_within: str | None,
     block: str | None,
+    by: str | None,
     detail: bool,
     exit_code: bool,
     as_json: bool,
@@ -68,7 +74,9 @@ def analyze_command(
     )
     if block_us == 0:
         raise InputError("--block must be longer than 0.")
-    grid = read_grid(file)
+    if by is not None and (by := by.strip().lower()) in ("", *COLUMNS):
+        raise InputError(f"--by needs a column of labels, other than {', '.join(COLUMNS)}.")
+    grid = read_grid(file, by=by)
     table = replace(
         grid.table(washout_slices, "metric", metric),
         settles_within_us=settles_within_us,
@@ -76,7 +84,8 @@ def analyze_command(
         washout_us=block_us and block_us * washout_slices // grid.counts.shape[2],
     )
     results = analyze(table)
-    show(results, detail, as_json)
+    found = breakdown(table, by, grid.series_by_value(table), len(grid.by_value)) if by else None
+    show(results, detail, as_json, breakdown=found)
     if exit_code:
         sys.exit(EXIT_CODES[results.verdict])
 

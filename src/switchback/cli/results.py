@@ -6,12 +6,13 @@ import textwrap
 from pathlib import Path
 
 import click
+import msgspec
 
-from switchback.analysis.report import Interval, MetricResult, Results, Verdict
+from switchback.analysis.report import Breakdown, Interval, MetricResult, Results, Verdict
 from switchback.api.status import Standing
 from switchback.cli.output import clean, json_option, note, print_json, print_table, say
 from switchback.errors import NotFoundError
-from switchback.wording import concerns
+from switchback.wording import concerns, labels
 from switchback.wording.format import percent, signed
 
 MAX_CLUSTER_ROWS = 10
@@ -35,13 +36,16 @@ exit_code_option = click.option(
 
 @click.command("results")
 @click.argument("name")
+@click.option("--by", metavar="LABEL", help="Show the effect for each value of this label.")
 @detail_option
 @click.option(
     "--html", type=click.Path(dir_okay=False, path_type=Path), help="Also write the report, as one web page."
 )
 @exit_code_option
 @json_option
-def results_command(name: str, detail: bool, html: Path | None, exit_code: bool, as_json: bool) -> None:
+def results_command(
+    name: str, by: str | None, detail: bool, html: Path | None, exit_code: bool, as_json: bool
+) -> None:
     """Show an experiment's effect and verdict, from its sealed blocks.
 
     Look as often as you like: the intervals allow for it.
@@ -62,14 +66,29 @@ def results_command(name: str, detail: bool, html: Path | None, exit_code: bool,
         write_report(view, html)
         note(f"Wrote the report to {clean(html)}")
         results, standing = view.results, view.standing
-    show(results, detail, as_json, standing)
+    breakdown = None
+    if by is not None:
+        found = Client().get(f"/v1/experiments/{segment(name)}/breakdowns", type=list[Breakdown])
+        if not (breakdown := next((each for each in found if each.label == by), None)):
+            known = ", ".join(each.label for each in found) or "none"
+            raise NotFoundError(
+                f"The sealed blocks of {clean(name)} have no label named {by[:160]!r}. They have {known}. "
+                "List a label and its values under [labels] in the experiment file."
+            )
+    show(results, detail, as_json, standing, breakdown)
     if exit_code:
         sys.exit(EXIT_CODES[results.verdict])
 
 
-def show(results: Results, detail: bool, as_json: bool, standing: Standing | None = None) -> None:
+def show(
+    results: Results,
+    detail: bool,
+    as_json: bool,
+    standing: Standing | None = None,
+    breakdown: Breakdown | None = None,
+) -> None:
     if as_json:
-        print_json(results)
+        print_json({**msgspec.structs.asdict(results), "breakdown": breakdown} if breakdown else results)
         return
     primary = results.metrics[0]
     say(clean(results.headline))
@@ -88,8 +107,10 @@ def show(results: Results, detail: bool, as_json: bool, standing: Standing | Non
         say()
         headers = ["metric", "statistic", "control", "effect", "interval", "relative", "verdict"]
         print_table(headers, map(_metric_row, results.metrics))
-    for row in results.metrics if detail else [primary]:
+    for row in results.metrics if detail else [] if breakdown else [primary]:
         _show_breakdown(row, detail)
+    if breakdown:
+        _show_by_label(breakdown, results.verdict != "withheld", detail)
 
     design = results.design.replace("_", " ")
     planned = "" if results.planned_pairs is None else f" of {results.planned_pairs:,}"
@@ -131,6 +152,31 @@ def _metric_row(row: MetricResult) -> list[str]:
         _relative(row.relative),
         row.verdict + role,
     ]
+
+
+def _show_by_label(breakdown: Breakdown, trusted: bool, detail: bool) -> None:
+    rows = labels.shown(breakdown)
+    for index, statistic in enumerate(rows[0].metrics[: None if detail else 1]):
+        title = clean(f"Effect on {statistic.metric} ({statistic.statistic}) by {breakdown.label}.")
+        say(f"\n{title}{'' if trusted else ' Not to be trusted.'}")
+        print_table(
+            [breakdown.label, "requests", "control", "effect", "interval", "relative"],
+            (
+                [
+                    labels.value_name(row),
+                    labels.share(row),
+                    "-" if one.control is None else f"{one.control:.5g} {one.unit}".rstrip(),
+                    number(one.effect),
+                    _range(one.low, one.high),
+                    _relative(one.relative),
+                ]
+                for row in rows
+                for one in [row.metrics[index]]
+            ),
+        )
+    more = [] if detail or not rows[0].metrics[1:] else ["--detail shows the guardrails too."]
+    for index, line in enumerate([*labels.notes(breakdown), *more]):
+        _paragraph("" if index else "Note:", line)
 
 
 def _show_breakdown(row: MetricResult, detail: bool) -> None:

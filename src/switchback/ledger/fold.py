@@ -95,6 +95,9 @@ class Fold:
                 for metric in sorted({*plan.metrics}.intersection(piece.metrics)):
                     target = tally.metric(metric) if confirmed else tally.excluded_metric(metric)
                     targets.setdefault(metric, []).append((target, slice_index))
+                if confirmed:
+                    for metric, key in plan.label_keys(piece.metrics):
+                        targets[metric].append((tally.metric(key), slice_index))
             for metric, bound_for in targets.items():
                 summary = piece.summary(metric)
                 for metric_tally, slice_index in bound_for:

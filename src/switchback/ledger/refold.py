@@ -78,6 +78,8 @@ class Refold:
                 self._counts[index] += piece.rows
                 for name in self._metrics.keys() & piece.metrics:
                     self._metrics[name].add(index, piece.summary(name))
+                for name, key in self._plan.label_keys(piece.metrics):
+                    self._metrics.setdefault(key, MetricTally()).add(index, piece.summary(name))
 
     def finish(self) -> Withdraw:
         self.fold()
@@ -98,9 +100,10 @@ def withdraw(tally: Tally, taken: Withdraw) -> None:
         tally.confirmed[index] -= count
         excluded[index] += count
     for name, less in taken.metrics.items():
-        metric, excluded_metric = tally.metric(name), tally.excluded_metric(name)
+        metric = tally.metric(name)
         for index in range(SLICES):
-            excluded_metric.add(index, Summary(less.counts[index], 0, less.parts[index], {}))
+            if name in tally.plan.metrics:
+                tally.excluded_metric(name).add(index, Summary(less.counts[index], 0, less.parts[index], {}))
             metric.counts[index] -= less.counts[index]
             metric.invalid[index] -= less.invalid[index]
             metric.parts[index] = add_parts(metric.parts[index], [-part for part in less.parts[index]])

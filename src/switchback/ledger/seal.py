@@ -105,6 +105,8 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     """How many more streams there were, for which `roster` had no room. They reported everything."""
     unlisted_serving: int = 0
     """How many of those a large seal left out, and would otherwise be among `serving`."""
+    by_label: dict[str, MetricSummary] = {}
+    """By `label_key`, for the values that a confirmed measurement had. Digested if the plan has labels."""
 
     def serving(self) -> set[str]:
         """The listed streams that share the cluster's requests: its apps and sources, or else all."""
@@ -118,7 +120,10 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
         return {"included": included, "washout": sum(self.confirmed) - included, "excluded": excluded}
 
     def digest(self) -> str:
-        fields = msgspec.structs.astuple(self)[: _FORMAT_1_FIELDS if self.format == 1 else None]
+        fields = msgspec.structs.astuple(self)
+        if not self.plan.labels:
+            fields = (self.cluster, msgspec.structs.astuple(self.plan)[:-1], *fields[2:-1])
+        fields = fields[: _FORMAT_1_FIELDS if self.format == 1 else None]
         return blake3(msgspec.msgpack.encode((_SEAL_TAG, *fields), order="deterministic")).hexdigest()
 
 

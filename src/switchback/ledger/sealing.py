@@ -101,7 +101,7 @@ def gone(state: State, experiments: Iterable[Experiment], left_worked_us: dict[s
 def open_until_us(state: State, summaries: int) -> int | None:
     """The end of the block at which the open blocks come to that many metrics. None if they do not."""
     for tally in sorted(state.tallies, key=lambda tally: tally.plan.end_us):
-        if (summaries := summaries - len(tally.plan.metrics)) < 0:
+        if (summaries := summaries - tally.plan.summaries) < 0:
             return tally.plan.end_us
     return None
 

@@ -88,7 +88,8 @@ class Tally(msgspec.Struct, array_like=True):
     held_until_worked_us: int
     """Nodes born during an outage have until then to register."""
     metrics: dict[str, MetricTally] = {}
-    """Each is made by its first value, so that a block with no measurements takes almost no room."""
+    """Each is made by its first value, so that a block with no measurements takes almost no room.
+    Those by label are here too, under their `label_key`."""
     unscheduled: Missing | None = None
     versions: set[int] = set()
     confirmed: list[int] = msgspec.field(default_factory=_zeros)
@@ -150,4 +151,9 @@ class Tally(msgspec.Struct, array_like=True):
             excluded_metrics={name: tally.finish() for name, tally in excluded if any(tally.counts)},
             gone=tuple(gone),
             unlisted=self.unlisted,
+            by_label={
+                key: tally.finish()
+                for key, tally in sorted(self.metrics.items())
+                if key not in seal.metrics and any(tally.counts + tally.invalid)
+            },
         )

@@ -17,6 +17,7 @@ from switchback.ledger.fold import Fold
 from switchback.ledger.values import add_parts
 from switchback.schedule.experiment import MINUTE_US
 from switchback.spans import Span, union
+from switchback.wire.labels import MARK
 from switchback.wire.limits import MAX_METRICS
 
 _HELD_MINUTES = 60
@@ -119,6 +120,8 @@ class Outside:
                 minute = self._minutes.setdefault(piece.from_us // MINUTE_US, Minute())
                 minute.count += piece.rows
                 for name in piece.metrics:
+                    if name.startswith(MARK):
+                        continue
                     summary = piece.summary(name)
                     minute.add(name, summary.valid, summary.parts)
         return self._minutes

@@ -1,4 +1,4 @@
-/* The four calls that every request makes: begin, arm, merge and record. _request.pyi documents them.
+/* The calls that requests make: begin, arm, merge, label and record. _request.pyi documents them.
  *
  * Only the usual case is here. Whatever happens once a second or less (new stamps, a new shape, a full page,
  * a token that differs) is a call back into request.py.
@@ -17,7 +17,7 @@
 #define MAX_ARMS 128    /* Names in a pin, known or not. */
 #define STACK_WORDS 128 /* A longer row is built on the heap. */
 
-static PyObject *control, *stamps_name, *settings_name, *merged_name, *slowly_name, *overruling_name;
+static PyObject *control, *stamps_name, *settings_name, *merged_name, *labelled_name, *slowly_name, *overruling_name;
 static PyTypeObject *appender_type, *pin_type, *request_type, *source_type;
 
 #ifdef Py_GIL_DISABLED
@@ -145,7 +145,7 @@ static bool check_pin(PyObject *pin) {
 
 typedef struct {
     PyObject_HEAD
-    StampSet *pin; /* Never NULL, but `merge` on another thread may replace it. */
+    StampSet *pin; /* Never NULL, but `merge` or `label` on another thread may replace it. */
     bool recorded;
 } Request;
 
@@ -239,6 +239,30 @@ static PyObject *request_merge(Request *self, PyObject *const *args, Py_ssize_t 
         return NULL;
     }
     REPLACE(self->pin, (StampSet *)merged);
+    Py_RETURN_NONE;
+}
+
+static PyObject *request_label(Request *self, PyObject *const *args, Py_ssize_t positional, PyObject *names) {
+    if (positional) {
+        return PyErr_Format(PyExc_TypeError, "label takes labels by name, as in label(route=\"search\")");
+    }
+    if (!names) {
+        Py_RETURN_NONE;
+    }
+    PyObject *key = PyTuple_New(1 + Py_SIZE(names));
+    if (!key) {
+        return NULL;
+    }
+    for (Py_ssize_t index = 0; index <= Py_SIZE(names); index++) {
+        PyTuple_SetItem(key, index, Py_NewRef(index ? args[index - 1] : names));
+    }
+    PyObject *labelled = call_pin(self, labelled_name, key);
+    Py_DECREF(key);
+    if (!labelled || !check_pin(labelled)) {
+        Py_XDECREF(labelled);
+        return NULL;
+    }
+    REPLACE(self->pin, (StampSet *)labelled);
     Py_RETURN_NONE;
 }
 
@@ -341,6 +365,7 @@ static PyObject *request_token(Request *self, void *Py_UNUSED(closure)) {
 LOCK_4(request_arm)
 LOCK_4(request_settings)
 LOCK_4(request_merge)
+LOCK_4(request_label)
 LOCK_4(request_record)
 LOCK_2(request_stamps, Request, void)
 LOCK_2(request_experiments, Request, void)
@@ -352,6 +377,7 @@ static PyMethodDef request_methods[] = {
     FAST_METHOD("arm", LOCKED(request_arm)),
     FAST_METHOD("settings", LOCKED(request_settings)),
     FAST_METHOD("merge", LOCKED(request_merge)),
+    FAST_METHOD("label", LOCKED(request_label)),
     FAST_METHOD("record", LOCKED(request_record)),
     {0},
 };
@@ -501,6 +527,7 @@ PyMODINIT_FUNC PyInit__request(void) {
         !(stamps_name = PyUnicode_InternFromString("stamps")) ||
         !(settings_name = PyUnicode_InternFromString("settings_of")) ||
         !(merged_name = PyUnicode_InternFromString("merged")) ||
+        !(labelled_name = PyUnicode_InternFromString("labelled")) ||
         !(overruling_name = PyUnicode_InternFromString("overruling")) ||
         !(slowly_name = PyUnicode_InternFromString("record_slowly")) ||
         !add_type(module, &appender_spec, &appender_type) || !add_type(module, &pin_spec, &pin_type) ||

@@ -76,6 +76,9 @@ class Request:
     def merge(self, token: bytes | bytearray | memoryview | None) -> None:
         """Take in a cache node's token. Where its stamp is not ours, the request is excluded as mixed."""
 
+    def label(self, /, **labels: str | int | None) -> None:
+        """Give the measurement labels, such as its route, before `record`. None removes one."""
+
     def record(self, /, **values: float) -> None:
         """End the request with its metrics. Only the first call counts."""
 

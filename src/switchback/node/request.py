@@ -5,9 +5,11 @@ reads the clock and pins that set if it still holds; `record` reads the clock an
 calls are in _request.c, which comes back here for anything rare.
 """
 
+import contextlib
 import copy
 import sys
 from collections.abc import Callable, Mapping
+from typing import Any
 
 import msgspec
 
@@ -18,6 +20,7 @@ from switchback.node.spool.page import Shape
 from switchback.node.spool.recorder import RowSink
 from switchback.node.stamper import Decision, Settings
 from switchback.wire.frames import decode
+from switchback.wire.labels import Columns, LabelLimit, is_value
 from switchback.wire.stamp import Stamp, Status, mixed_unless, stamp_for
 
 __all__ = ["Request", "RequestSource", "StampSet"]
@@ -30,7 +33,19 @@ _token_decoder = msgspec.msgpack.Decoder(tuple[Stamp, ...])
 
 
 class StampSet(StampSetBase):
-    __slots__ = ("arms", "merges", "nested", "recorder", "settings", "source", "stamps")
+    __slots__ = (
+        "arms",
+        "labels",
+        "limit",
+        "merges",
+        "nested",
+        "recorder",
+        "relabelled",
+        "settings",
+        "source",
+        "stamps",
+        "variants",
+    )
 
     def __init__(
         self,
@@ -39,8 +54,13 @@ class StampSet(StampSetBase):
         recorder: RowSink,
         clock: int | Callable[[], int],
         source: RequestSourceBase | None = None,
+        like: "StampSet | None" = None,
+        labels: Columns = (),
     ) -> None:
-        self.arms = {stamp.experiment: sys.intern(stamp.arm.label) for stamp in stamps}
+        """`like` is the pin that this one is derived from, whose requests have the same arms."""
+        self.arms: dict[str, str] = (
+            like.arms if like else {stamp.experiment: sys.intern(stamp.arm.label) for stamp in stamps}
+        )
         """`Request.arm` and `settings` add the other names that they are asked for, as control."""
         super().__init__(self.arms, msgspec.msgpack.encode(stamps), {}, clock)
         self.stamps = stamps
@@ -51,6 +71,10 @@ class StampSet(StampSetBase):
         self.recorder = recorder
         self.source = source
         self.merges: dict[tuple[Stamp, ...], StampSet] = {}
+        self.labels = labels
+        self.limit: LabelLimit = like.limit if like else LabelLimit()
+        self.variants: dict[tuple[tuple[Stamp, ...], Columns], StampSet] = like.variants if like else {}
+        self.relabelled: dict[tuple[Any, ...], StampSet] = {}
 
     def under(self, decisions: Mapping[str, Decision]) -> "StampSet":
         """The pin for these decisions, which is this one if nothing has changed."""
@@ -89,15 +113,36 @@ class StampSet(StampSetBase):
         if pin is None:
             if len(self.merges) >= MAX_CACHED:
                 self.merges.clear()
-            pin = self.merges[stamps] = StampSet(
-                stamps, self.settings, self.recorder, self.clock, self.source
-            )
+            pin = self.merges[stamps] = self._variant(stamps, self.labels)
+        return pin
+
+    def labelled(self, given: tuple[Any, ...]) -> "StampSet":
+        """`given` is the tuple of the labels' names, and then each value."""
+        try:
+            return self.relabelled[given]
+        except Exception:  # A value may be anything.
+            names, *values = given
+        labels = self.limit.columns(dict(zip(names, values, strict=True)), self.labels)
+        pin = self._variant(self.stamps, labels)
+        if len(self.relabelled) < MAX_CACHED and all(
+            v is None or is_value(v) or isinstance(v, int) for v in values
+        ):
+            with contextlib.suppress(Exception):
+                self.relabelled[given] = pin
+        return pin
+
+    def _variant(self, stamps: tuple[Stamp, ...], labels: Columns) -> "StampSet":
+        if (pin := self.variants.get((stamps, labels))) is None:
+            if len(self.variants) >= MAX_CACHED:
+                self.variants.clear()
+            pin = StampSet(stamps, self.settings, self.recorder, self.clock, self.source, self, labels)
+            self.variants[stamps, labels] = pin
         return pin
 
     def record_slowly(self, names: tuple[str, ...], row: bytes) -> None:
         """For a shape's first row in a page, or a full page. `row` lacks only its tag."""
         metrics = tuple(name.encode(errors="replace").decode() for name in names)
-        writer = self.recorder.append(Shape(self.stamps, metrics), row)
+        writer = self.recorder.append(Shape(self.stamps, metrics, self.labels), row)
         if writer:
             if len(self.writers) >= MAX_CACHED:
                 self.writers.clear()

@@ -6,7 +6,7 @@ import logging
 import os
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
-from typing import Any, Literal
+from typing import Any, Literal, cast
 
 import msgspec
 
@@ -17,13 +17,14 @@ from switchback.node._request import StampSetBase
 from switchback.node.child import Child
 from switchback.node.exits import EXIT_TIMEOUT_S
 from switchback.node.process import is_forked_worker, process
-from switchback.node.request import RequestSource
+from switchback.node.request import RequestSource, StampSet
 from switchback.node.running import NodeOptions, RunningStream
 from switchback.node.runtime import OnFlip
 from switchback.node.spool.orphans import cluster_spools_path
 from switchback.node.spool.recorder import RowSink
 from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES
 from switchback.node.stream import Stats
+from switchback.wire.labels import check_labels
 from switchback.wire.limits import check_cluster_name, check_label
 
 STUCK_LOOP_S = 2.0
@@ -42,6 +43,7 @@ def connect(
     spool_dir: str | os.PathLike[str] | None = None,
     spool_bytes: int = DEFAULT_SPOOL_BYTES,
     metric_types: Mapping[str, str] | None = None,
+    labels: Mapping[str, str] | None = None,
     on_flip: OnFlip | None = None,
     clock: Clock | None = None,
 ) -> "Node":
@@ -57,6 +59,7 @@ def connect(
     for metric, kind in metric_types.items():
         if kind not in ("float32", "float64"):
             raise InputError(f"The type {kind!r} of {metric!r} is unknown. Use 'float32' or 'float64'.")
+    check_labels(labels := dict(labels or {}))
     if on_flip is not None and (not callable(on_flip) or inspect.iscoroutinefunction(on_flip)):
         raise InputError("on_flip must be a plain function, not async. It runs on a thread of its own.")
     if not isinstance(config, ClientConfig):
@@ -67,7 +70,9 @@ def connect(
     spools = cluster_spools_path(spool_dir, config.authority, cluster)
     clock = clock or SystemClock()
     first = not process.has_runtime
-    node = Node(NodeOptions(cluster, config, name, role, spools, spool_bytes, float32, on_flip, clock))
+    node = Node(
+        NodeOptions(cluster, config, name, role, spools, spool_bytes, float32, on_flip, clock), labels
+    )
     if first and is_forked_worker():  # It may serve only a few requests, and has no parent's node to ask.
         node._run(lambda running: running.stream.wait_first_answer(FIRST_GRANT_WAIT_S), FIRST_GRANT_WAIT_S)
     return node
@@ -76,8 +81,9 @@ def connect(
 class Node(RequestSource):
     """Safe to share between threads, tasks and forked children. Timeouts are in seconds."""
 
-    def __init__(self, options: NodeOptions) -> None:
+    def __init__(self, options: NodeOptions, labels: Mapping[str, str] | None = None) -> None:
         super().__init__(options.clock)
+        self._labels = (tuple(labels), *labels.values()) if labels else ()
         self._options = options
         self._running: RunningStream | None = None
         self._child: Child | None = None
@@ -129,7 +135,12 @@ class Node(RequestSource):
 
     def _follow(self, repin: Callable[[], tuple[int, StampSetBase]], /) -> None:
         child = self._child
-        super()._follow(partial(self._child_pin, child) if child and not child.left else repin)
+        repin = partial(self._child_pin, child) if child and not child.left else repin
+        super()._follow(partial(self._labelled_pin, repin) if self._labels else repin)
+
+    def _labelled_pin(self, repin: Callable[[], tuple[int, StampSetBase]]) -> tuple[int, StampSetBase]:
+        until_ns, pin = repin()
+        return until_ns, cast(StampSet, pin).labelled(self._labels)
 
     def _child_pin(self, child: Child) -> tuple[int, StampSetBase]:
         if self._running and self._running.stream.informed:

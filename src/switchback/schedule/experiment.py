@@ -104,6 +104,8 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Whether a metric that is twice as bad halts the experiment. Limits halt it either way."""
     keep_raw_us: int | None = None
     """For how long its raw measurements are kept. None leaves that to the install's retention."""
+    labels: dict[str, tuple[str, ...]] = {}
+    """The labels to break the effect down by, each with the values that get a row of their own."""
 
     @property
     def primary_metric(self) -> str:
@@ -129,6 +131,11 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             for name, metric in self.metrics.items()
             if metric.series
         )
+
+    @property
+    def summaries(self) -> int:
+        """The most in a seal: each recorded metric, in all and for each value of each label."""
+        return len(self.recorded_metrics) * (1 + sum(1 + len(values) for values in self.labels.values()))
 
     @property
     def kept_bits(self) -> dict[str, int]:

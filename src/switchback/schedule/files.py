@@ -46,6 +46,7 @@ EXAMPLES = {
     "webhook": 'webhook = "https://alerts.example.com/switchback"',
     "arms": '[arms], then control = { policy = "allkeys-lru" } and treatment = { policy = "allkeys-lfu" }',
     "metrics": '[metrics], then latency_ms = { better = "lower" }',
+    "labels": '[labels], then route = ["search", "book"]',
 }
 """Every field of a file."""
 REQUIRED = ("name", "clusters", "start", "duration", "seed", "primary", "metrics")
@@ -159,6 +160,7 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
         settles_within_us=_duration_us(fields, "settles_within") if "settles_within" in fields else None,
         auto_halt=_typed("auto_halt", fields.get("auto_halt", True), bool),
         keep_raw_us=_duration_us(fields, "keep_raw") if "keep_raw" in fields else None,
+        labels=_labels(_typed("labels", fields.get("labels", {}), dict)),
     )
 
 
@@ -190,10 +192,11 @@ def _check_known(prefix: str, table: dict[str, Any], known: Collection[str]) -> 
 
 def _check_placement(fields: dict[str, Any]) -> None:
     """In TOML, a line added at the end of a file belongs to the last table."""
-    for table in ("clusters", "arms", "metrics"):
+    for table in ("clusters", "arms", "metrics", "labels"):
         for key, value in fields[table].items() if isinstance(fields.get(table), dict) else ():
             could_be_weight = table == "clusters" and key in fields and type(value) in (int, float)
-            if key in EXAMPLES and not isinstance(value, dict) and not could_be_weight:
+            could_be_label = table == "labels" and isinstance(value, list)
+            if key in EXAMPLES and not isinstance(value, dict) and not (could_be_weight or could_be_label):
                 raise refuse(
                     key, f"it stands under [{table}], so it belongs to that. Move it above the tables."
                 )
@@ -288,6 +291,17 @@ def _arms(table: dict[str, Any]) -> list[dict[str, Any]]:
         if table and arm not in table:
             raise refuse(f"arms.{arm}", f"it is missing. Add its settings, or {arm} = {{}} if it has none.")
     return [_typed(f"arms.{arm}", table.get(arm, {}), dict, f'{arm} = {{ policy = "..." }}') for arm in ARMS]
+
+
+def _labels(table: dict[str, Any]) -> dict[str, tuple[str, ...]]:
+    example = EXAMPLES["labels"]
+    return {
+        label: tuple(
+            str(value) if type(value) is int else _typed(f"labels.{label}", value, str, example)
+            for value in _typed(f"labels.{label}", values, list, example)
+        )
+        for label, values in table.items()
+    }
 
 
 def _metric(field: str, value: Any) -> Metric:

@@ -158,6 +158,7 @@ class Schedule:
                         guard_us=experiment.guard_us,
                         missing_after_us=experiment.missing_after_us,
                         metrics=experiment.recorded_metrics,
+                        labels=tuple(sorted(experiment.labels.items())),
                     )
                 )
         return plans

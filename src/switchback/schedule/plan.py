@@ -1,7 +1,10 @@
 """One frozen block of one cluster, as the ledger and the seal see it."""
 
+from collections.abc import Iterator, Sequence
+
 import msgspec
 
+from switchback.wire.labels import column_name, labels_in
 from switchback.wire.stamp import Arm
 
 WASHOUT_SLICES = 6
@@ -9,6 +12,13 @@ KEPT_SLICES = 6
 SLICES = WASHOUT_SLICES + KEPT_SLICES + 1
 """Equal slices of the washout, equal slices of the kept window, then the guard window."""
 KEPT = slice(WASHOUT_SLICES, WASHOUT_SLICES + KEPT_SLICES)
+OTHER_VALUES = ""
+"""Stands for every value of a label that the experiment does not list, and for none."""
+
+
+def label_key(metric: str, label: str, value: str) -> str:
+    """Names a metric's tally over the measurements that have this value."""
+    return metric + column_name(label, value)
 
 
 def slice_edges_us(start_us: int, end_us: int, washout_us: int, guard_us: int) -> list[int]:
@@ -31,6 +41,20 @@ class BlockPlan(msgspec.Struct, frozen=True, array_like=True):
     guard_us: int
     missing_after_us: int
     metrics: tuple[str, ...]
+    labels: tuple[tuple[str, tuple[str, ...]], ...] = ()
+    """Each with its listed values. No part of a seal's digest when empty."""
+
+    @property
+    def summaries(self) -> int:
+        """The most that its seal can hold."""
+        return len(self.metrics) * (1 + sum(1 + len(values) for _, values in self.labels))
+
+    def label_keys(self, columns: Sequence[str]) -> Iterator[tuple[str, str]]:
+        """For a group with these columns: each metric, with each tally by label that it also goes into."""
+        given = labels_in(columns) if self.labels else {}
+        for label, values in self.labels:
+            value = given[label] if given.get(label) in values else OTHER_VALUES
+            yield from ((name, label_key(name, label, value)) for name in self.metrics if name in columns)
 
     def edges_us(self) -> list[int]:
         return slice_edges_us(self.start_us, self.end_us, self.washout_us, self.guard_us)

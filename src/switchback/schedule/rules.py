@@ -14,6 +14,7 @@ from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.plan import KEPT_SLICES
 from switchback.schedule.selectors import parse_selectors
+from switchback.wire import labels
 from switchback.wire.limits import MAX_LABEL_CHARACTERS, MAX_METRICS, NAME_PATTERN
 
 MAX_CLUSTERS = 2000
@@ -21,6 +22,7 @@ MAX_BLOCKS = 1_000_000
 MAX_SEALED_METRICS_PER_S = 2000
 """Clusters times metrics, for each second of a block. Every server reads every seal, so more do not help."""
 MAX_QUANTILES = 16
+MAX_LISTED_VALUES = 100
 MAX_SERIES_RULES = 16
 """Every grant carries them."""
 MAX_SETTINGS_BYTES = 4096
@@ -94,6 +96,7 @@ def check(experiment: Experiment) -> None:
         raise refuse(
             "metrics", f"with the parts of the ratios there are {recorded}. Use up to {MAX_METRICS}."
         )
+    _check_labels(experiment)
     _check_primary(experiment)
     _ = experiment.design.hold_blocks  # Raises for a `hold` that does not fit.
 
@@ -128,14 +131,14 @@ def check_sealing_rate(experiment: Experiment, stored: Experiment | None = None)
     """Apart from `check`, because a stored experiment may keep the rate that it has."""
 
     def least_block_us(of: Experiment) -> int:
-        return len(of.weights) * len(of.recorded_metrics) * UNITS_US["s"] // MAX_SEALED_METRICS_PER_S
+        return len(of.weights) * of.summaries * UNITS_US["s"] // MAX_SEALED_METRICS_PER_S
 
     needed_us = least_block_us(experiment)
     kept = stored and needed_us * stored.block_us <= least_block_us(stored) * experiment.block_us
     if experiment.block_us < needed_us and not kept:
         raise refuse(
             "block",
-            f"{len(experiment.weights):,} clusters would each seal {len(experiment.recorded_metrics)} "
+            f"{len(experiment.weights):,} clusters would each seal {experiment.summaries} "
             f"metrics every {format_duration(experiment.block_us)}, and slow every other experiment. "
             f"Use blocks of at least {format_duration(needed_us)}, or fewer clusters or metrics.",
         )
@@ -152,6 +155,25 @@ def check_webhook(url: str) -> None:
         raise refuse(
             "webhook",
             f"use an http:// or https:// address with no spaces, up to {MAX_WEBHOOK_CHARACTERS} long.",
+        )
+
+
+def _check_labels(experiment: Experiment) -> None:
+    if len(experiment.labels) > labels.MAX_LABELS:
+        raise refuse("labels", f"there are {len(experiment.labels)}. List up to {labels.MAX_LABELS}.")
+    for label, values in experiment.labels.items():
+        if not labels.is_name(label):
+            raise refuse(f"labels.{label}", f"it is not a valid name. {labels.NAME_RULE}")
+        if not 0 < len(set(values)) == len(values) <= MAX_LISTED_VALUES:
+            raise refuse(f"labels.{label}", f"list from 1 to {MAX_LISTED_VALUES} values, each once.")
+        for value in values:
+            if not labels.is_value(value):
+                raise refuse(f"labels.{label}", f"{value[:160]!r} is not a valid value. {labels.VALUE_RULE}")
+    if experiment.summaries > MAX_METRICS:
+        raise refuse(
+            "labels",
+            f"each metric is tallied by value, which makes {experiment.summaries:,} tallies in a block. "
+            f"The limit is {MAX_METRICS}. List fewer values or metrics.",
         )
 
 

@@ -12,8 +12,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from switchback.analysis.label_results import breakdowns
 from switchback.analysis.panel import Panel
-from switchback.analysis.report import PastLook, Results
+from switchback.analysis.report import Breakdown, PastLook, Results
 from switchback.analysis.results import read_run, results
 from switchback.analysis.table import ran_its_arm
 from switchback.analysis.trend import past_looks
@@ -50,12 +51,18 @@ class Findings(msgspec.Struct, frozen=True):
     looks: list[PastLook]
     grid: Grid
     """With every unsealed block as FUTURE, and none as late."""
+    breakdowns: list[Breakdown] = []
 
 
 def findings(panel: Panel, history: History) -> Findings:
     found = results(panel, history)
     aside = both.pairs if (both := found.set_aside) and both.without.effect == found.effect else ()
-    return Findings(found, past_looks(read_run(panel, history, aside)[0]), _grid(panel, history))
+    return Findings(
+        found,
+        past_looks(read_run(panel, history, aside)[0]),
+        _grid(panel, history),
+        breakdowns(panel, history),
+    )
 
 
 def overview(
@@ -92,6 +99,7 @@ def overview(
             found.results, headline=states.headline_in(phase, found.results.headline)
         ),
         looks=found.looks,
+        breakdowns=found.breakdowns,
         grid=Grid(grid.first_block, grid.clusters, _rows(letters + 2 * moves)),
     )
 

@@ -17,7 +17,7 @@ from markupsafe import Markup, escape
 
 from switchback.api.overview import Overview
 from switchback.web import charts
-from switchback.wording import concerns, states
+from switchback.wording import concerns, labels, states
 from switchback.wording import format as words
 
 ASSETS = {
@@ -63,7 +63,12 @@ _templates = jinja2.Environment(
     finalize=_shown,
 )
 _templates.globals.update(
-    tuple=tuple, charts=charts, states=states, mark_command=concerns.mark_command, period=words.period
+    tuple=tuple,
+    charts=charts,
+    labels=labels,
+    states=states,
+    mark_command=concerns.mark_command,
+    period=words.period,
 )
 _templates.filters.update(
     number=_with_minus(words.number),

@@ -9,6 +9,7 @@ import math
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from operator import itemgetter
 from typing import Annotated, Any
 
@@ -20,6 +21,7 @@ from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.wire import _columns
 from switchback.wire.batch import Rows
+from switchback.wire.labels import Columns, LabelLimit, with_labels
 from switchback.wire.limits import MAX_EXPERIMENTS, MAX_METRICS, Label
 from switchback.wire.stamp import Stamp, mixed_unless
 
@@ -30,14 +32,15 @@ LONGEST_REQUEST_US = 60 * SECOND_US
 CLOCK_SLACK_US = SECOND_US
 _ROWS_A_TURN = 100
 
-Table = dict[tuple[tuple[Stamp, ...], tuple[str, ...]], list[tuple[float, ...]]]
-"""By stamps and metric names: rows of a time, then the values."""
+Table = dict[tuple[tuple[Stamp, ...], tuple[str, ...], Columns], list[tuple[float, ...]]]
+"""By stamps, metric names and labels: rows of a time, then the values."""
 
 
 class Measurement(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     time_ms: Annotated[float, Meta(ge=0, le=1e19)]
     metrics: Annotated[dict[Label, float | bool | None], Meta(max_length=MAX_METRICS)]
     stamp: str | Annotated[list[str | None], Meta(max_length=MAX_EXPERIMENTS)] | None = None
+    labels: dict[str, Any] | None = None
 
 
 class RecordCall(msgspec.Struct, forbid_unknown_fields=True):
@@ -87,15 +90,22 @@ def sort_out(call: RecordCall, signer: Signer, now_us: int, wall_us: int, into: 
             stamps = mixed_unless((), signed.stamps)
             into.stale += 1
         values = [math.nan if value is None else value for value in each.metrics.values()]
-        into.table[stamps, tuple(each.metrics)].append((min(time_us, now_us), *values))
+        labels = _limit_under(stamps).columns(each.labels) if each.labels else ()
+        into.table[stamps, tuple(each.metrics), labels].append((min(time_us, now_us), *values))
+
+
+@lru_cache(maxsize=16)
+def _limit_under(stamps: tuple[Stamp, ...]) -> LabelLimit:
+    return LabelLimit()
 
 
 def to_rows(table: Table) -> list[Rows]:
     groups = []
-    for (stamps, metrics), rows in table.items():
+    for (stamps, metrics, labels), rows in table.items():
         times_us, *columns = zip(*sorted(rows, key=itemgetter(0)), strict=True)
         arrays: list[Any] = [array(*_columns.values(bytearray(array("d", c)), 1, 0, False)) for c in columns]
-        groups.append(Rows(stamps, times_us, dict(zip(metrics, arrays, strict=True))))
+        named = with_labels(dict(zip(metrics, arrays, strict=True)), labels, len(times_us))
+        groups.append(Rows(stamps, times_us, named))
     return groups
 
 

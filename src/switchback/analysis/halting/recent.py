@@ -54,7 +54,7 @@ class BlockTotals(msgspec.Struct, frozen=True, array_like=True):
 
     @classmethod
     def of_tally(cls, cluster: str, tally: Tally) -> "BlockTotals":
-        confirmed = {name: one.finish() for name, one in tally.metrics.items()}
+        confirmed = {name: one.finish() for name, one in tally.metrics.items() if name in tally.plan.metrics}
         excluded = {name: one.finish() for name, one in tally.excluded_metrics.items()}
         return cls(cluster, tally.plan.block, tally.plan.arm, _added(confirmed, excluded))
 

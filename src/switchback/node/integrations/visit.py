@@ -58,6 +58,10 @@ class Visit:
     def settings(self, experiment: str) -> Settings:
         return self._deciding().settings(experiment)
 
+    def label(self, /, **labels: str | int | None) -> None:
+        """Give the measurement labels, such as its route."""
+        self.request.label(**labels)
+
     def baggage(self) -> str:
         """The `baggage` header for a call to another service."""
         member = self._carrier.member(self.node.begin().token if self.ended else self._token, self._now_us())

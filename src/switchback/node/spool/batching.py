@@ -10,6 +10,7 @@ from typing import Any
 from switchback.node.spool.page import WORD_BYTES, Table
 from switchback.wire import _columns
 from switchback.wire.batch import TIME_BYTES, Rows
+from switchback.wire.labels import with_labels
 from switchback.wire.limits import MAX_COLUMNS, MAX_GROUPS, MAX_LABEL_CHARACTERS, MAX_METRICS
 
 MAX_SPAN_US = 1 << 32
@@ -32,7 +33,7 @@ def to_columns(table: Table, offset_us: int, floor_us: int, float32: Collection[
             name: array(*_columns.values(rows, width, 1 + index, name in float32))
             for name, index in _usable(shape.metrics)
         }
-        groups.append(Rows(shape.stamps, times_us, columns))
+        groups.append(Rows(shape.stamps, times_us, with_labels(columns, shape.labels, len(times_us))))
     return groups
 
 

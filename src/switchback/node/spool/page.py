@@ -34,6 +34,8 @@ Writer = tuple[Appender, bytes]
 class Shape(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stamps: Annotated[tuple[Stamp, ...], msgspec.Meta(max_length=MAX_EXPERIMENTS)]
     metrics: tuple[str, ...]
+    labels: tuple[str, ...] = ()
+    """The names of the columns that stand for them in a batch. They take no room in a row."""
 
     @property
     def words(self) -> int:

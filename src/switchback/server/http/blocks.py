@@ -9,8 +9,9 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 from aiohttp import web
 
+from switchback.analysis.label_results import breakdowns
 from switchback.analysis.pilot import Pilot
-from switchback.analysis.report import Results
+from switchback.analysis.report import Breakdown, Results
 from switchback.analysis.results import pilot, results
 from switchback.api.blocks import BlockPage, Story, Waits
 from switchback.api.scans import Event, Failed
@@ -97,6 +98,10 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
         phase = phase_of(Summary.of(history, catalog.known_now().middle_us), not found.running)
         return msgspec.structs.replace(found, headline=headline_in(phase, found.headline))
 
+    async def by_label(request: web.Request) -> list[Breakdown]:
+        """For each of the experiment's labels, the effects by value."""
+        return await patiently(reader.analyze(history_of(request), breakdowns))
+
     async def as_pilot(request: web.Request) -> Pilot:
         """The run as history to plan another from."""
         return await patiently(reader.analyze(history_of(request), pilot))
@@ -134,6 +139,7 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
         get(root + "/waiting", waiting),
         get(root + "/clusters/{cluster}/blocks/{block:[0-9]{1,15}}", story),
         get(root + "/results", verdict),
+        get(root + "/breakdowns", by_label),
         get(root + "/pilot", as_pilot),
         get(root + "/clusters/{cluster}/audit", audit, allow_head=False),
         get(root + "/clusters/{cluster}/export", export, allow_head=False),

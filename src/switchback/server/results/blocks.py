@@ -14,6 +14,7 @@ from switchback.api.blocks import (
     Counts,
     Gap,
     GoneStream,
+    LabelDetail,
     LateStream,
     MetricDetail,
     Reporter,
@@ -25,7 +26,7 @@ from switchback.api.blocks import (
 )
 from switchback.ledger.histogram import bucket_bounds
 from switchback.ledger.seal import MetricSummary, Missing, Seal
-from switchback.schedule.plan import KEPT
+from switchback.schedule.plan import KEPT, OTHER_VALUES, label_key
 from switchback.server.results.reader import Reader, read_ahead
 from switchback.server.results.summaries import Line
 
@@ -123,6 +124,20 @@ def detail(seal: Seal) -> SealDetail:
         doubts=[Unconfirmed(doubt.cache, doubt.from_us, doubt.to_us) for doubt in seal.doubts],
         gone=[GoneStream(gone.stream, gone.node, gone.since_us) for gone in seal.gone],
         unlisted=seal.unlisted,
+        by_label=[
+            LabelDetail(
+                **msgspec.structs.asdict(_metric_detail(summary)),
+                metric=metric,
+                label=label,
+                value=value or None,
+                count=summary.count,
+                sum=summary.sum,
+            )
+            for label, values in seal.plan.labels
+            for value in (*values, OTHER_VALUES)
+            for metric in seal.plan.metrics
+            if (summary := seal.by_label.get(label_key(metric, label, value)))
+        ],
     )
 
 

@@ -35,7 +35,7 @@ class Line(msgspec.Struct, frozen=True, array_like=True):
     """As much of a seal as a list of them needs."""
 
     seal: Seal
-    """Without its metrics and its lists of streams."""
+    """Without its metrics, its labels and its lists of streams."""
     digest: str
     totals: dict[str, tuple[int, float, int, float, int]]
     """The fields of `api.blocks.Totals`."""
@@ -48,7 +48,10 @@ class Line(msgspec.Struct, frozen=True, array_like=True):
 
     @classmethod
     def of(cls, seal: Seal, source: Ref | None = None) -> "Line":
-        brief = msgspec.structs.replace(seal, roster=(), missing=(), gone=(), metrics={}, excluded_metrics={})
+        plan = msgspec.structs.replace(seal.plan, labels=())
+        brief = msgspec.structs.replace(
+            seal, plan=plan, roster=(), missing=(), gone=(), metrics={}, excluded_metrics={}, by_label={}
+        )
         totals = {
             name: (m.count, m.sum, sum(m.slice_counts), math.fsum(m.slice_sums), sum(m.slice_invalid))
             for name, m in seal.metrics.items()

@@ -10,6 +10,7 @@ import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
 from switchback.ledger.columns import Run, times_of, values_of
+from switchback.wire.labels import MARK
 
 
 class Piece(NamedTuple):
@@ -31,7 +32,10 @@ def row_columns(pieces: Sequence[Piece], declared: Sequence[str]) -> list[Any]:
     alike: defaultdict[tuple[tuple[str, ...], tuple[str, ...], bool], list[int]] = defaultdict(list)
     for number, piece in enumerate(pieces):
         alike[piece.run.group.metrics, piece.run.group.types, piece.held_back].append(number)
-    others = {key: [] if key[2] else [name for name in key[0] if name not in declared] for key in alike}
+    others = {
+        key: [] if key[2] else [name for name in key[0] if name not in declared and name[0] != MARK]
+        for key in alike
+    }
     widths = np.zeros(len(pieces), np.int64)
     for key, numbers in alike.items():
         widths[numbers] = len(others[key])

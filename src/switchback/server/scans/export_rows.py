@@ -18,6 +18,7 @@ from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
 from switchback.server.scans.export_pieces import Piece, row_columns
 from switchback.wire.batch import decode_batch
+from switchback.wire.labels import labels_in
 from switchback.wire.stamp import Stamp, stamp_for
 
 _TAKE_AT_CELLS = 8_000_000
@@ -47,6 +48,7 @@ class _Labels(NamedTuple):
     stamp_status: str | None
     stamps: str
     held_back: bool
+    labels: str
 
 
 _LABEL_TYPES = {
@@ -145,6 +147,7 @@ class RawRows:
                         stamp_status=stamp.status.label if stamp else None,
                         stamps=_stamps_json(shown),
                         held_back=window.held_back,
+                        labels=_labels_json(run.group.metrics, plan.labels if window.held_back else None),
                     )
                     self._keep(labels, Piece(run, start, end - start, first_row + start, window.held_back))
             first_row += run.group.count
@@ -220,3 +223,9 @@ def _stamps_json(stamps: tuple[Stamp, ...]) -> str:
         for s in stamps
     }
     return msgspec.json.encode(by_experiment).decode()
+
+
+@lru_cache(maxsize=1024)
+def _labels_json(columns: tuple[str, ...], only: tuple[tuple[str, object], ...] | None) -> str:
+    labels = labels_in(columns).items()
+    return msgspec.json.encode({k: v for k, v in labels if only is None or k in dict(only)}).decode()

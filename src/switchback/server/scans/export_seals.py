@@ -26,6 +26,9 @@ def sealed_schema() -> Any:
         "slice_invalid": pa.list_(_INT),
         "histogram": pa.list_(pa.struct({"low": real, "high": real, "count": _INT})),
     }
+    by_label = dict.fromkeys(("metric", "label", "value"), text) | {
+        name: kind for name, kind in metric.items() if not name.startswith(("confirmed", "invalid"))
+    }
     gap = {"stream": text, "node": text, "from_us": _INT, "to_us": _INT, "reason": text, "count": _INT}
     return pa.schema(
         {
@@ -49,6 +52,7 @@ def sealed_schema() -> Any:
             "slice_confirmed": pa.list_(_INT),
             "slice_excluded": pa.map_(text, pa.list_(_INT)),
             "metrics": pa.map_(text, pa.struct(metric)),
+            "by_label": pa.list_(pa.struct(by_label)),
         }
     )
 

@@ -1,0 +1,64 @@
+"""From an experiment's seals to the breakdown of each of its labels."""
+
+import dataclasses
+
+import numpy as np
+from msgspec.structs import replace
+
+from switchback.analysis.by_label import ByValue, breakdown
+from switchback.analysis.panel import Panel
+from switchback.analysis.ratios import ratio_series
+from switchback.analysis.report import Breakdown
+from switchback.analysis.results import kept_blocks, read_run
+from switchback.analysis.table import Flags, Series, Table
+from switchback.schedule.experiment import Metric
+from switchback.schedule.plan import OTHER_VALUES, label_key
+from switchback.schedule.versions import History
+
+
+def breakdowns(panel: Panel, history: History) -> list[Breakdown]:
+    """Over the run that the results use, less the pairs that are set aside."""
+    if not any(version.experiment.labels for version in history.versions):
+        return []
+    aside = {pair for each in history.set_asides for pair in each.pairs(history.experiment)}
+    table = read_run(panel, history, aside)[0]
+    blocks = range(table.first_block, table.first_block + 2 * table.pairs)
+    labels = history.version_at(blocks.stop - 1).experiment.labels
+    kept, found = kept_blocks(blocks, aside), []
+    for label, values in labels.items():
+        used = kept & _listed(history, blocks, label, values)
+        by_value: ByValue = {
+            value or None: {
+                name: _series(panel, history, table, name, label, value, used) for name in table.series
+            }
+            for value in (*values, OTHER_VALUES)
+        }
+        found.append(breakdown(table, label, by_value, sum(1 + len(each) for each in labels.values())))
+    return [replace(each, pairs_set_aside=int((~kept).sum()) // 2) for each in found]
+
+
+def _listed(history: History, blocks: range, label: str, values: tuple[str, ...]) -> Flags:
+    """The blocks that were divided into just these values, so that shares and the rest mean one thing."""
+    listed = np.zeros(len(blocks), bool)
+    for version, span in history.spans(blocks.start, blocks.stop):
+        same = set(version.experiment.labels.get(label, ())) == set(values)
+        listed[span.start - blocks.start : span.stop - blocks.start] = same
+    return listed
+
+
+def _series(
+    panel: Panel, history: History, table: Table, name: str, label: str, value: str, used: Flags
+) -> Series:
+    blocks = range(table.first_block, table.first_block + len(used))
+
+    def recorded(part: str, metric: Metric) -> Series:
+        return panel.label_series(label_key(part, label, value), metric, table.clusters, blocks).only_in(used)
+
+    metric = table.series[name].metric
+    if metric.ratio is None:
+        edges = [recorded(edge, metric).histograms for edge in metric.edge_names(name) or ()]
+        low, high = edges or (None, None)
+        return dataclasses.replace(recorded(name, metric), edges=(low, high) if low and high else None)
+    top, bottom = (recorded(part, metric) for part in metric.ratio)
+    requests = np.maximum(top.counts, bottom.counts)
+    return ratio_series(metric, top, bottom, requests, table.schedule.arms, slice(0, 1))
