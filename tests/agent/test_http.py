@@ -4,6 +4,7 @@ import os
 import subprocess
 import time
 
+import pyarrow.parquet as pq
 import pytest
 
 from tests.agent.rig import ROOT, Agent, call, free_port, program
@@ -51,6 +52,19 @@ def test_a_token_is_required_once_it_is_set(rig, monkeypatch):
     health = f"{Agent(rig, '--cluster', 'a', '--listen', 0).url}/health"
     assert call(health)[0] == call(health, Authorization="Bearer other")[0] == 401
     until(lambda: call(health, Authorization="Bearer sesame")[0] == 200)
+
+
+def test_a_record_call_carries_labels(rig):
+    rig.create("prefetch", block="2s", arms=DEPTHS)
+    agent = Agent(rig, "--cluster", "a", "--listen", 0)
+    stamp = confirmed(agent)["metadata"]["stamp"]
+    given = [{"route": "search", "status": 200}, {"route": ["odd"]}, None]
+    sent = [measurement(stamp, x=n) | {"labels": labels} for n, labels in enumerate(given)]
+    assert call(f"{agent.url}/v1/record", {"id": "1", "measurements": sent})[0] == 202
+    rig.sealed_past("prefetch", "a", time.time())
+    rig.cli("export", "prefetch", rig.folder / "out")
+    stored = pq.read_table(rig.folder / "out/raw").column("labels").to_pylist()
+    assert sorted(stored) == ['{"route":""}', '{"route":"search","status":"200"}', "{}"]
 
 
 def test_a_retry_counts_once_also_across_a_kill(rig, one_server):

@@ -44,6 +44,24 @@ def stored(rig, node, columns):
     return duckdb.connect().sql(query, params=[str(rig.folder / "out/raw/*.parquet")]).fetchall()
 
 
+def test_labels_come_from_the_middleware_and_from_track(rig, node):
+    api.set_provider(SwitchbackProvider(node))
+    client = api.get_client()
+
+    def app(environ, start_response):
+        current().label(route="/a")
+        client.track("case", None, TrackingEventDetails(0, {"labels": {"tier": 1}, "user": "private"}))
+        start_response("200 OK", [])
+        return [b""]
+
+    list(WsgiMiddleware(app, node)({}, lambda *_: None))
+    context = EvaluationContext(
+        attributes={"stamp": client.get_string_details("e", "").flag_metadata["stamp"]}
+    )
+    client.track("case", context, TrackingEventDetails(1, {"labels": {"route": "/b"}}))
+    assert stored(rig, node, "labels") == [('{"route":"/a","tier":"1"}',), ('{"route":"/b"}',)]
+
+
 def test_each_request_is_recorded_once_with_its_outcome(rig, node):
     async def asgi(scope, receive, send):
         current().metrics["case"] = case = int(scope["path"])

@@ -109,7 +109,8 @@ def read_grid(path: Path, optional: tuple[str, ...] = (), by: str | None = None)
     ):
         raise InputError(
             f"{path.name} spans {shape[0]:,} clusters, {shape[1]:,} blocks and {shape[2]:,} slices. The "
-            f"limits are {MAX_CLUSTERS:,} clusters, {MAX_SLICES:,} slices, and {MAX_CELLS:,} cells in all{', counting each value' * bool(by)}. "
+            f"limits are {MAX_CLUSTERS:,} clusters, {MAX_SLICES:,} slices, and {MAX_CELLS:,} "
+            f"cells in all{', counting each value' * bool(by)}. "
             "Slices must be numbered 0, 1, 2, not by their times."
         )
     if shape[0] * shape[1] * shape[2] > _FREE_CELLS + _MOST_CELLS_PER_ROW * len(block):
@@ -137,7 +138,9 @@ def read_grid(path: Path, optional: tuple[str, ...] = (), by: str | None = None)
         columns.refuse(arms.reshape(-1)[at_block] != arm, problem, "arm")
     if by is None:
         return Grid(tuple(names), first_block, arms, counts[0], sums[0], has_row[0], block_us)
-    by_value = dict(zip(values, zip(counts, sums, strict=True), strict=True))
+    by_value: dict[str, tuple[Floats, Floats]] = dict(
+        zip(values, zip(counts, sums, strict=True), strict=True)
+    )
     totals = counts.sum(axis=0), sums.sum(axis=0), np.asarray(has_row.any(axis=0))
     return Grid(tuple(names), first_block, arms, *totals, block_us, by_value)
 
