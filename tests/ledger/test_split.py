@@ -30,6 +30,7 @@ from switchback.ledger.refold import Refold
 from switchback.ledger.shards import FIRST, shard_for, shard_name, start_of
 from switchback.ledger.split import upper_half
 from switchback.wire.batch import Dropped, decode_batch, encode_batch
+from switchback.wire.labels import column_name, with_labels
 from switchback.wire.stamp import Status
 from switchback.wire.vouch import CacheReport, Vouch
 from tests.ledger.driver import T0, S, plan, rows, stamp
@@ -117,6 +118,8 @@ def batch(random, stream, seq, second, role):
         stamps = [stamp(max(0, int(seconds[0] // size)), name, status) for name, size in BLOCK_S.items()]
         values = [random.choice([1e99, -1e99, 1e-9, math.nan, 1, 1]) * random.random() for _ in seconds]
         groups.append(rows(stamps[: random.choice([0, 1, 2, 2, 2])], seconds, values))
+        labels = (column_name("route", "abc"[len(seconds) % 3]),)
+        groups[-1] = groups[-1]._replace(columns=with_labels(groups[-1].columns, labels, len(seconds)))
     dropped = [Dropped(T0 + (second - 3) * S, T0 + second * S, 7)] * (random.random() < 0.1)
     data = encode_batch(stream, seq, T0 + (second - random.randrange(back)) * S, groups, dropped)
     if role == "agent":
@@ -132,6 +135,7 @@ def live(seed, splits):
     roles = ["app", "app", "app", "cache", "agent"][: random.choice([4, 5])]
     streams = {random.randbytes(16).hex(): random.choice(roles) for _ in range(random.randint(1, 16))}
     unopened = [plan(n, name, size * S) for name, size in BLOCK_S.items() for n in range(240 // size)]
+    unopened[:4] = [msgspec.structs.replace(p, labels=(("route", ("a", "b")),)) for p in unopened[:4]]
     unsealed, seals = list(unopened), []
     for second in range(300):
         for cluster in clusters:
@@ -199,7 +203,7 @@ def test_those_histories_have_a_little_of_everything():
     runs = [live(seed, splits) for seed in range(20)]
     pairs = [pair for _, _, seals in runs for pair in seals]
     assert all(expected == seal for expected, seal in pairs) and any(many.notes for _, many, _ in runs)
-    for field in ("missing", "gone", "doubts", "unlisted", "excluded_metrics"):
+    for field in ("missing", "gone", "doubts", "unlisted", "excluded_metrics", "by_label"):
         assert any(getattr(seal, field) for _, seal in pairs), field
     assert {"cache_unconfirmed", "clock", "mixed"} <= {name for _, seal in pairs for name in seal.excluded}
     assert {"unscheduled", "lost", "dropped"} <= {span.reason for _, seal in pairs for span in seal.missing}
