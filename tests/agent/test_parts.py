@@ -132,7 +132,7 @@ def ticket(age_s=1, stamp=STAMP, signer=NOTARY):
     ],
 )
 def test_only_a_fresh_ticket_of_ours_confirms(stamp, stamps):
-    assert sort({"stamp": stamp}).table == {(stamps, ("x",)): [(NOW + 7 * S, 1)]}
+    assert sort({"stamp": stamp}).table == {(stamps, ("x",), ()): [(NOW + 7 * S, 1)]}
 
 
 def test_no_slip_of_one_character_makes_another_ticket():
