@@ -50,5 +50,5 @@ vary by a third. This leaves out the network and the smaller copy.
 ## Open
 
 - A breakdown takes 6 ms for each value and metric at 40 clusters by 1,008 blocks, and 74 ms at 400. The largest allowed then takes about 18 s, once for each new set of seals, and the page waits for it.
-- A quantile by value and a ratio by value have tests, but no calibration. Nor have early looks.
+- A quantile by value and a ratio by value have tests, but no calibration. Early looks are calibrated only at twelve pairs, where every interval held.
 - There is no test of whether two values' effects differ.

@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import switchback
+from switchback.deploy.install import Install
 from tests.analysis.test_served import EXPERIMENT
 from tests.waiting import until
 
@@ -18,7 +19,7 @@ FILE = 'settles_within = "0s"\nauto_halt = false\n' + EXPERIMENT
 
 
 @pytest.mark.usefixtures("three_servers")
-def test_labels_reach_results_the_report_audit_and_export(cli, tmp_path):
+def test_labels_reach_results_the_report_audit_export_and_backups(cli, tmp_path):
     start = datetime.now(UTC) + timedelta(seconds=8)
     (tmp_path / "eviction.toml").write_text(FILE.format(start=start.isoformat()) + LABELS)
     cli("create", tmp_path / "eviction.toml")
@@ -41,7 +42,6 @@ def test_labels_reach_results_the_report_audit_and_export(cli, tmp_path):
     )
     assert effects("region")[1]["eu"]["count"] == found["metrics"][0]["count"]
     shown = cli("results", "eviction", "--by", "route", "--detail", "--html", tmp_path / "report.html").stdout
-    print(shown)
     assert ODD in shown
     report = (tmp_path / "report.html").read_text()
     assert ODD not in report
@@ -60,3 +60,17 @@ def test_labels_reach_results_the_report_audit_and_export(cli, tmp_path):
                 sealed[each["label"], each["value"]] += each["count"]
     assert raw["search"] == sealed["route", "search"] > 0
     assert raw["unlisted"] + raw[""] == sealed["route", None]
+
+    cli("backup", tmp_path / "backup")
+    times = start.isoformat(), (start + timedelta(seconds=1)).isoformat()
+    cli("set-aside", "eviction", "--from", times[0], "--to", times[1], "--reason", "INC-1")
+    before = effects("route")[0]
+    assert before["set_aside"]["pairs"] == [0]
+    cli("backup", tmp_path / "backup")
+    restored = Install(tmp_path / "restored")
+    try:
+        cli("restore", tmp_path / "backup", restored.folder)
+        after = cli("--config", restored.config_path, "results", "eviction", "--by", "route", "--json")
+    finally:
+        cli("down", restored.folder, check=False)
+    assert json.loads(after.stdout) == before

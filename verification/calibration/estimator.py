@@ -77,15 +77,16 @@ def setting_aside(panel: Panel, experiment: Experiment, stretches: Iterable[rang
     return results(panel, history)
 
 
-def by_label(runs: Sequence[Run]) -> Breakdown:
-    """Each run is of one value's requests, in one world."""
+def by_label(runs: Sequence[Run], running: bool = False) -> Breakdown:
+    """Each run is of one value's requests, in one world. If `running`, this is an early look."""
     name, first = runs[0].experiment.primary, runs[0]
     by_value: dict[str | None, dict[str, Series]] = {}
     for number, run in enumerate(runs):
         counts, sums = (1.0 * a[..., KEPT].sum(axis=2, keepdims=True) for a in (run.counts, run.sums[name]))
         by_value[str(number)] = {name: Series(counts, sums, run.experiment.metrics[name])}
     whole = replace(first, counts=np.sum([run.counts for run in runs], axis=0))
-    return breakdown(_table(whole), "label", by_value, len(runs))
+    table = replace(_table(whole), stage="running" if running else "planned_end")
+    return breakdown(table, "label", by_value, len(runs))
 
 
 def planned_pairs(counts: Ints, sums: Floats, row_us: int, effect: float, experiment: Experiment) -> int:

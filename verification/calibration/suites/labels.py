@@ -25,7 +25,7 @@ class Outcome(NamedTuple):
 
 def _trial(metric: str, clusters: int, days: float, shift: float, random: np.random.Generator) -> Outcome:
     """Each value has its own noise, effect and spread over the clusters. Treatment moves `shift` of the
-    third one's requests to the second."""
+    third one's requests to the second. A run of under two days is an early look."""
     experiment = layout.experiment(clusters, (60, 30), days, new_seed(random), (metric,))
     world = World.draw(experiment, random)
     arms, block_requests = (
@@ -42,7 +42,7 @@ def _trial(metric: str, clusters: int, days: float, shift: float, random: np.ran
         replace(world, requests=world.requests * rate[..., None]).run(float(random.choice([-5, 0, 5])))
         for rate in rates
     ]
-    rows = estimator.by_label(runs).values
+    rows = estimator.by_label(runs, running=days < 2).values
     first = [row.metrics[0] for row in rows]
     covered = [
         None if one.low is None or one.high is None else one.low <= run.truth <= one.high
@@ -73,7 +73,11 @@ CASES = [
         partial(_score, shift),
     )
     for metric, clusters, days, shift in (
-        *((m, c, d, 0.0) for m in ("latency_ms", "hit", "error") for c, d in ((1, 2), (4, 14), (40, 2))),
+        *(
+            (m, c, d, 0.0)
+            for m in ("latency_ms", "hit", "error")
+            for c, d in ((1, 2), (4, 1), (4, 14), (40, 2))
+        ),
         ("latency_ms", 4, 14, 0.1),
     )
 ]
