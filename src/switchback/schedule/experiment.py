@@ -126,8 +126,9 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     @property
     def series_rules(self) -> tuple[SeriesRule, ...]:
+        labels = tuple(sorted(self.labels.items()))
         return tuple(
-            SeriesRule(name, metric.series, metric.per, metric.scale or 1.0, metric.edge_names(name))
+            SeriesRule(name, metric.series, metric.per, metric.scale or 1.0, metric.edge_names(name), labels)
             for name, metric in self.metrics.items()
             if metric.series
         )

@@ -17,6 +17,8 @@ class SeriesRule(msgspec.Struct, frozen=True, array_like=True):
     scale: float
     edges: tuple[str, str] | None
     """The metrics that hold the lower and the upper edge of each measurement's bucket, for quantiles."""
+    labels: tuple[tuple[str, tuple[str, ...]], ...] = ()
+    """Those by which the effect is broken down, each with its listed values."""
 
 
 class SourceReport(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -84,7 +84,7 @@ def histograms(blocks):
         values = blocks[pair][arm]
         buckets = Counter((BOUNDS[at - 1], BOUNDS[at]) for at in np.searchsorted(BOUNDS, values))
         increase = Series("x", frozenset()), Point(float(values.sum()), dict(buckets))
-        for name, runs in Columns().take([increase], rules).items():
+        for name, runs in Columns().take([increase], rules)[frozenset()].items():
             for value, count in runs:
                 counts[name][pair, arm, np.float64(value).view(np.int64) >> 47] += count
     used = {name: np.flatnonzero(each.any(axis=(0, 1))) for name, each in counts.items()}

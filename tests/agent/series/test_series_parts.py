@@ -17,6 +17,7 @@ from switchback.agent.series.rows import Columns, to_rows
 from switchback.errors import InputError
 from switchback.schedule.files import parse_experiment
 from switchback.schedule.selectors import parse_matchers
+from switchback.wire.labels import labels_in
 from switchback.wire.series import SeriesRule
 
 S = 1_000_000
@@ -219,6 +220,27 @@ def test_an_error_that_is_counted_before_its_request_waits_for_it():
     assert columns.take([(Series("errors_total", frozenset()), Point(2))], rules) == {}
     (rows,) = to_rows(columns.take([(asked, Point(5))], rules), (), 5)
     assert list(rows.columns["error"]) == [1, 1, 0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    ("errors_labels", "expected"),
+    [
+        ({"route": "a"}, {"a": (20, 4), "b": (20, 0), None: (20, 0)}),
+        ({}, {None: (60, 4)}),
+        ({"route": "c"}, {"a": (10, 0), "b": (10, 0), None: (40, 4)}),
+    ],
+)
+def test_a_ratio_keeps_its_totals_whatever_labels_its_sides_share(errors_labels, expected):
+    rule = SeriesRule("error", "errors_total", "asked_total", 1.0, None, (("route", ("a", "b", "c")),))
+    increases = [(Series("asked_total", frozenset({("route", route)})), Point(10)) for route in "abz"]
+    increases.append((Series("errors_total", frozenset(errors_labels.items())), Point(2)))
+    columns, found = Columns(), {}
+    for _ in range(2):
+        for rows in to_rows(columns.take(increases, rules_of(frozenset([rule]))), (), 5):
+            route = labels_in(rows.columns).get("route")
+            count, errors = found.get(route, (0, 0))
+            found[route] = count + len(rows.times_us), errors + sum(rows.columns["error"])
+    assert found == expected
 
 
 def test_discovery_reads_files_as_prometheus_does(tmp_path):

@@ -53,8 +53,8 @@ class Service:
         self.process.terminate()
 
 
-def create(rig, arms="", washout="0"):
-    rig.create(block="3s", arms=arms, metrics=(), clusters=("a",), washout=washout, table=METRICS)
+def create(rig, arms="", washout="0", labels=""):
+    rig.create(block="3s", arms=arms, metrics=(), clusters=("a",), washout=washout, table=METRICS + labels)
     until(lambda: rig.json("blocks", "e"))
 
 
@@ -91,7 +91,7 @@ def exported(rig):
 
 def test_two_agents_count_each_request_once_with_its_exact_sums(rig):
     agents = [scraper(rig, "--discover", listing(rig), "--name", name) for name in "xy"]
-    create(rig, washout="1s")
+    create(rig, washout="1s", labels="[labels]\ncode = [503]")
     services = [Service(rig), Service(rig)]
     listing(rig, *services)
     services[0].serve(1500)
@@ -101,6 +101,7 @@ def test_two_agents_count_each_request_once_with_its_exact_sums(rig):
     rows, lines = exported(rig), [line for service in services for line in service.lines()]
     assert sum(rows["metrics.ms"]) == pytest.approx(1000 * sum(line[1] for line in lines), rel=1e-9)
     assert sum(rows["metrics.error"]) == sum(line[2] for line in lines)
+    assert [json.loads(each or "{}").get("code") == "503" for each in rows["labels"]] == rows["metrics.error"]
     busy = [block for block in blocks if block["counts"]["included"]]
     assert len(busy) > 1 and all(block["excluded"].keys() <= {"mixed"} for block in blocks)
     assert all(block["excluded"]["mixed"] for block in busy[1:])

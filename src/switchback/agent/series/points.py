@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from switchback.schedule.selectors import matches, parse_selectors
+from switchback.schedule.selectors import matches, parse_selectors, plain_name
 from switchback.wire.series import SeriesRule
 
 MAX_SERIES = 100_000
@@ -85,6 +85,8 @@ class Use(NamedTuple):
     is_per: bool
     suffix: str
     """`_count` or `_sum` if it takes just that of a histogram."""
+    labels: Labels
+    """Those of the rule's that the series has. A value that is not listed is empty."""
 
 
 class Rules:
@@ -104,10 +106,15 @@ class Rules:
     def _uses(self, series: Series) -> tuple[Use, ...]:
         labels: Mapping[str, str] = dict(series.shared) | dict(series.labels)
         return tuple(
-            Use(rule, is_per, selector.name.removeprefix(series.name))
+            Use(rule, is_per, selector.name.removeprefix(series.name), _listed(rule, labels))
             for rule, is_per, selector in self.selectors
             if series.name in (selector.name, selector.family) and matches(selector.matchers, labels)
         )
+
+
+def _listed(rule: SeriesRule, labels: Mapping[str, str]) -> Labels:
+    given = ((label, labels.get(plain_name(label)), values) for label, values in rule.labels)
+    return frozenset((label, value if value in values else "") for label, value, values in given if value)
 
 
 rules_of = lru_cache(8)(Rules)

@@ -10,13 +10,16 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from switchback.agent.series.points import Bucket, Point, Rules, Series
+from switchback.agent.series.points import Bucket, Labels, Point, Rules, Series
 from switchback.wire.batch import Rows
+from switchback.wire.labels import column_name, with_labels
 from switchback.wire.series import SeriesRule
 from switchback.wire.stamp import Stamp
 
 Runs = list[tuple[float, int]]
 """Values, and how many times each stands in a row."""
+Table = dict[Labels, dict[str, Runs]]
+"""By labels, and then by metric."""
 
 
 @dataclass
@@ -24,58 +27,89 @@ class Sum:
     totals: list[float] = field(default_factory=list)
     count: float = 0.0
     buckets: Counter[Bucket] = field(default_factory=Counter)
+    waited: bool = False
+    """It has a total from an interval in which only other labels had rows."""
+
+    def absorb(self, other: "Sum") -> None:
+        self.totals += other.totals
+        self.count += other.count
+        self.waited |= other.waited
 
 
 class Columns:
     """What has no row yet waits for the next: an error may be counted just before its request is."""
 
     def __init__(self) -> None:
-        self.uncountable: set[str] = set()
-        """Metrics that take a counter for a histogram."""
-        self._sums: dict[SeriesRule, Sum] = defaultdict(Sum)
+        self.problems: set[str] = set()
+        self._sums: dict[SeriesRule, dict[Labels, Sum]] = {}
+        self._shared_labels: dict[SeriesRule, set[str]] = {}
+        """Those that both sides of a ratio have. Any other would part a total from its count."""
 
-    def take(self, increases: Iterable[tuple[Series, Point]], rules: Rules) -> dict[str, Runs]:
-        sums = self._sums
+    def take(self, increases: Iterable[tuple[Series, Point]], rules: Rules) -> Table:
+        sums = self._sums = {rule: self._sums.get(rule) or defaultdict(Sum) for rule in rules.rules}
         for series, point in increases:
-            for rule, is_per, suffix in rules.uses(series):
-                if not rule.per:
-                    if point.buckets:
-                        sums[rule].totals.append(point.total)
-                        sums[rule].buckets.update(point.buckets)
-                    else:
-                        self.uncountable.add(rule.metric)
-                    continue
-                # A histogram with no suffix stands for its sum above the line, and for its count below.
-                counts = point.buckets is not None and (suffix == "_count" or (is_per and not suffix))
-                value = point.count if counts else point.total
-                if not is_per:
-                    sums[rule].totals.append(value)
-                elif math.isfinite(value):
-                    sums[rule].count += value
-        columns: dict[str, Runs] = {}
-        self._sums = defaultdict(Sum)
-        for rule in rules.rules & sums.keys():
-            each = sums[rule]
-            total, count = _total(each.totals) * rule.scale, max(int(each.count), 0)
-            if each.buckets:
-                columns |= _in_buckets(rule, total, each.buckets)
-            elif count:
-                columns[rule.metric] = _shared(total, count)
-            self._sums[rule] = Sum([] if count or each.buckets else [_total(each.totals)], each.count - count)
-        return columns
+            for rule, is_per, suffix, labels in rules.uses(series):
+                each = sums[rule][labels]
+                if rule.per:
+                    # A histogram with no suffix stands for its sum above the line, and its count below.
+                    counts = point.buckets is not None and (suffix == "_count" or (is_per and not suffix))
+                    value = point.count if counts else point.total
+                    if not is_per:
+                        each.totals.append(value)
+                    elif math.isfinite(value):
+                        each.count += value
+                    if rule.labels:
+                        self._narrow(rule, {label for label, _ in labels})
+                elif point.buckets:
+                    each.totals.append(point.total)
+                    each.buckets.update(point.buckets)
+                else:
+                    self.problems.add(f"{rule.metric} is made of a counter, so it needs `per`.")
+        table: Table = defaultdict(dict)
+        for rule, by_labels in sums.items():
+            sums[rule] = defaultdict(Sum)
+            if rule.per:
+                self._divide(rule, by_labels, table)
+            for labels, each in by_labels.items():
+                if each.buckets:
+                    table[labels] |= _in_buckets(rule, _total(each.totals) * rule.scale, each.buckets)
+        return table
+
+    def _narrow(self, rule: SeriesRule, labels: set[str]) -> None:
+        shared = self._shared_labels.setdefault(rule, {label for label, _ in rule.labels})
+        for label in shared - labels:
+            self.problems.add(f"{rule.metric} is not broken down by {label}, which its series do not share.")
+        shared &= labels
+
+    def _divide(self, rule: SeriesRule, by_labels: dict[Labels, Sum], table: Table) -> None:
+        if any(each.waited and each.count < 1 for each in by_labels.values()):
+            self._narrow(rule, set())  # The two sides have different values, so it would wait for ever.
+        shared, merged = self._shared_labels.get(rule, set()), defaultdict[Labels, Sum](Sum)
+        for labels, each in by_labels.items():
+            merged[frozenset(pair for pair in labels if pair[0] in shared)].absorb(each)
+        busy = any(each.count >= 1 for each in merged.values())
+        for labels, each in merged.items():
+            total, count = _total(each.totals), max(int(each.count), 0)
+            if count:
+                table[labels][rule.metric], total = _shared(total * rule.scale, count), 0.0
+            if total or each.count != count:
+                self._sums[rule][labels] = Sum([total], each.count - count, waited=busy and bool(total))
 
 
-def row_count(columns: dict[str, Runs]) -> int:
-    return max((sum(count for _, count in runs) for runs in columns.values()), default=0)
+def row_count(table: Table) -> int:
+    return sum(max(sum(count for _, count in runs) for runs in each.values()) for each in table.values())
 
 
-def to_rows(columns: dict[str, Runs], stamps: tuple[Stamp, ...], time_us: int) -> list[Rows]:
-    arrays = {name: _expanded(runs) for name, runs in sorted(columns.items())}
-    groups, start = [], 0
-    for end in sorted(set(map(len, arrays.values()))):
-        reaching = {name: values[start:end] for name, values in arrays.items() if len(values) >= end}
-        groups.append(Rows(stamps, array("q", [time_us]) * (end - start), reaching))
-        start = end
+def to_rows(table: Table, stamps: tuple[Stamp, ...], time_us: int) -> list[Rows]:
+    groups = []
+    for labels, columns in table.items():
+        arrays, start = {name: _expanded(runs) for name, runs in sorted(columns.items())}, 0
+        names = tuple(sorted(column_name(label, value) for label, value in labels if value))
+        for end in sorted(set(map(len, arrays.values()))):
+            reaching = {name: values[start:end] for name, values in arrays.items() if len(values) >= end}
+            times_us = array("q", [time_us]) * (end - start)
+            groups.append(Rows(stamps, times_us, with_labels(reaching, names, end - start)))
+            start = end
     return groups
 
 

@@ -114,8 +114,8 @@ class Source(AgentStream):
         running = running_rules(self.grant_state, to_us)
         interval = self._increases.take(reading, rules, running)
         columns = self._columns.take(interval.increases, running)
-        for metric in self._columns.uncountable:
-            warn_once(f"{metric} is made of a counter, so it has no values until its experiment gives `per`.")
+        for problem in self._columns.problems:
+            warn_once(problem)
         sound = not interval.partial and to_us - interval.from_us <= longest_us
         now_us, count = self._clock.monotonic_us(), row_count(columns)
         span = interval.from_us, to_us

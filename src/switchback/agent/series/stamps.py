@@ -19,12 +19,16 @@ def granted_rules(grant_state: GrantState) -> Rules:
 
 
 def running_rules(grant_state: GrantState, time_us: int) -> Rules:
-    """Experiments that share a metric make it alike, though only one may want its buckets' edges."""
+    """Experiments that share a metric make it alike, but may differ in the edges and labels they want."""
     by_metric: dict[str, SeriesRule] = {}
     for _, _, run in _running(grant_state.experiments, time_us):
         for rule in run.rules:
-            if rule.edges or rule.metric not in by_metric:
-                by_metric[rule.metric] = rule
+            if other := by_metric.get(rule.metric):
+                labels = dict(other.labels)
+                labels |= {label: (*labels.get(label, ()), *values) for label, values in rule.labels}
+                edges = rule.edges or other.edges
+                rule = msgspec.structs.replace(rule, edges=edges, labels=tuple(labels.items()))
+            by_metric[rule.metric] = rule
     return rules_of(frozenset(by_metric.values()))
 
 
