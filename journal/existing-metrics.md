@@ -59,6 +59,12 @@ far longer than usual is excluded by the agent, so that one stall does not lengt
 An interval that crosses the end of the washout was nearly counted as included. Excluding it would put up to a minute of every block among the exclusions, with OTLP's default,
 and the checks would take that for loss. It is timed at the washout's last instant instead.
 
+## At the default intervals
+
+The tests compress time. One run did not: Node's stock clients, scraped every 10 s and exporting JSON every minute, cumulative and delta, with three servers of
+which one was killed. The seals held all 56,029 requests, and each service's own number of errors. With blocks of two minutes, only the last few seconds' export
+was included for OTLP: the others crossed a block's start or its washout's end. So blocks must be several exports long, as real ones are.
+
 ## Speed
 
 CPU for one reading of 5,000 lines, on a machine at a load of 50. `benchmarks/series.py` gives the agent's whole cost.

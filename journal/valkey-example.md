@@ -23,3 +23,9 @@ without long holds a slower carry-over is not ruled out. That is the case that h
 So the example's fares expire, as real fares do, and its washout is at least as long. That makes it an easy case.
 
 At first the example let the truth lie 5% outside the interval. That passed the biased full run, so the slack is gone.
+
+## On a cluster, with no change to the app
+
+The example has since become a Node service on a Valkey cluster, measured by scraping, with a rolling deploy and a failover. In two full runs the truth was inside the
+interval for both hit rate and latency. The first named nothing as missing, since each old pod outlived its listing by 3 s, and excluded 65,360 of 4.8 million
+measurements for the flips and the failover. Latency's agreement is weak evidence: its intervals were 13 and 6 ms wide, around an effect of 2.
