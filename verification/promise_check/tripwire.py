@@ -61,6 +61,9 @@ class Tripwire:
         for node in nodes:
             node.close()
         self.expect("a limit halts within 60 s", sorted(statuses), ["halted"])
+        deadline = now() + 2 * SECOND  # Nodes hear of a halt just before it is committed.
+        while not self.servers.ask("schedule", TRIPPED.name)["halted_us"] and now() < deadline:
+            time.sleep(0.1)
         self.sweep()
 
     def sweep(self) -> None:
