@@ -13,7 +13,7 @@ from switchback.log import chain
 from switchback.segments import pack
 from switchback.server.ingest import limits, shard, step
 from switchback.wire.batch import Dropped, encode_batch
-from switchback.wire.messages import Ack, Close, Closed, Grant, Refuse, Send
+from switchback.wire.messages import Ack, Close, Closed, Grant, Refuse, Renew, Send
 from tests.server.clients import CLUSTER, RawClient, seals, started
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
@@ -172,6 +172,22 @@ async def test_a_vanished_node_is_missing_and_then_gone_until_it_returns(lease_s
     assert named == all_seals[: len(named)] and named[-1].missing[0].to_us == gone.since_us
     assert listed == all_seals[len(named) : len(named) + len(listed)] and not all_seals[-1].gone
     assert not any(seal.roster for seal in listed)
+
+
+@simulated
+async def test_a_new_owner_waits_out_a_grant_that_the_last_one_renewed():
+    world = await started()
+    await create(
+        world, blocks=24, block_us=5 * SECOND_US, lease_us=40 * SECOND_US, missing_after_us=5 * SECOND_US
+    )
+    client = await RawClient.join(world)
+    for _ in range(7):
+        await asyncio.sleep(5)
+        client.say(Renew())
+        grant = await client.next(Grant)
+    await restart(world)
+    (gone,) = next(seal.gone for seal in await sealed(world, 24) if seal.gone)
+    assert gone.since_us >= grant.experiments[0].expires_us > true_us() - 100 * SECOND_US
 
 
 @simulated

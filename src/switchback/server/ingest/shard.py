@@ -124,8 +124,8 @@ class Shard:
         self._siblings = Siblings(log, meta, segments, hurry)
         self._splitting = Splitting()
         self._ready_blocks: dict[str, int] = {}
-        self._left_us: dict[str, int] = {}
-        """When each stream's last connection ended, in worked time."""
+        self._left_us = dict.fromkeys(ledger.state.roster.streams, ledger.state.worked_us)
+        """When each stream's last connection ended, in worked time. The last owner's ended with it."""
         self._lane = Lane()
         self._resumed = True
         self._owner_worked_us = 0
