@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from switchback.deploy import processes
+from switchback.deploy.install import local_servers
 from tests.deploy.etcd_tools import member_id, read, signal_role, swap, vacant, waiting, write
 from tests.waiting import until
 
@@ -79,6 +80,7 @@ def test_a_survivor_that_restarted_too_is_no_witness(three_servers, cli):
     for name in "s1", "s2":
         until(lambda name=name: "s3 may hold the newest writes" in waiting(install, name))
         assert not runs_etcd(install, name)
+    until(lambda: any(server.up for server in local_servers(install.config_path)))  # It only takes halts.
     said = cli("status").stdout
     assert "switchback recover" in said and "switchback up" not in said
 

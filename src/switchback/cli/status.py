@@ -37,7 +37,7 @@ def status(as_json: bool) -> None:
         except UnavailableError as error:
             if not local:
                 raise UnavailableError("\n".join([*waits, str(error)])) from error
-            report = Status(servers=[], problems=[str(error)])
+            report = Status(servers=[], problems=[] if waits else [str(error)])
     servers = _joined(report.servers, local)
     told = report.attention or [Concern("install", text) for text in (*report.problems, *report.notes)]
     attention = [
