@@ -29,6 +29,7 @@ from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import UNITS_US, format_duration, format_second
 from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Metric
 from switchback.spans import minus, union
+from switchback.wording.format import size
 
 DEFAULT_BLOCK_US = UNITS_US["h"]
 _HISTORY_MINUTES = 5
@@ -307,14 +308,14 @@ def _show(plan: Plan, weights: dict[str, float], notes: list[str], hold_us: int 
     relative = (
         f" ({plan.detectable / abs(plan.level):.2%} of the mean, {plan.level:.4g})" if plan.level else ""
     )
-    rounded_gb = plan.disk_bytes_with_precision / 1e9
+    rounded = size(plan.disk_bytes_with_precision)
     rows = [
         ["duration", f"{format_duration(plan.duration_us)}: {plan.pairs:,} pairs of blocks"],
         ["long holds", format_duration(plan.hold_us) if plan.hold_us else "none"],
         ["smallest effect found", f"{plan.detectable:.3g}{relative}, with 80% power"],
-        ["disk", f"{plan.disk_bytes / 1e9:,.3f} GB for each copy of {plan.measurements:,} measurements"],
+        ["disk", f"{size(plan.disk_bytes)} for each copy of {plan.measurements:,} measurements"],
         ["", f"at {BYTES_PER_MEASUREMENT} bytes each, for an exact latency and two flags"],
-        ["", f'or {rounded_gb:,.3f} GB, at {BYTES_WITH_PRECISION}, if the latency has precision = "0.1%"'],
+        ["", f'or {rounded}, at {BYTES_WITH_PRECISION}, if the latency has precision = "0.1%"'],
         ["", "`create` forecasts it from what your nodes really send"],
     ]
     if plan.power is not None:
