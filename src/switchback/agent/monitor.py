@@ -107,7 +107,7 @@ class Monitor:
         states = Counter(
             "standby" if each.is_anothers else "unread" if each.problem else "read" for each in self._sources
         )
-        for state in ("read", "unread", "standby") if states else ():
+        for state in "read", "unread", "standby":
             scrape.gauge(
                 "agent_sources", "Targets, exporters and lists, by state.", states[state], state=state
             )
