@@ -26,6 +26,18 @@ A machine that is gone times out, where a stopped process refuses. The rule for 
 deployment's own verdict (`fail` with no slots, or `s_down` on a replica) retires it. We stop driving it then, because its address may be given to
 another deployment's server. For the same reason, an answer from a remembered address counts only if it shares a node id with the last answer.
 
+## Cost
+
+`python benchmarks/valkey_cluster.py --servers N`, one run each on a busy machine. We first read every server each 100 ms, as for one cache, and 60 servers
+filled a core. A vouch rests on the server's count of writes and not on how often it is read, and a flip wakes the driver anyway. So a deployment is read
+each 500 ms, and the limit is 128 servers, where we had guessed 256.
+
+| Servers | Cores at 100 ms | At 500 ms | Memory, with the watchdog | A flip reaches all | Excluded in a block | `create --check --caches` |
+|---|---|---|---|---|---|---|
+| 6 | 0.12 | 0.04 | 102 MB | 0.01 s | 0.13 s | 0.5 s |
+| 60 | 1.06 | 0.28 | 114 MB | 0.17 s | 0.36 s | 0.8 s |
+| 128 | | 0.55 | 128 MB | 0.30 s | 0.61 s | 0.9 s |
+
 ## What is left
 
 A primary on the wrong side of a Sentinel partition can serve the clients that are cut off with it. It is retired all the same. It keeps

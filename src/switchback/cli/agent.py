@@ -65,7 +65,11 @@ TOKEN_VARIABLE = "SWITCHBACK_AGENT_TOKEN"
 @click.option("--otlp", metavar="[IP:]PORT", help="Take OpenTelemetry metrics over HTTP, usually on 4318.")
 @click.option("--listen", metavar="[IP:]PORT", help="Serve OFREP and record calls, by default on loopback.")
 @click.option("--monitor", metavar="[IP:]PORT", help="Serve only health and metrics. --listen has them too.")
-@click.option("--poll", metavar="TIME", help="Between readings. [default: 100ms for Valkey, else 1s]")
+@click.option(
+    "--poll",
+    metavar="TIME",
+    help="Between readings. [default: 100ms for one Valkey, 500ms for several, else 1s]",
+)
 @click.option("--timeout", metavar="TIME", default="3s", show_default=True, help="For one call to the cache.")
 @click.option(
     "--state-dir", type=Path, help="Should outlive the agent. [default: $SWITCHBACK_SPOOL, /var/tmp]"
@@ -128,7 +132,9 @@ def agent(
     if retire:
         asyncio.run(send_notice(CacheName(config, cluster, name), CacheState(0, "down"), retire=True))
         return say(f"From now on, {cluster} needs no agent to vouch for a cache named {name}.")
-    poll_us = _duration_us("--poll", poll or ("100ms" if url else "1s"), 10_000)
+    poll_us = _duration_us(
+        "--poll", poll or ("500ms" if seed or sentinel else "100ms" if url else "1s"), 10_000
+    )
     start_logging("agent")
     add_fields(cluster=cluster, agent=name)
     token = os.environ.get(TOKEN_VARIABLE) or None

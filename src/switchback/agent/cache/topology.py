@@ -14,7 +14,7 @@ from switchback.agent.cache.valkey import client_of, url_at
 from switchback.errors import UnavailableError
 from switchback.wire.addresses import address_of
 
-MAX_MEMBERS = 256
+MAX_MEMBERS = 128
 _GIVEN_UP = {"fail", "handshake", "noaddr"}
 
 
