@@ -151,6 +151,31 @@ def test_the_next_agent_needs_no_seed_and_retires_what_left_meanwhile(rig, serve
     assert rig.troubles() == {}
 
 
+def test_an_agent_whose_folder_is_deleted_needs_no_seed(rig, servers):
+    agent = Agent(rig, "--cluster", rig.create(), "--valkey-cluster", servers[3].url)
+    until(lambda: {cache.policy() for cache in servers} == {LFU})
+    servers[3].kill()
+    until(lambda: f"{name(servers[3])} has left" in agent.said())
+    (rig.folder / "state").rename(rig.folder / "deleted")
+    until(lambda: agent.said().count("Agent servers of") == 2)
+    until(lambda: agent.process.poll() or {cache.policy() for cache in servers[:3]} == {LFU})
+    assert agent.process.poll() is None
+
+
+def test_an_agent_that_waits_to_learn_its_servers_again_is_not_hung(rig, servers):
+    agent = Agent(rig, "--cluster", rig.create(), "--valkey-cluster", servers[1].url)
+    until(lambda: {cache.policy() for cache in servers} == {LFU})
+    for cache in servers:
+        cache.client.execute_command("ACL", "SETUSER", "default", "-cluster|nodes")
+    (rig.folder / "state").rename(rig.folder / "deleted")
+    until(lambda: agent.said().count("Agent servers of") == 2)
+    with pytest.raises(subprocess.TimeoutExpired):
+        agent.process.wait(8)  # Longer than the patience of its watchdog.
+    assert {cache.policy() for cache in servers} == {LRU}
+    servers[1].client.execute_command("ACL", "SETUSER", "default", "+cluster|nodes")
+    until(lambda: {cache.policy() for cache in servers} == {LFU})
+
+
 def test_a_seed_that_is_no_cluster_excludes_everything_and_says_why(rig, cache, app):
     Agent(rig, "--cluster", "a", "--valkey-cluster", cache.url)
     (found,) = until(lambda: [each for each in rig.json("status")["caches"] if each["detail"]])

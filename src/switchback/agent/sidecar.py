@@ -24,7 +24,7 @@ from switchback.agent.cache.notice import CacheName
 from switchback.agent.cache.observer import CacheObserver
 from switchback.agent.cache.reconciler import Reconciler
 from switchback.agent.cache.targets import Target, ValkeyTarget
-from switchback.agent.cache.topology import MAX_MEMBERS, Deployment
+from switchback.agent.cache.topology import MAX_MEMBERS, Deployment, Topology
 from switchback.agent.cache.watchdog import Duty, Orders, Watch, Watchdog
 from switchback.agent.http_errors import application
 from switchback.agent.monitor import Monitor
@@ -84,7 +84,7 @@ async def _run_named(
     """All that goes on under one name: the agent's own, or that of a server in the deployment it follows."""
     cluster_dir = cluster_spools_path(options.state_dir, options.config.authority, options.cluster)
     state_dir = StateDir(cluster_dir / f"agent-{hashlib.sha256(options.name.encode()).hexdigest()[:16]}")
-    target, watch = options.target, None
+    target, watch, known = options.target, None, None
     while not membership.stop.is_set():
         with contextlib.ExitStack() as holding:
             await asyncio.to_thread(_lock, holding, state_dir, options)
@@ -93,11 +93,14 @@ async def _run_named(
                 cache = CacheName(options.config, options.cluster, options.name)
                 orders = Orders(os.getpid(), str(state_dir.path), target, options.silence_s, cache)
                 watch = watchdog.watch(orders, Duty(state_dir.owed()))
-            await _serve(options, state_dir, watchdog, watch, membership, spools)
+            known = await _serve(options, state_dir, watchdog, watch, membership, spools, known)
             if watch and membership.left:
                 watchdog.forget(watch)
                 if not watch.duty.debt:
                     shutil.rmtree(state_dir.path, ignore_errors=True)
+                watch = None
+    if spools and watch and not watch.duty.debt:  # The agent may go on without a driver for this server.
+        watch.beat(Duty(watch.duty.debt, watch.duty.reached, driven=False))
 
 
 def _lock(holding: contextlib.ExitStack, state_dir: StateDir, options: Options) -> None:
@@ -119,8 +122,12 @@ async def _serve(
     watch: Watch | None,
     membership: Membership,
     shared_spools: Path | None,
-) -> None:
-    """Until it is stopped, or its folder is deleted. A deployment's servers share one spool folder."""
+    known: Topology | None,
+) -> Topology | None:
+    """Until it is stopped, or its folder is deleted. A deployment's servers share one spool folder.
+
+    Returns what it last knew of a deployment, to be given back as `known`.
+    """
     link_config, target = link_config_of(options.config, options.cluster), options.target
     receipts = Receipts(state_dir.path / "receipts.sqlite", boot_id()) if options.listen else None
     spools, stream_id = shared_spools or state_dir.path / "spools", os.urandom(16).hex()
@@ -144,7 +151,7 @@ async def _serve(
     driver: Follower | Reconciler | None = None
     observer = None
     if isinstance(target, Deployment):
-        driver = Follower(target, stream, state_dir, drive)
+        driver = Follower(target, stream, state_dir, drive, known)
         observer = driver.observer
     elif target and watch:
         actuator = target.open()
@@ -194,6 +201,7 @@ async def _serve(
         receipts.close()
     if fault:
         raise UnavailableError(f"The agent has stopped, because it cannot open files: {fault.strerror}.")
+    return driver.topology if isinstance(driver, Follower) else None
 
 
 async def _listen(

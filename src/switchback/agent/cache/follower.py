@@ -51,8 +51,14 @@ class _Driver(NamedTuple):
 
 class Follower:
     def __init__(
-        self, deployment: Deployment, stream: AgentStream, state_dir: StateDir, drive: Drive
+        self,
+        deployment: Deployment,
+        stream: AgentStream,
+        state_dir: StateDir,
+        drive: Drive,
+        known: Topology | None,
     ) -> None:
+        """`known` is what this agent had learned before its folder was deleted."""
         self._deployment = deployment
         self._stream = stream
         self._drive = drive
@@ -62,7 +68,8 @@ class Follower:
         )
         self._file = state_dir.path / "topology-1.json"
         """So that the next agent needs no seed, and retires the servers that leave in between."""
-        self._topology = self._written = _read(self._file)
+        self._written = _read(self._file)
+        self._topology = known or self._written
         self._contacts = {each: Contact(deployment, each) for each in (None, *self._topology.contacts)}
         """The one that last answered comes first."""
         self._drivers: dict[str, _Driver] = {}
@@ -75,6 +82,10 @@ class Follower:
     @property
     def observers(self) -> list[CacheObserver]:
         return [each.observer for each, _ in self._drivers.values() if each.observer and not each.left]
+
+    @property
+    def topology(self) -> Topology:
+        return self._topology
 
     def stop(self) -> None:
         self._stopping.set()

@@ -49,6 +49,8 @@ class Duty(msgspec.Struct, frozen=True):
     debt: Debt
     reached: bool = False
     """The agent has reached both the cache and a server, so the cache's address is no mistake."""
+    driven: bool = True
+    """False once its driver has ended, so that no more beats are due."""
 
 
 class _Beat(msgspec.Struct, array_like=True):
@@ -234,9 +236,12 @@ class _Duties:
             if beat.duty:
                 orders = beat.orders or self.by_cache[beat.state_dir][0]
                 self.by_cache[beat.state_dir] = orders, beat.duty
+            else:
+                del self.by_cache[beat.state_dir]
+            if beat.duty and beat.duty.driven:
                 self._due_s[beat.state_dir] = time.monotonic() + orders.silence_s
             else:
-                del self.by_cache[beat.state_dir], self._due_s[beat.state_dir]
+                self._due_s.pop(beat.state_dir, None)
 
     def wait_for_the_end(self) -> Orders | None:
         """The orders for a cache whose driver has fallen silent, or None if the agent is dead."""
