@@ -3,7 +3,7 @@
 The analysis promises coverage, power and honest refusals. Only simulation can check that, and a simulation written
 beside an estimator tends to share its assumptions. So the generators were written apart from it, and their noise and
 targets were set before the first run and not moved since. One module imports the analysis, and a test keeps it so.
-Today's figures are in `docs/calibration.md`; those below are history, at 1,000 seeds unless they say otherwise.
+Today's figures are in [the method](../docs/method.md#calibration); those below are history, at 1,000 seeds unless they say otherwise.
 
 ## How much noise
 

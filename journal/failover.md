@@ -4,7 +4,7 @@
 
 With one of three servers lost, every node must be answered again within 5 s. The victim is the worst one: it leads etcd, and owns a cluster of
 750 nodes. At 3,000 nodes and 2 million measurements a second, a kill cost 4.9 s and a pause 7.3 s. The one-way cuts had never been run at that size,
-and cost 6.3 to 17.4 s. Current figures are in `docs/promises.md`.
+and cost 6.3 to 17.4 s. Later figures are in [past runs](past-runs.md#what-each-fault-cost).
 
 Every figure here is from one run, on 18 virtual cores that the stand-in fleet kept nearly full. A server waited for a core a tenth to a quarter of the time.
 

@@ -19,7 +19,7 @@ Every right step worked, and every refused file got its field and a fix. The bad
 | A load loop that waits for each reply | Rightly withheld for 11.7% more traffic in the faster arm, but the causes listed did not fit. | That cause is listed. |
 | `reslts`, `stop`, `status --config FILE` | "No such command", or option | The right command, or order |
 | A folder or another TOML file as the configuration; `plan eviction.toml`; a missing backup | A parser's message, an errno, or a question about block length | What to give instead |
-| Following the README | Its experiment starts on a fixed date and lasts 14 days, so there was nothing to watch. | [A first experiment](../docs/first-experiment.md): 63 s, and -3.03 for a true -3 |
+| Following the README | Its experiment starts on a fixed date and lasts 14 days, so there was nothing to watch. | [A first experiment](../docs/getting-started.md): 63 s, and -3.03 for a true -3 |
 
 Running the other pages' commands found four more.
 

@@ -36,7 +36,7 @@ and fewer machines must pack them.
 
 ## On real machines
 
-The figures of the last two runs are in `docs/large-run.md`. Machines were scarce: requests for 91 and for 200 more were refused, and smaller ones were met
+The figures of the last two runs are in [past runs](past-runs.md#the-large-run). Machines were scarce: requests for 91 and for 200 more were refused, and smaller ones were met
 in part. So the sizes were 10, 21 and 139, and not 10, 100 and 1,000.
 
 | Run | What went wrong | What changed |

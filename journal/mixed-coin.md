@@ -68,7 +68,7 @@ The same sharper sign checks `settles_within`. With a false declaration on 40 cl
 ## What is left
 
 A slow effect in something shared can be seen only against the noise of the whole fleet, which no matching cancels. By its error, asking that estimate to confirm every verdict would find a 1% gain in about
-half of the runs. We chose to decide, and to state the limit. [Calibration](../docs/calibration.md) has the worlds in which that choice gives more than 10% wrong verdicts.
+half of the runs. We chose to decide, and to state the limit. [Calibration](../docs/method.md#calibration) has the worlds in which that choice gives more than 10% wrong verdicts.
 
 The regressions made the analysis of 400 clusters several times slower.
 

@@ -1,4 +1,4 @@
-# docs/monitoring.md says what to do about each. `promtool test rules alerts_test.yml` tests them.
+# docs/runbook.md says what to do about each. `promtool test rules alerts_test.yml` tests them.
 groups:
   - name: switchback-servers
     rules:

@@ -15,7 +15,7 @@ from tests.agent.rig import ROOT, program
 from tests.waiting import until
 
 EXAMPLES = ROOT / "examples/prometheus"
-DOCS = ROOT / "docs/monitoring.md"
+DOCS = ROOT / "docs/reference.md"
 
 
 class Api:

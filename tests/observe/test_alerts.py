@@ -19,7 +19,8 @@ def test_every_alert_is_tested_and_says_what_to_do():
     def alerts(file):
         return set(re.findall(r"\bSwitchback[A-Z]\w+", file.read_text()))
 
-    assert alerts(EXAMPLES / "alerts.yml") == alerts(EXAMPLES / "alerts_test.yml") == alerts(DOCS)
+    runbook = DOCS.with_name("runbook.md")
+    assert alerts(EXAMPLES / "alerts.yml") == alerts(EXAMPLES / "alerts_test.yml") == alerts(runbook)
 
 
 def test_the_dashboard_asks_valid_queries_about_documented_metrics(tmp_path):

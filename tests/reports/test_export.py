@@ -24,7 +24,7 @@ from switchback.server.scans.export import export
 from switchback.wire.stamp import Stamp, Status
 from tests.reports.logs import T0, Owner, S, history
 
-DOCS = Path(__file__).parents[2] / "docs" / "blocks.md"
+DOCS = Path(__file__).parents[2] / "docs" / "reference.md"
 
 
 async def exported(store, scan, folder):

@@ -39,7 +39,8 @@ def test_the_usual_file():
 
 
 def test_every_example_in_the_manual_is_valid():
-    manual = (Path(__file__).parents[2] / "docs/experiments.md").read_text()
+    root = Path(__file__).parents[2]
+    manual = "".join(page.read_text() for page in [root / "README.md", *root.glob("docs/*.md")])
     examples = re.findall(r"```toml\n(name = .*?)```", manual, re.DOTALL)
     assert examples and all(parse(example)[1] == [] for example in examples)
 

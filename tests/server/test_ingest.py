@@ -1,4 +1,4 @@
-"""The conversation, the refusals and the limits of docs/wire-format.md."""
+"""The conversation, the refusals and the limits of src/switchback/wire/README.md."""
 
 import asyncio
 

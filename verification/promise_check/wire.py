@@ -1,4 +1,4 @@
-"""A minimal client, written from docs/wire-format.md."""
+"""A minimal client, written from src/switchback/wire/README.md."""
 
 import secrets
 import struct

@@ -1,1 +1,1 @@
-"""Faults on real processes under load, judged from the clients' own record. See docs/promises.md."""
+"""Faults on real processes under load, judged from the clients' own record. See ../README.md."""

@@ -1,4 +1,4 @@
-"""The committed logs, read straight from the disks, with a batch decoder written from docs/wire-format.md."""
+"""The committed logs, read straight from the disks, with a batch decoder written from the wire's README."""
 
 import struct
 import zlib

@@ -1,4 +1,4 @@
-"""The large run's commands. docs/large-run.md says where and when to give each."""
+"""The large run's commands. README.md, beside this, says where and when to give each."""
 
 import signal
 import sys

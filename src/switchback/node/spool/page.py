@@ -1,4 +1,4 @@
-"""A page: mapped memory to which requests append rows. docs/spool-format.md has the layout.
+"""A page: mapped memory to which requests append rows. README.md, beside this, has the layout.
 
 An `Appender` copies and advances in one step under the GIL, so writers need no lock. A page describes
 itself: the first row of each shape follows that shape's definition. It is written once and never reused,

@@ -1,4 +1,4 @@
-"""The spool's log: one checksummed record for each cut. docs/spool-format.md has the layout.
+"""The spool's log: one checksummed record for each cut. README.md, beside this, has the layout.
 
 A record holds the cut's batches and all the state that is needed to carry on after it. So a cut happened
 whole or not at all, and only the newest record has to outlive its batches.

@@ -1,4 +1,4 @@
-"""The file in a spool to which the process's forked children write. docs/spool-format.md has the layout.
+"""The file in a spool to which the process's forked children write. README.md, beside this, has the layout.
 
 It is a row of slots, each a small page behind one word of state. Every change to that word is a
 compare-and-swap, so no process ever waits for another, and any of them may be killed or paused at any

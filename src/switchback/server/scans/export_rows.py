@@ -1,4 +1,4 @@
-"""The columns of an export's measurements. docs/blocks.md describes them."""
+"""The columns of an export's measurements. docs/reference.md describes them."""
 
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping, Sequence

@@ -1,4 +1,4 @@
-"""The columns of an export's seals. docs/blocks.md describes them."""
+"""The columns of an export's seals. docs/reference.md describes them."""
 
 from collections.abc import Mapping, Sequence
 from typing import Any

@@ -1,0 +1,152 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, and the guesses that were wrong. An entry
+describes the code as it was when the decision was made, and [the manual](../README.md#the-manual) describes it today.
+
+Many entries mention *Farepath*, a made-up company whose fleet is our yardstick. It has 40 clusters and 3,000 nodes, and makes 2
+million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times that rate.
+
+## The decisions that mattered most
+
+1. **[The schedule must be able to see a full launch.](mixed-coin.md)** The first release called a change better when it slowed a
+   shared database, and no check could have noticed. The default schedule now flips the whole fleet together, and holds each arm
+   for a day.
+2. **[Lost data is evidence.](real-loss.md)** A treatment that killed its nodes looked like a win, while two harmless deploys
+   looked like the loss of half the data. The analysis now works out what was really lost, and under which arm.
+3. **[The interval rests on the coin tosses alone.](estimator.md)** A model of the noise was a little more precise, but its
+   interval held the truth in only 11% of runs when the effect differed between four clusters.
+4. **[Agreement on the schedule does not rest on clocks.](frozen-horizon.md)** Grants stop at a horizon and edits start at it, so
+   nothing needs to happen on the network at a flip.
+5. **[etcd cannot be trusted with a stale disk.](etcd-guard.md)** Bare etcd lost 100 acknowledged writes of 100 in our test. The
+   launcher makes every start safe instead of trying to spot bad disks.
+6. **[Nodes speak rarely.](write-path.md)** Messages and commits were four fifths of the servers' cost. Sending every ten seconds
+   needed a new rule for when a block may seal.
+7. **[Servers keep the tallies, and nodes do not.](where-to-tally.md)** We built both. Tallying on the nodes cost them more than
+   it saved the servers, at ordinary rates.
+8. **[One assigner places every shard.](one-assigner.md)** When each process made its own plan, etcd's work grew with the square
+   of their number, and agreement rested on a pile of delays.
+9. **[A large cluster splits by itself.](splitting-a-cluster.md)** One cluster could use only one core, and a quarter of tenfold
+   filled it. Its shards now merge their parts into the seal that one would have made.
+10. **[A stream has one speaker.](one-speaker.md)** A copied spool could lose an acknowledged measurement, because a free lock was
+    taken for proof of a death.
+11. **[A measurement can take two bytes.](smaller-batches.md)** Most of what we stored was noise in the low bits, which unbiased
+    rounding removes.
+
+## Every entry
+
+### Statistics
+
+- [Research: carry-over, block length and power](01-research-carry-over.md)
+- [The mixed coin: a schedule that can see a full launch](mixed-coin.md)
+- [The estimator: pairs, prediction, and why not GLS](estimator.md)
+- [Repeated looks, and checks that must not cry wolf](looks-and-checks.md)
+- [What was really lost, and under which arm](real-loss.md)
+- [Two lost blocks that hide the harm](silenced-blocks.md)
+- [Guardrails that decide](guardrails.md)
+- [Setting hours aside without inviting fishing](set-asides.md)
+- [Labels: a breakdown with almost no new machinery](labels.md)
+- [Calibration: a judge that the estimator cannot lean on](calibration.md)
+- [Tables that were read wrongly in silence](reading-tables.md)
+- [Long holds: testing the short blocks against them](long-holds.md) (since replaced)
+
+### The schedule, halts and time
+
+- [How far ahead to freeze, and how often](frozen-horizon.md)
+- [One key guards the catalog](catalog-key.md)
+- [A halt needs no quorum](halts-without-quorum.md)
+- [The webhook](webhook.md)
+- [Fleet time has a keeper](fleet-time.md)
+- [Checking a node's clock after the fact](node-clock.md)
+
+### The SDK
+
+- [The request path in Python or in C](sdk-native.md)
+- [The spool, and who finishes a dead process's stream](sdk-spool.md)
+- [A stream has one speaker](one-speaker.md)
+- [Finding a server again](sdk-reconnecting.md)
+- [When a node speaks](when-a-node-speaks.md)
+- [One shipper for a machine's processes](one-shipper.md)
+- [Closing a stream when the process stops](orderly-stop.md)
+- [Short-lived workers](short-lived-workers.md)
+- [Living beside gevent and eventlet](green-threads.md)
+- [Two nodes whose `on_flip` drives one setting](shared-on-flip.md)
+- [What the middleware may believe, and when a request ends](middleware.md)
+- [A small wheel for apps](sdk-wheel.md)
+- [The SDK's request path](sdk-request-path.md) (since replaced)
+
+### The agent
+
+- [Excluding spans for a cache that cannot stamp its replies](unstamping-caches.md)
+- [What an agent owes its cache, and who remembers it](control-comes-back.md)
+- [How the watchdog knows that it is no longer needed](watchdog.md)
+- [One agent for a whole Valkey cluster](following-a-deployment.md)
+- [Recording through the agent](agent-records.md)
+- [Measuring with the counters that apps already export](existing-metrics.md)
+- [Fitting LRU against LFU into ten minutes](valkey-example.md)
+
+### Counting and sealing
+
+- [The write path, for nodes that speak rarely](write-path.md)
+- [Tallying on the servers or on the nodes](where-to-tally.md)
+- [One shard a cluster, one commit a server](group-commit.md)
+- [Sums in a seal are exact](exact-sums.md)
+- [The fold in numpy or in C](fold-native.md)
+- [A bound on everything in a shard](bounded-shard.md)
+- [Old dedupe marks](old-dedupe-marks.md)
+- [When a vanished node leaves the roster](leaving-the-roster.md)
+- [Splitting a cluster over shards](splitting-a-cluster.md)
+- [Where the servers' CPU goes](server-cost.md)
+
+### Placement, failover and etcd
+
+- [One assigner, and one heartbeat a server](one-assigner.md)
+- [Failover](failover.md)
+- [Ten times Farepath](tenfold.md)
+- [The guard against a stale etcd member](etcd-guard.md)
+- [Restarting while one member is dead](vacant-seats.md)
+- [etcd's settings](etcd-settings.md)
+- [One transaction, two stores](metadata-stores.md)
+- [The launcher and `up`](launcher.md)
+- [Using every core, and moving shards](workers-and-balance.md) (since replaced)
+
+### Storage
+
+- [Two bytes a measurement](smaller-batches.md)
+- [Frames that know their place](packs.md)
+- [Repair with no coordinator](repair.md)
+- [What a put costs](put-cost.md)
+- [Segments on the servers' disks, or in S3](disks-or-s3.md)
+- [Retention](retention.md)
+- [Getting out of a full disk](full-disk.md)
+- [Totals outside experiments, and the forecast of the disk](totals-and-forecast.md)
+- [Backup, restore, and who did what](backup.md)
+
+### Results and interfaces
+
+- [Summaries: no server needs every seal](summaries.md)
+- [Where audits and exports run](audit-and-export.md)
+- [The web page](web-page.md)
+- [The command line and the experiment file](command-line.md)
+- [Metrics, logs and the API's description](monitoring.md)
+- [Limits on HTTP callers](http-limits.md)
+
+### Testing and measuring
+
+- [The seeded simulation, and what it found](simulation.md)
+- [Fault scenarios on real processes](scenarios.md)
+- [Faults that the scenarios found](scenario-faults.md)
+- [One harness, two judges](one-harness.md)
+- [What the code assumes of other systems](assumptions.md)
+- [Tests that fail now and then](flaky-tests.md)
+- [Caches that switch in place, with time counted in requests](fleet-caches.md)
+- [Two million requests a second from Python](fleet-load.md)
+- [An exact record on the clients' side](fleet-record.md)
+- [A stand-in fleet that changes](changing-fleet.md)
+- [Measuring a run that spans many machines](large-run.md)
+- [Past runs](past-runs.md)
+
+### Seen by a newcomer
+
+- [First use](first-use.md)
+- [Reading the code as a newcomer](design-review.md)
+- [Cutting the manual](manual.md)
