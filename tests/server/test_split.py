@@ -348,3 +348,25 @@ async def test_an_experiment_that_is_kept_stays_whole_when_later_shards_first_se
     audited, exported = [(await scanned(world, kind))[-1] for kind in ("audit", "export")]
     assert (audited.blocks, audited.problems, audited.expired) == (4, [], None)
     assert exported.measurements == audited.measurements > 0
+
+
+@simulated
+async def test_an_experiment_that_is_kept_stays_whole_when_it_begins_as_its_cluster_splits(monkeypatch):
+    world = await retaining()
+    for _ in range(8):
+        world.node(CLUSTER)
+    experiment = world.experiment(
+        "alpha", [CLUSTER], start_us=true_us() + 10 * SECOND_US, keep_raw_us=3600 * SECOND_US
+    )
+    await world.users.write("create", experiment)
+
+    def where(_, state):
+        return None if state.is_split or true_us() < experiment.start_us - SECOND_US // 10 else "80"
+
+    monkeypatch.setattr(Splitting, "where", where)
+    await world.all_seal()
+    await asyncio.sleep(80)
+    assert shards(world) == [CLUSTER, f"{CLUSTER}/80"] and policy_of(world).expiry.before_period > 30
+    audited, exported = [(await scanned(world, kind))[-1] for kind in ("audit", "export")]
+    assert (audited.blocks, audited.problems, audited.expired) == (4, [], None)
+    assert exported.measurements == audited.measurements > 0

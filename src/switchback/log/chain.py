@@ -266,9 +266,9 @@ class Draft(NamedTuple):
     keeps_parts: bool = False
     """Those that the head already leads to."""
 
-    def is_chapter(self, index: int) -> bool:
-        """Of a segment in `raw`."""
-        return (self.has_checkpoint and index == 2) or (bool(self.new_shard) and index == len(self.raw) - 1)
+    def in_chapter_lane(self, index: int) -> bool:
+        """Of a segment in `raw`. So is a new shard's state, since its first step may be in any lane."""
+        return (self.has_checkpoint and index == 2) or (bool(self.new_shard) and index >= len(self.raw) - 2)
 
 
 class Move(NamedTuple):

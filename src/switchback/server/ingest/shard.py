@@ -193,7 +193,7 @@ class Shard:
         """For each raw segment of the last step."""
         histories, lane = self._catalog.histories.values(), self._lane
         return [
-            chapter_lane(self.cluster, histories, lane.apart) if draft.is_chapter(index) else lane
+            chapter_lane(self.cluster, histories, lane.apart) if draft.in_chapter_lane(index) else lane
             for index in range(len(draft.raw))
         ]
 
