@@ -370,3 +370,26 @@ async def test_an_experiment_that_is_kept_stays_whole_when_it_begins_as_its_clus
     audited, exported = [(await scanned(world, kind))[-1] for kind in ("audit", "export")]
     assert (audited.blocks, audited.problems, audited.expired) == (4, [], None)
     assert exported.measurements == audited.measurements > 0
+
+
+@simulated
+async def test_an_experiment_that_is_kept_stays_whole_when_a_shard_is_done_with_it_before_the_seal(
+    monkeypatch,
+):
+    """So it also seems when the seal is made on full disks, where each shard's time stands still."""
+    monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 3)
+    monkeypatch.setattr(Splitting, "where", lambda _, state: None if state.is_split else "80")
+    world = await retaining()
+    for _ in range(8):
+        world.node(CLUSTER)
+    await world.users.write("create", world.experiment("alpha", [CLUSTER], keep_raw_us=3600 * SECOND_US))
+    with monkeypatch.context() as stuck:
+        stuck.setattr(joint_sealing, "merged_seals", lambda *_: ())
+        await asyncio.sleep(20)
+        await quartered(world, stuck)
+    await world.all_seal()
+    await asyncio.sleep(80)
+    assert policy_of(world).expiry.before_period > 30
+    audited, exported = [(await scanned(world, kind))[-1] for kind in ("audit", "export")]
+    assert (audited.blocks, audited.problems, audited.expired) == (4, [], None)
+    assert exported.measurements == audited.measurements > 0

@@ -58,8 +58,10 @@ async def unexpired(store: SegmentStore, scan: Scan) -> tuple[Scan, Expired | No
     if not (scan.expiry and scan.digests):
         return scan, None
     last = await anext(published_seals(store, scan), None)
-    until_us, since_us, heads = last.sealed_us if last else sys.maxsize, scan.since_us, {}
+    since_us, heads = scan.since_us, {}
     for start, head in scan.heads.items():
+        # The seal has the first shard's time. By its own, another may have been done with the block sooner.
+        until_us = (last.sealed_us if start == FIRST else last.plan.end_us) if last else sys.maxsize
         heads[start], whole_us = await whole_part(store, head, scan.since_us, until_us, scan.expiry)
         since_us = max(since_us, whole_us)
     scan = msgspec.structs.replace(scan, head=heads.pop(FIRST), others=heads)
