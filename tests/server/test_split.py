@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from switchback.api.scans import Chunk
 from switchback.clock import SECOND_US
+from switchback.ledger import sealing
 from switchback.ledger.records import Deliver
 from switchback.ledger.shards import middle_of
 from switchback.log import archive, chain
@@ -68,8 +69,9 @@ async def scanned(world, kind, name="alpha"):
 
     async def run():
         expiry = policy_in(await server.meta.transact(read=[RETENTION])).expiry
+        head = (await chain.read_heads(server.meta))[CLUSTER]
         scan = await with_other_shards(
-            server.meta, Scan(kind, history, CLUSTER, chain.Head(), 0, digests, {}, expiry)
+            server.meta, Scan(kind, history, CLUSTER, head, 0, digests, {}, expiry)
         )
         return [event async for event in {"audit": audit, "export": export}[kind](server, scan)]
 
@@ -390,6 +392,32 @@ async def test_an_experiment_that_is_kept_stays_whole_when_a_shard_is_done_with_
     await world.all_seal()
     await asyncio.sleep(80)
     assert policy_of(world).expiry.before_period > 30
+    audited, exported = [(await scanned(world, kind))[-1] for kind in ("audit", "export")]
+    assert (audited.blocks, audited.problems, audited.expired) == (4, [], None)
+    assert exported.measurements == audited.measurements > 0
+
+
+@pytest.mark.parametrize("split", [False, True])
+@simulated
+async def test_an_experiment_that_is_kept_stays_whole_when_it_seals_on_full_disks(split, monkeypatch):
+    world = await retaining()
+    await world.users.write("create", world.experiment("alpha", [CLUSTER], keep_raw_us=3600 * SECOND_US))
+    for _ in range(8):
+        world.node(CLUSTER)
+    if split:
+        await quartered(world, monkeypatch)
+    disks = [machine.disk for machine in world.install.machines.values()]
+    with monkeypatch.context() as stuck:
+        stuck.setattr(sealing, "due", lambda *_: ())
+        await asyncio.sleep(20)
+        for disk in disks:
+            disk.others_bytes = disk.total_bytes * 93 // 100
+        await asyncio.sleep(10)
+    await world.all_seal()
+    for disk in disks:
+        disk.others_bytes = 0
+    await asyncio.sleep(200)
+    assert policy_of(world).expiry.before_period > 150
     audited, exported = [(await scanned(world, kind))[-1] for kind in ("audit", "export")]
     assert (audited.blocks, audited.problems, audited.expired) == (4, [], None)
     assert exported.measurements == audited.measurements > 0

@@ -328,6 +328,8 @@ class LogWriter:
 
     def leaves_lane(self, lane: Lane) -> bool:
         """Whether a step in this lane would be kept for another time than the last. It needs a checkpoint."""
+        if self.head.frozen:  # The last is kept for ever, and may have sealed a block.
+            return True
         return self.head.tail is not None and lane_of(self.head.tail.pack) != lane._replace(apart=False)
 
     def draft(
