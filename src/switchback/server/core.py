@@ -28,6 +28,7 @@ from switchback.server.placement.membership import Membership
 from switchback.server.placement.placement import Placement
 from switchback.server.placement.relay import Opener
 from switchback.server.placement.workers import Briefing, Report, Slots, Workers
+from switchback.timing import SLOT_US
 
 _SWEEP_US = 500_000
 
@@ -137,6 +138,7 @@ class Core:
                 changes = self.catalog.changes
                 self._send_grants()
                 self.placement.wants_briefing.set()  # The assigner may have new clusters to place.
+                await asyncio.sleep(2 * SLOT_US / SECOND_US)  # A run of changes shares each round of grants.
 
 
 class ServerCore(Core):

@@ -43,13 +43,13 @@ class Forecaster:
                 reports = await self._recent_reports(now_us)
         except TimeoutError:
             return None
-        await self._retention.policy()
         traffic, disks = _traffic(reports), self._disks(reports)
         others = [history for history in self._catalog.histories.values() if history.name != experiment.name]
         history = stored.extended(experiment, now_us) if stored else History.begin(experiment)
         before = forecast(self._catalog.histories.values(), traffic, disks, now_us)
         after = forecast([*others, history], traffic, disks, now_us)
         if after.full_at_us and after.needs_bytes > before.needs_bytes and not force:
+            self._asked_us = 0  # The next try may follow a change that makes room.
             raise InputError(
                 f"{experiment.name} would not fit on the disks. {outlook(after)} "
                 + ways_out(others, experiment, traffic, disks, now_us)
@@ -60,7 +60,8 @@ class Forecaster:
     async def _recent_reports(self, now_us: int) -> Sequence[SelfReport]:
         """Traffic is a long-run mean, so a script that creates many experiments need not ask for each."""
         if not 0 <= now_us - self._asked_us < SECOND_US:
-            self._reports, self._asked_us = await self._owners.reports(), now_us
+            self._reports, _ = await asyncio.gather(self._owners.reports(), self._retention.policy())
+            self._asked_us = now_us
         return self._reports
 
     def _disks(self, reports: Sequence[SelfReport]) -> Disks:
