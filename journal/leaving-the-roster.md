@@ -25,3 +25,9 @@ Nodes that outlived the servers sent their spools into blocks that would never s
 so the answer is `late`. The first version closed them all, and they reach a lease past the restore. So for 15 minutes even a new node's `flush()`
 returned False, for requests that no experiment had touched. The closed time now ends at the restore. After it, only a stamp that still
 confirms a lost block is late, and so is one of an experiment that only the lost history knew.
+
+## After nodes began to speak rarely
+
+A stream is gone only once its last grant has run out, and an owner knows that from when the connection ended. A new owner did not know, and took
+silence in the log as proof. That held while every node sent a batch each second. Once a node could renew its grant between batches, seed 1580 marked one gone just after
+a split, while it still confirmed an arm. It was the only failure in 2,400 seeds. A new owner now counts every connection as having ended when it took over.
