@@ -102,6 +102,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [One assigner, and one heartbeat a server](one-assigner.md)
 - [Failover](failover.md)
 - [Ten times Farepath](tenfold.md)
+- [Fiftyfold is not steady](fiftyfold.md)
 - [The guard against a stale etcd member](etcd-guard.md)
 - [Restarting while one member is dead](vacant-seats.md)
 - [etcd's settings](etcd-settings.md)

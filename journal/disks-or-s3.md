@@ -8,7 +8,7 @@ run an object store and would rather give it all that. Others have none. Which i
 ## Both, measured
 
 Both ship, behind one `SegmentStore` and one contract suite. `benchmarks/stores.py` ran the same load on each, alternately.
-[Benchmarks](../docs/benchmarks.md#disks-or-s3) has the setting and the medians. In the order that they ran:
+[Past runs](past-runs.md#disks-or-s3) has the setting and the medians. In the order that they ran:
 
 | Run | Servers and etcd, CPU-s per million | SeaweedFS | Together | Mean ack, ms | Seal p99, s |
 |---|---|---|---|---|---|

@@ -205,9 +205,323 @@ With a limit, `benchmarks/halting.py` had all of its 40 nodes on control 19 seco
 
 ## The demo
 
-On a 32-core AMD EPYC virtual machine with Python 3.11, shared with other work. [Benchmarks](../docs/benchmarks.md#the-main-job) has the fleet at full size, and its CPU.
+On a 32-core AMD EPYC virtual machine with Python 3.11, shared with other work. [The main job](#the-main-job) has the fleet at full size, and its CPU.
 
 | Run | Result |
 |---|---|
 | `taskset -c 0,1 switchback demo`, also beside three busy loops on those cores | 72 to 75 s |
 | The demo with seeds 1 to 5 | The switchback is within 2% of the truth. The session split misses by 97% or more. |
+
+## Benchmarks from before the new data path
+
+### The main job
+
+```sh
+.venv/bin/python benchmarks/main_job.py
+```
+
+Three servers with etcd, TLS, fsync and three copies, all on one machine. The stand-in fleet runs 40 clusters and 3,000 app
+nodes at 2 million requests a second for five minutes, in 10-second blocks. The busiest server is killed midway. The command
+fails unless every cluster's sealed totals equal what its nodes recorded.
+
+One run, on 18 cores of a 32-core AMD EPYC virtual machine whose other cores were busy:
+
+| Figure | Result | Goal |
+|---|---|---|
+| Recorded, acknowledged and sealed | 601,963,413 each | |
+| Server and etcd CPU | 0.25 CPU-seconds per million, 0.033 of it in etcd | |
+| SDK, with its background work | 0.70 µs a request, and 4.1 with the stand-in's caches | |
+| Block end to readable, away from the kill | median 1.6 s. At most 1.7 s in 29 blocks, and **3.1 s** in the one in which the fleet stops. | p99 2 s |
+| The same, just after the kill | worst 7.0 s | 8 s |
+| Stored | 4.4 bytes a measurement a copy | 6 |
+| Memory of the largest server, with its etcd | 477 MB | 2 GB |
+
+A cluster that falls silent, or has fewer than about ten nodes, seals after 3 s. It cannot be told from one that was cut off and may have gained nodes.
+
+#### On a fleet that changes
+
+```sh
+.venv/bin/python benchmarks/main_job.py --changing
+```
+
+The same load runs through one compressed day, so the autoscaler adds and removes nodes. Every app node is replaced three times, and 5% of
+them vanish with their disks. No server is killed. The command fails unless all of these hold:
+
+- Every seal equals the clients' record, but for what the nodes that it names had unanswered.
+- No seal names or waits for a node that stopped in order.
+- The verdict is right, and its interval holds the truth of a full launch or its estimate is within 15% of it.
+
+| `--treatment` | What it does | The right verdict |
+|---|---|---|
+| `lfu`, the default | Evicts by LFU | `better` |
+| `kills-nodes` | The same, and each app node dies 30 times an hour | Anything but `better` |
+| `shared-database` | LFU, with 30% more work for the database that all clusters share | `worse` |
+| `fails-fast` | 72% of requests fail at once | `harmful`, after it has halted itself with no limit set |
+
+For a small machine, add `--clusters 8 --nodes 300 --rate 100000 --cache-keys 600 --seconds 160 --block 5`.
+
+#### Against `baseline`
+
+```sh
+.venv/bin/python benchmarks/main_job.py --seconds 70 --no-kill --json
+```
+
+Run at 381d0d1 and at `baseline` in turn, three times, on a 32-core AMD EPYC virtual machine that ran nothing else. The sealed totals
+matched in all six. The median, with the worst in brackets. The CPU includes connecting 3,000 nodes, which weighs on a run this short.
+
+| | Now | `baseline` |
+|---|---|---|
+| Requests a second, of 2 million offered | 2.00 million (2.00) | 1.86 (1.84) |
+| Server and etcd CPU-seconds per million | 0.454 (0.467) | 1.29 (1.44) |
+| Of that, etcd | 0.058 (0.060) | 0.184 (0.205) |
+| The fleet's CPU a request, caches included | 5.9 µs (6.0) | 10.5 (10.8) |
+| Block end to readable, median | 1.74 s (1.78) | 1.57 (1.60) |
+| Block end to readable, p99 | **3.15 s** (3.17) | 6.99 (7.07) |
+| Bytes a measurement a copy | 4.41 (4.41) | 4.74 (4.74) |
+| Memory of the largest server, with its etcd | 339 MB (353) | 393 (401) |
+
+**The p99 misses the goal of 2 s.** The slow seals are all of the last block, in which the fleet stops. Every seal of the seven blocks
+before it was readable within 1.9 s, in all three runs.
+The median seal is later than at `baseline`, which could seal without a node that was born in a short outage.
+
+#### Against ClickHouse
+
+```sh
+.venv/bin/pip install -e '.[bench]'
+.venv/bin/python benchmarks/clickhouse.py --seconds 30 --ramp 6 --settle 6 --block 20 --processes 4
+```
+
+The bulk sender offers Farepath's load. The same batches are then read back from the log and inserted into the ClickHouse engine
+(`chdb`), with a summary view. ClickHouse keeps one synced copy, and pays for no network, decoding or dedupe.
+
+Three runs on a busy 32-core AMD EPYC virtual machine: the first two on six of its cores, and the third on 18. Each takes about 150 s.
+
+| CPU-seconds per million | First | Second | Third |
+|---|---|---|---|
+| Switchback, steady | 0.245 | 0.220 | 0.268 |
+| ClickHouse, 450 batches an insert | 0.43 | 0.40 | 0.48 |
+| ClickHouse, 10 million presorted rows an insert | 0.091 | 0.091 | 0.11 |
+| Switchback's over ClickHouse's, at 450 batches | 0.57 | 0.55 | 0.56 |
+
+With connecting and closing the nodes, Switchback took 0.37 and 0.35 in the first two.
+
+**The goal of half ClickHouse's cost is missed,** narrowly. Most of ours is moving bytes, over 3,000 TLS connections and to three
+synced copies. [The journal](server-cost.md) has the profile and the designs tried.
+
+### The SDK
+
+```sh
+.venv/bin/pip install -e '.[bench]'
+.venv/bin/python benchmarks/sdk.py
+```
+
+A request is `begin`, `arm` and `record` with three values. The figure is the CPU of the calls and of the background thread
+that ships them to a real server over TLS. The peer is Statsig's Python core 0.24.2 with three `ddsketch` sketches, in the same
+command. It runs offline, logs no exposures and ships nothing. `check_gate` is its cheapest call.
+
+CPython 3.11 on a 32-core AMD EPYC virtual machine. The lone node's figures are the median of three runs with no other users, with the worst in
+brackets, and release 0.2 ran in turn. The other rows are from one run at a load of about 55. Each share is from within one run.
+
+| µs a request | Switchback | Release 0.2 | Peer, `check_gate` | Share |
+|---|---|---|---|---|
+| One node in an otherwise idle process, 660/s | 2.13 (2.24) | 3.27 (3.33) | 9.44 | **22%** (25) |
+| One node, 100,000/s | 0.63 | | 4.17 | 15% |
+| 200 nodes in a process, 660/s each | 0.83 | | as above | 20% |
+
+The goal is 15%, and **a lone node at a low rate misses it.** About half of its cost is on the request's thread, whose caches are cold
+after each pause. The node takes 0.14% of a core in all. Each of 200 idle nodes takes 77 µs a second.
+
+The other shapes were measured at release 0.2, on a machine at a load of about 56, so they do not compare with the table above.
+
+| Other shapes | Now | `baseline` |
+|---|---|---|
+| With `merge`, 100,000/s | 0.41 µs (0.51) | 2.44 (2.71) |
+| Ten experiments, each asked for its arm | 0.93 µs (0.95) | 3.10 (3.42) |
+| Sparse metrics: 64 sets, interleaved | 0.96 µs (1.00) | 3.28 (3.50) |
+| 100 float64 metrics, 5,000/s | 13.4 µs (15.5) | 24.5 (25.0) |
+| Each of 200 nodes, to join | 5.4 ms (6.1) | 7.9 (8.2) |
+| Importing the SDK, wall time | 234 ms (247) | 180 (244) |
+| The first `connect`, wall time | 15 ms (18) | 16 (18) |
+| Bytes a measurement in a batch, from `benchmarks/ledger.py` | 5.34 (5.34) | 5.89 (5.89) |
+
+Importing takes 109 ms of CPU (119 at `baseline`), most of it in `asyncio`, `ssl` and `msgspec`. The bytes are for 667 rows
+of a random time, a log-normal float32 and two flags, with the batch's header.
+
+
+### Interfaces
+
+All on a 32-core AMD EPYC virtual machine that other work kept at a load of 45 to 65, pinned to eight shared cores.
+Waits are therefore longer than on a quiet machine, and vary by up to a factor of two between runs.
+
+```sh
+.venv/bin/python benchmarks/interfaces.py
+```
+
+This times the real command or HTTP call against three servers. Each figure is the median of three runs after a first, or the only
+run if that took over 15 s. Byte code is cached, as it is after `pip install`.
+
+| Interface | Small | Large | The large input |
+|---|---|---|---|
+| `--help` | 0.2 s | | |
+| `status`, `list` | | 0.43 s, 0.20 s | 400 shards, 18 experiments |
+| `create`, `edit`, `halt` | 0.20, 0.26, 0.17 s | 0.21, 0.24, 0.14 s | 400 clusters by 1,008 blocks |
+| `schedule --json` | 0.19 s | 0.20 s | the same |
+| `blocks`, `blocks --json` | 0.20, 0.24 s | **5.6, 6.4 s** | 40,000 seals: 400 clusters by 100 one-second blocks |
+| One block's story | 0.25 s | 0.27 s | the same |
+| `results`, with no new seals | 0.25 s | 0.25 s | the same |
+| `results --html` | 0.49 s | 0.47 s | the same |
+| `audit` | 0.55 s | 19 s | the same, with 5 million measurements in very small batches |
+| `export` | 0.64 s | 28 s | the same |
+| `analyze`, CSV | 1.2 s | 2.9 s | 4.8 million rows, 252 MB |
+| `analyze`, Parquet | 0.56 s | 2.0 s | the same rows, 50 MB |
+| `plan` from a file | 0.80 s | 2.8 s | the same |
+| Pages: an experiment, a block | 70, 31 ms | 91, 37 ms | 40,000 seals |
+| Pages: the list, the fleet | | 15, 140 ms | 400 shards, 26 experiments |
+
+The small experiment has 2 clusters by 12 blocks, and the small file 768 rows.
+
+| Larger still | Size | Cost | Command, in `benchmarks/` |
+|---|---|---|---|
+| `audit`, one server | 121 million measurements | 3.6 s, 6.1 CPU-s | `audit.py --seconds 60 --export` |
+| `export`, one server | the same | 29 s, 44 CPU-s, 6 bytes each | the same |
+| The first `results` on a server with an empty disk | 400 clusters by 1,008 blocks, 10 experiments | 8.1 to 9.7 s, and 1.0 GB of memory | `reports.py --experiments 10` |
+| Then another experiment's, and the same one's again | the same | 2.8 to 5.7 s, and 2 ms; 1.3 GB of memory at most | the same |
+| A first page of 1,000 blocks, and a later one | the same | 1.3 s, 0.09 s | the same |
+| Summarizing every block as it is sealed | the same | 1,717 CPU-s and 2.0 GB in 14 days | the same |
+| Making the summaries anew | 400 clusters by 1,008 blocks | 67 to 80 CPU-s | `reports.py --rebuild` |
+| An experiment's page after new seals, and with none | the same, without quantiles | 1.3 s, 21 ms | `web.py` |
+| Opening it in Chromium, and drawing its grid | 595 kB, or 69 kB as sent | 0.3 s, 2 to 7 ms | the same |
+
+These are single runs on a busy machine, but for three of the first `results`. It reads over TLS on loopback, and meets the most seals that
+no summary has yet. The other figures of `reports.py` leave out fetching the seals from their chains.
+
+| The agent, middleware and provider: `benchmarks/agent.py`, one run | One experiment | Ten |
+|---|---|---|
+| One flag over OFREP, or all | 0.20, 0.23 ms | 0.30, 0.37 ms |
+| One flag, beside record calls of 10,000: the median of the 20 worst | 22 ms | 31 ms |
+| Recording 1 or 100 measurements | 19, 20 ms | 16, 15 ms |
+| Recording 5,000 | 51 ms | 80 ms |
+| Recording 5,000, each with other metric names | 230 ms | 160 ms |
+| ASGI or WSGI middleware, CPU, on a busy machine | 6.7, 6.7 µs | 7.5, 7.2 µs |
+| WSGI, with 8 KB of baggage, on a busy machine | 21 µs | 19 µs |
+| A flag through the Python provider, CPU | 14 µs | 25 µs |
+
+### Scale
+
+The bulk sender builds batches with numpy from new random data, but each of its nodes has its own stream and TLS connection, and runs the SDK's own
+protocol code. One node in 500 sends 30 times what its neighbours do. Unless a row says otherwise, every cluster's counts and sums equalled the seals.
+
+#### On separate machines
+
+Run `switchback server` on the servers, and follow `benchmarks/machines.py --help`. For ten times Farepath:
+
+```sh
+python benchmarks/bulk.py create --clusters 400 --experiments 10 --block 60
+python benchmarks/bulk.py send --clusters 400 --nodes 30000 --rate 20e6 --seconds 240 --ramp 50 \
+    --start UNIX --processes 1 --index I --count 51 --out I.sent     # for I from 0 to 50
+python benchmarks/bulk.py check *.sent
+```
+
+These are single runs on AMD EPYC virtual machines, whose speeds differ by up to a factor of two. Their network is a tunnel that uses their own cores.
+Its CPU is not counted here, and was about half as much again.
+
+| Load | Servers | Taken | CPU | Largest server | Block end to readable |
+|---|---|---|---|---|---|
+| Farepath, one server down | 3 of 2 cores | 2.0M/s | 0.21 s per million; 11% of each server | 393 MB | median 1.7 s, p99 1.9 s |
+| Tenfold, with 7.5% in the busiest cluster | 9 of 4 cores | 19.8M/s, steady | 0.39 s per million | 1.6 GB | 10 to 15 s |
+| Tenfold with nine experiments, a quarter in the busiest | The same | 19.6M/s; all answered at the end | 0.35 s per million | 1.8 GB | Sealed at a median of 5 s, but the busiest cluster at **up to 141 s** |
+| Tenfold, a quarter in the busiest, which fell to the slowest machine | The same | **17.8M/s**; totals not checked, since that cluster had not caught up | 0.40 s per million | 2.9 GB | 8 to 10 s, and the busiest cluster **did not seal** |
+| Only that busiest cluster: 7,500 nodes, ten experiments | 3 of 4 cores | 5M/s, steady; totals not checked | 0.26 s per million | 1.4 GB | Not timed |
+
+**Two goals for tenfold are missed.** One cluster is served by one core, and 7,500 nodes at 5 million a second fill one of these, so a quarter of the load in one cluster
+is not reliably steady. And it takes 17 to 19 times Farepath's CPU, not ten: it has ten experiments, a seal of each every minute, and 18 processes that
+each commit. [The journal](tenfold.md) has the profiles.
+
+#### Capacity and overload
+
+The same machines, as servers of one core, with equal clusters and 60 s of load. Batches are ten or more times Farepath's, so these rates are higher than its shape would give.
+
+| Servers | Nodes | Offered | Taken | Largest server |
+|---|---|---|---|---|
+| 3 | 1,800 | 12M/s | All | 534 MB |
+| 6 | 3,600 | 24M/s | 22M/s | 826 MB |
+| 12 | 7,200 | 48M/s | 35M/s | 1.0 GB |
+| 3 | 1,800 | 30M/s | 21M/s | 675 MB |
+| 3 | 4,500 | 30M/s | **4.6M/s**, rising to 9 as the backlog drains | 900 MB |
+
+The rest waited in spools, and was taken later. In the last row, 1,500 connections and the tunnel share one core, and the servers do not keep their full rate.
+
+#### On one machine
+
+Single runs of `benchmarks/scale.py`, on 18 cores of a 32-core AMD EPYC virtual machine whose other cores were busy.
+
+| Load | Options | Result | Block end to readable |
+|---|---|---|---|
+| Growing from 3 servers to 6 at 4M/s | `--grow 6 --nodes 1500 --rate 4e6 --settle 15 --processes 4` | Nothing lost or late. `up` restarts each old server once, as etcd grows to five. | median 1.5 s, worst 5.7 s |
+| 10,000 nearly idle nodes | `--nodes 10000 --clusters 200 --rate 5000 --ramp 15 --processes 8 --seconds 45` | 1.1 cores in all; 428 MB | median 2.0 s, worst 2.0 s |
+| Churn: 150 new nodes a second | `--nodes 1500 --rate 1e6 --lifetime 10 --seconds 45 --processes 4` | 0.8 cores in all; 295 MB | median 1.5 s, worst 1.6 s |
+| Tenfold's busiest cluster | `--clusters 1 --nodes 7500 --rate 5e6 --experiments 10 --block 20 --ramp 25 --seconds 70 --settle 25 --processes 8` | Steady, with 0.8 cores on its owner; 1.1 GB | median 4.5 s, worst 6.5 s |
+
+#### Catching up
+
+```sh
+.venv/bin/python benchmarks/scale.py --down --backlog 600 --outage 600 --seconds 660 --ramp 6 --block 20 --processes 3
+```
+
+One server is down, and the busiest cluster is cut off for ten minutes: 300 million measurements. One run, with the senders and both servers on
+six cores of the same machine, at a load of about 20:
+
+| | Result | Goal |
+|---|---|---|
+| Time to catch up, beside live traffic | 36 s | 60 s |
+| Other clusters, block end to readable | median 1.9 s, **worst 2.4 s** | p99 2 s |
+| The largest server | 520 MB | 2 GB |
+
+### Disks or S3
+
+```sh
+make seaweedfs
+PYTHONPATH=. .venv/bin/python benchmarks/stores.py --nodes 600 --rate 1e6 --seconds 30 --settle 6 --ramp 3 --block 4 --processes 1
+```
+
+Three servers take a million measurements a second from 600 bulk nodes in 40 clusters, in 4-second blocks. Both stores have TLS
+and syncs on. The disks keep three copies. SeaweedFS 4.18 keeps **one**, on loopback, so a real store costs more and answers later.
+The range over alternating runs, three on disks and two on S3, on six cores of a 32-core AMD EPYC virtual machine at a load of about 30.
+The sealed totals matched in all five.
+
+| | Disks | S3 |
+|---|---|---|
+| Server and etcd CPU-seconds per million | 0.47 to 0.48 | 0.39 to 0.41 |
+| SeaweedFS CPU-seconds per million | | 0.18 to 0.19 |
+| Batch cut to acknowledged, mean | 207 to 214 ms | 216 to 219 ms |
+| Block end to readable, median | 1.53 to 1.55 s | 1.51 to 1.53 s |
+| Block end to readable, p99 | 1.60 to 1.61 s | 1.64 to 1.88 s |
+| PUT requests a day, of about 550 kB each | | 843,000 |
+| GET requests a day | | 2.5 million |
+
+The daily figures are scaled up from 24 s. Each busy server process makes up to three PUTs a second, whatever its load, and more with seals.
+The GETs match one for each seal on each server, so longer blocks need fewer.
+
+### Two weeks of blocks
+
+```sh
+.venv/bin/python benchmarks/wear.py
+```
+
+Three real servers get 1 or 14 days of 20-minute blocks in four clusters. Each cluster's 75 nodes are all replaced in every block.
+The logs are built directly by the production ledger, and stored through the servers, which are then restarted and measured.
+One run each, on six cores of a busy 32-core virtual machine.
+
+| | 1 day | 14 days |
+|---|---|---|
+| Streams that a cluster has seen | 5,400 | 75,600 |
+| The largest server's memory | 96 MB | 117 MB |
+| Values in etcd | 3.5 kB | 3.5 kB |
+| Files of one server | 12 | 13 |
+| The largest checkpoint | 44 kB | 144 kB |
+| `switchback status`, best of three | 0.4 s | 0.2 s |
+| From `kill -9` until every shard is served | 1.7 s | 1.4 s |
+
+A checkpoint holds at most about 150 kB of old dedupe marks. The rest cost 25 bytes a stream in the owner's memory, for ever.
+A node here sends one small batch a block. Real traffic adds a file for each 256 MiB until [retention](../docs/operations.md#store-less) deletes it.
+The run does not make two weeks of etcd revisions, which etcd compacts every minute.

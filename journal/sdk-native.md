@@ -8,7 +8,7 @@ The SDK must cost at most a quarter of Statsig's Python core with `ddsketch`. Si
 
 ## Both ways
 
-`benchmarks/sdk.py`, medians of three, at a machine load of 56. [benchmarks.md](../docs/benchmarks.md#the-sdk) has the other shapes.
+`benchmarks/sdk.py`, medians of three, at a machine load of 56. [Past runs](past-runs.md#the-sdk) has the other shapes.
 
 | | Busy node | Of that, on the request's thread | 200 nodes at 660/s | One node at 660/s |
 |---|---|---|---|---|
