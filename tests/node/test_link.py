@@ -139,6 +139,23 @@ async def test_a_denied_node_says_why_keeps_its_batches_and_tries_again(caplog):
 
 
 @simulated
+async def test_halted_withdraws_treatment_for_good_and_the_connection_goes_on():
+    with World() as world:
+        world.platform.pattern = b"\1"
+        node = await world.ready_node()
+        await asyncio.sleep(1)
+        calls = world.calls
+        assert node.received.hello.hears_halts and node.begin().arm("eviction") == "treatment"
+        world.platform.sessions[-1].send(wire.Halted(("eviction",)))
+        await asyncio.sleep(0.01)
+        assert node.begin().arm("eviction") == "control"
+        world.platform.announce()
+        await asyncio.sleep(0.01)
+        assert node.begin().arm("eviction") == "control"
+        assert world.calls == calls and node.stream.stats().connected
+
+
+@simulated
 async def test_a_backlog_goes_out_within_credit():
     with World() as world:
         node = await world.ready_node()

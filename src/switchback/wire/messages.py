@@ -8,6 +8,7 @@
     Send, in order, within credit ->   Ack, after the commit
     Renew                        ->    Grant; one also comes unasked when the schedule changes
     Close                        ->    Closed, after the commit
+                                 <-    Halted, at any time, if the Hello had `hears_halts`
 
 A server may send Redirect or Refuse at any time, and then ends the connection. Fields may be added at
 the end of a message, with a default, without a new protocol number.
@@ -50,6 +51,8 @@ class Hello(Message, frozen=True, tag=1):
 
     It may only pass on batches that were already cut. It gets no grant, may not Close, is no sign of life,
     and does not displace the stream's own connection."""
+    hears_halts: bool = False
+    """The sender understands Halted. Release 0.3 does not, and hears of a halt from a Grant or a Refuse."""
 
 
 class Ping(Message, frozen=True, tag=2):
@@ -96,6 +99,8 @@ class Pong(Message, frozen=True, tag=17):
     sent_us: int
     low_us: int
     high_us: int
+    behind_us: Count = 0
+    """How long the server's answers are taking now. A node that is told so waits, and pings less often."""
 
 
 class LateAnswer(msgspec.Struct, frozen=True, array_like=True):
@@ -184,5 +189,11 @@ class Refuse(Message, frozen=True, tag=22):
     A halt is final, so it outranks every grant, earlier or later."""
 
 
+class Halted(Message, frozen=True, tag=23):
+    """The cluster's halted experiments, as in Refuse, but the connection goes on."""
+
+    names: tuple[str, ...]
+
+
 NodeMessage = Hello | Ping | Send | Renew | Close
-ServerMessage = Welcome | Pong | Ack | Grant | Closed | Redirect | Refuse
+ServerMessage = Welcome | Pong | Ack | Grant | Closed | Redirect | Refuse | Halted

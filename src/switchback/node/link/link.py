@@ -105,7 +105,7 @@ class Link(LinkState):
         session, frames = Session(self, now_us), FrameReader(FROM_SERVER)
         who = wire.PROTOCOL, self._token, self.cluster, origin.stream, origin.node, origin.role
         age_us, courier = max(0, now_us - self.born_us), self.sender is Sender.COURIER
-        hello = wire.Hello(*who, age_us, self.spool.unanswered_seq, self.dialer.unreachable, courier)
+        hello = wire.Hello(*who, age_us, self.spool.unanswered_seq, self.dialer.unreachable, courier, True)
         self._open, self.introduced = (session, connection), True
         try:
             connection.write(b"".join(map(encode_frame, [hello, *session.to_send(now_us)])))
@@ -116,7 +116,7 @@ class Link(LinkState):
                 for message in frames.feed(data):
                     if isinstance(message, wire.Welcome):
                         self.dialer.welcomed(message.servers)
-                    if last is None or isinstance(message, wire.Grant):  # It may tell of a halt.
+                    if last is None or isinstance(message, wire.Grant | wire.Halted):  # They tell of a halt.
                         last = session.receive(message, now_us) or last
                 if last:
                     return last

@@ -75,6 +75,8 @@ class Session:
                 self._on_pong(message, now_us)
             case wire.Grant():
                 self._on_grant(message, now_us)
+            case wire.Halted():
+                self._link.take_halts(message.names, now_us)
             case wire.Welcome():
                 self._link.interval_us = message.interval_us
             case wire.Closed() if not self._closing:
