@@ -23,6 +23,8 @@ class DedupeMark(msgspec.Struct, array_like=True, gc=False):
     unbroken_from: int = 0
     """The latest batch that was stored after a gap."""
     archived_answers: ArchivedAnswers | None = None
+    gone_us: int | None = None
+    """Since when it is gone. If it returns, that says which count of the gone it leaves."""
 
 
 def answer_bytes(answer: LateAnswer) -> int:

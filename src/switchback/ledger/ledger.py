@@ -9,7 +9,7 @@ The rules:
 3. `sealing` says when a block may seal.
 
 `due` only proposes a seal. It happens when its record is applied, so a replay never decides anew. For the
-same reason, a log keeps the rules of format 1 until its `Upgrade` record.
+same reason, a log keeps the rules of an older format until its `Upgrade` record.
 """
 
 from collections import Counter
@@ -29,6 +29,7 @@ from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import (
     AnswersArchived,
     Deliver,
+    Dropped,
     Join,
     Leave,
     Mark,
@@ -104,6 +105,8 @@ class Ledger:
                 return [self.seal(record.experiment, record.block)]
             case PartClosed():
                 self.state.parts.append(self.close(record.experiment, record.block))
+            case Dropped():
+                self._drop(record)
             case Split():
                 self._narrow(record)
             case Open():
@@ -119,7 +122,7 @@ class Ledger:
             case Withdraw():
                 withdraw(self.tally(record.experiment, record.block), record)
             case Upgrade():
-                self.state.format, self.state.caches.tick_us = 2, TICK_US
+                self.state.format, self.state.caches.tick_us = record.format, TICK_US
             case Unlist():
                 self._unlist()
             case Rewind():
@@ -219,11 +222,21 @@ class Ledger:
         state.tallies.remove(tally)
         plan = tally.plan
         members, missing = state.roster.roll_call(plan)
-        gone, doubts = state.roster.gone_before(plan), state.caches.doubts(plan)
+        (gone, unlisted_gone), doubts = state.roster.gone_before(plan), state.caches.doubts(plan)
         state.caches.forget(plan)
         state.sealed.add(experiment, block, plan.end_us - plan.start_us, plan.start_us, plan.end_us)
         self._forget()
-        return SealPart(state.end, tally, members, missing, gone, doubts).abridged()
+        return SealPart(state.end, tally, members, missing, gone, doubts, {}, unlisted_gone).abridged()
+
+    def _drop(self, dropped: Dropped) -> None:
+        state, name = self.state, (dropped.experiment, dropped.block)
+        if any((part.plan.experiment, part.plan.block) == name for part in state.parts):
+            return state.parts.remove(self.part(*name))
+        tally = self.tally(*name)
+        state.tallies.remove(tally)
+        state.caches.forget(tally.plan)
+        self._folding = None
+        self._forget()
 
     def _narrow(self, split: Split) -> None:
         """A stream that is off the roster may be an agent's, so the first shard keeps its mark too."""
@@ -276,7 +289,8 @@ class Ledger:
             return
         mark.closed, stream.ended_us = False, None
         if state.format > 1:
-            state.roster.welcome_back(join.stream)
+            state.roster.welcome_back(join.stream, mark.gone_us)
+            mark.gone_us = None
         if join.role == "agent":
             state.caches.enrol(join.node, stream.born_us)
         elif join.role == "source":
@@ -305,7 +319,9 @@ class Ledger:
             stream.ended_us = state.at_us
             sources.release(state, mark.stream)
             if state.format > 1:
-                state.roster.list_as_gone(mark.stream, state.at_us)
+                state.roster.list_as_gone(mark.stream, state.at_us, state.format)
+            if state.format > 2:
+                state.progress[mark.stream].gone_us = state.at_us
             if state.format > 1 and not state.tallies:
                 self._forget()
 

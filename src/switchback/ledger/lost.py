@@ -10,6 +10,7 @@ from collections.abc import Iterable
 
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark, Record, Upgrade
+from switchback.ledger.seal import LATEST_FORMAT
 from switchback.schedule.versions import History
 
 
@@ -30,7 +31,7 @@ def farewells(ledger: Ledger) -> list[Record]:
     """A stream that lives on is back on the roster as soon as it connects. Its dedupe mark stays."""
     roster = ledger.state.roster
     marks = (Mark(stream, gone=True, by="restore") for stream in roster.streams if roster.active(stream))
-    return [Upgrade(), *marks]
+    return [Upgrade(LATEST_FORMAT), *marks]
 
 
 def lose(ledger: Ledger, histories: Iterable[History]) -> None:

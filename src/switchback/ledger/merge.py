@@ -10,7 +10,7 @@ from operator import attrgetter
 
 import msgspec
 
-from switchback.ledger.roster import MAX_GONE, condensed
+from switchback.ledger.roster import condensed, most_gone
 from switchback.ledger.seal import SERVING_ROLES, Doubt, Gone, Member, Missing, Seal
 from switchback.ledger.shards import END, FIRST
 from switchback.ledger.tally import Tally
@@ -33,6 +33,7 @@ class SealPart(msgspec.Struct, frozen=True, array_like=True):
     """Only the first part has them."""
     left_out: dict[str, int] = {}
     """By role, how many streams that reported everything are not in `roster`."""
+    unlisted_gone: int = 0
 
     @property
     def plan(self) -> BlockPlan:
@@ -66,12 +67,17 @@ def merge(cluster: str, sealed_us: int, parts: Sequence[SealPart]) -> Seal:
     """`parts` is a result of `whole`."""
     part = _joined(parts).abridged()
     missing = condensed(part.missing) if part.tally.format > 1 else part.missing
-    seal = part.tally.finish(cluster, sealed_us, part.roster, missing, part.gone[-MAX_GONE:])
+    gone = part.gone[-most_gone(part.tally.format) :]
+    seal = part.tally.finish(cluster, sealed_us, part.roster, missing, gone)
     left_out = sum(part.left_out.values())
     apps = sum(part.left_out.get(role, 0) for role in SERVING_ROLES)
     serving = apps if apps or any(member.role in SERVING_ROLES for member in part.roster) else left_out
     return msgspec.structs.replace(
-        seal, doubts=part.doubts, unlisted=seal.unlisted + left_out, unlisted_serving=serving
+        seal,
+        doubts=part.doubts,
+        unlisted=seal.unlisted + left_out,
+        unlisted_serving=serving,
+        unlisted_gone=part.unlisted_gone + len(part.gone) - len(gone) if seal.format > 2 else 0,
     )
 
 
@@ -89,4 +95,5 @@ def _joined(parts: Sequence[SealPart]) -> SealPart:
         gone=sorted((each for part in parts for each in part.gone), key=attrgetter("since_us", "stream")),
         doubts=first.doubts,
         left_out=dict(left_out),
+        unlisted_gone=sum(part.unlisted_gone for part in parts),
     )

@@ -3,6 +3,7 @@
 import msgspec
 
 from switchback.ledger.dedupe import DedupeMark
+from switchback.ledger.seal import Format
 from switchback.ledger.tally import MetricTally
 from switchback.ledger.totals import Minutes
 from switchback.schedule.plan import BlockPlan
@@ -78,7 +79,9 @@ class Withdraw(_Record, frozen=True, tag=8):
 
 
 class Upgrade(_Record, frozen=True, tag=9):
-    """The ledger follows format 2 from here on, and so do the seals of the blocks that it then opens."""
+    """The ledger follows this format from here on, and so do the seals of the blocks that it then opens."""
+
+    format: Format = 2
 
 
 class Unlist(_Record, frozen=True, tag=10):
@@ -122,6 +125,13 @@ class PartMerged(_Record, frozen=True, tag=16):
     block: int
 
 
+class Dropped(_Record, frozen=True, tag=17):
+    """A halt has taken this block out of the schedule after the shard opened it, so it will never seal."""
+
+    experiment: str
+    block: int
+
+
 class Totalled(_Record, frozen=True, tag=30):
     """What this step's batches had outside every block. Those with nothing else are logged with no rows."""
 
@@ -150,6 +160,7 @@ Record = (
     | Split
     | PartClosed
     | PartMerged
+    | Dropped
     | Totalled
     | TotalsReported
 )

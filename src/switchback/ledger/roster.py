@@ -6,12 +6,13 @@ from operator import attrgetter
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.ledger.seal import Gone, Member, Missing, MissingReason
+from switchback.ledger.seal import Format, Gone, Member, Missing, MissingReason
 from switchback.schedule.plan import BlockPlan
 
 GONE_LISTED_US = 24 * 3600 * SECOND_US
-MAX_GONE = 1024
-"""Seals list a stream as gone for that long, if it is among this many of the latest."""
+MAX_GONE = 2048
+"""Seals list a stream as gone for that long, if it is among this many of the latest. They count the rest."""
+_MAX_GONE_IN_FORMAT_2 = 1024
 OWNER_KEPT_US = 600 * SECOND_US
 """Before the open blocks. A process that began since then is known to have had no owner, if it has none."""
 MAX_SPANS_IN_SEAL = 20_000
@@ -55,6 +56,9 @@ class Roster(msgspec.Struct, array_like=True):
     """Oldest first."""
     owners: dict[str, Owner] = {}
     """By the name of a source; see `ledger.sources`."""
+    unlisted_gone: dict[int, int] = {}
+    """How many streams `gone` had no room for, by when they went. One that returns after a split is taken
+    off in its new shard, so only the sum over a cluster's shards means anything."""
 
     def active(self, stream_id: str) -> bool:
         return stream_id in self.streams and self.streams[stream_id].ended_us is None
@@ -93,20 +97,31 @@ class Roster(msgspec.Struct, array_like=True):
             if stream.ended_us is None and stream.heard_worked_us <= worked_us
         ]
 
-    def list_as_gone(self, stream_id: str, at_us: int) -> None:
+    def list_as_gone(self, stream_id: str, at_us: int, format: Format) -> None:
         stream = self.streams[stream_id]
         self.gone[stream_id] = Gone(stream_id, stream.node, at_us, stream.role)
-        if len(self.gone) > MAX_GONE:
-            del self.gone[next(iter(self.gone))]
+        if len(self.gone) > most_gone(format):
+            oldest = self.gone.pop(next(iter(self.gone)))
+            if format > 2:
+                self._count_gone(oldest.since_us, 1)
 
-    def gone_before(self, plan: BlockPlan) -> list[Gone]:
-        return [gone for gone in self.gone.values() if 0 <= plan.start_us - gone.since_us < GONE_LISTED_US]
+    def gone_before(self, plan: BlockPlan) -> tuple[list[Gone], int]:
+        """Those that it can name, and how many more there are."""
+        window_us = range(plan.start_us - GONE_LISTED_US + 1, plan.start_us + 1)
+        return (
+            [gone for gone in self.gone.values() if gone.since_us in window_us],
+            sum(count for since_us, count in self.unlisted_gone.items() if since_us in window_us),
+        )
 
-    def welcome_back(self, stream_id: str) -> None:
+    def welcome_back(self, stream_id: str, gone_us: int | None) -> None:
         """It owes its unsealed blocks again, so they need not name what it may yet deliver."""
         stream = self.streams[stream_id]
         stream.gaps = tuple(gap for gap in stream.gaps if gap.reason not in ("silent", "operator"))
-        self.gone.pop(stream_id, None)
+        if not self.gone.pop(stream_id, None) and gone_us is not None:
+            self._count_gone(gone_us, -1)
+
+    def _count_gone(self, since_us: int, change: int) -> None:
+        self.unlisted_gone[since_us] = self.unlisted_gone.get(since_us, 0) + change
 
     def closed_in_order(self) -> list[str]:
         return [
@@ -123,6 +138,12 @@ class Roster(msgspec.Struct, array_like=True):
         for name, owner in list(self.owners.items()):
             if owner.ended_us is not None and owner.ended_us < time_us - OWNER_KEPT_US:
                 del self.owners[name]
+        while self.unlisted_gone and (first_us := next(iter(self.unlisted_gone))) <= time_us - GONE_LISTED_US:
+            del self.unlisted_gone[first_us]
+
+
+def most_gone(format: Format) -> int:
+    return MAX_GONE if format > 2 else _MAX_GONE_IN_FORMAT_2
 
 
 def condensed(missing: list[Missing]) -> list[Missing]:

@@ -7,6 +7,10 @@ from blake3 import blake3
 
 from switchback.schedule.plan import KEPT, BlockPlan
 
+Format = Literal[1, 2, 3]
+"""Which rules a ledger follows, and which fields its seals have."""
+LATEST_FORMAT: Format = 3
+
 
 class MetricSummary(msgspec.Struct, frozen=True, array_like=True):
     """Over confirmed measurements with a valid value. Each sum is the exact sum, rounded once."""
@@ -96,7 +100,7 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     metrics: dict[str, MetricSummary]
     doubts: tuple[Doubt, ...] = ()
     """A measurement that finished in one, and has no other reason, is excluded as `cache_unconfirmed`."""
-    format: Literal[1, 2] = 1
+    format: Format = 1
     """Format 1 has none of the fields from here on."""
     excluded_metrics: dict[str, ExcludedSummary] = {}
     """Only the metrics that an excluded measurement had."""
@@ -107,6 +111,12 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     """How many of those a large seal left out, and would otherwise be among `serving`."""
     by_label: dict[str, MetricSummary] = {}
     """By `label_key`, for the values that a confirmed measurement had. Digested if the plan has labels."""
+    unlisted_gone: int = 0
+    """How many more streams were gone, for which `gone` had no room. Format 2 did not count them."""
+
+    @property
+    def gone_count(self) -> int:
+        return len(self.gone) + self.unlisted_gone
 
     def serving(self) -> set[str]:
         """The listed streams that share the cluster's requests: its apps and sources, or else all."""
@@ -120,10 +130,13 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
         return {"included": included, "washout": sum(self.confirmed) - included, "excluded": excluded}
 
     def digest(self) -> str:
-        fields = msgspec.structs.astuple(self)
+        fields = msgspec.structs.astuple(self)[:-1]
         if not self.plan.labels:
             fields = (self.cluster, msgspec.structs.astuple(self.plan)[:-1], *fields[2:-1])
-        fields = fields[: _FORMAT_1_FIELDS if self.format == 1 else None]
+        if self.format == 1:
+            fields = fields[:_FORMAT_1_FIELDS]
+        elif self.format > 2:
+            fields = (*fields, self.unlisted_gone)
         return blake3(msgspec.msgpack.encode((_SEAL_TAG, *fields), order="deterministic")).hexdigest()
 
 

@@ -18,16 +18,18 @@ Silence and waits are measured in worked time, which stands still while the shar
 """
 
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator, Mapping
 from math import inf
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
+from switchback.ledger.records import Dropped
 from switchback.ledger.roster import RosterEntry
 from switchback.ledger.shards import FIRST
 from switchback.ledger.state import State
 from switchback.schedule.experiment import DEFAULT_MISSING_AFTER_US, Experiment
 from switchback.schedule.plan import BlockPlan
+from switchback.schedule.versions import History
 from switchback.timing import NEWBORN_WAIT_US, report_window_us
 
 AWAY_US = 3 * SECOND_US
@@ -81,6 +83,19 @@ def waiting(state: State) -> Iterator[Waiting]:
     for tally in state.tallies:
         if tally.plan.end_us <= state.at_us:
             yield Waiting(tally.plan, list(awaited(state, tally.plan)))
+
+
+def unscheduled(state: State, histories: Mapping[str, History]) -> list[Dropped]:
+    """The blocks that one of several shards must give up, since the others may never open them.
+
+    A halt is dated before it commits. If it commits late, it ends its experiment before blocks that a shard
+    has opened meanwhile.
+    """
+    return [
+        Dropped(plan.experiment, plan.block)
+        for plan in state.unsealed()
+        if (history := histories.get(plan.experiment)) and plan.block >= history.blocks
+    ]
 
 
 def gone(state: State, experiments: Iterable[Experiment], left_worked_us: dict[str, int]) -> Iterator[str]:

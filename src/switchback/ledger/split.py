@@ -20,6 +20,6 @@ def upper_half(ledger: Ledger, at: str) -> Ledger:
     for tally in reversed(state.tallies):
         state.opened[tally.plan.experiment] = tally.plan.block - 1
     state.tallies, state.parts, state.caches, state.latest_us = [], [], Caches(), 0
-    state.totals = {}
+    state.totals, state.roster.unlisted_gone = {}, {}
     upper.apply(Split(at, state.end))
     return upper

@@ -1,7 +1,5 @@
 """All that a shard's ledger remembers."""
 
-from typing import Literal
-
 import msgspec
 
 from switchback.ledger.caches import Caches
@@ -9,6 +7,7 @@ from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.late import SealedTime
 from switchback.ledger.merge import SealPart
 from switchback.ledger.roster import Roster
+from switchback.ledger.seal import Format
 from switchback.ledger.shards import END, FIRST, place_of
 from switchback.ledger.tally import Tally
 from switchback.ledger.totals import Minutes
@@ -20,7 +19,7 @@ from switchback.wire.messages import LateAnswer
 class State(msgspec.Struct, array_like=True):
     """A checkpoint is this, encoded."""
 
-    format: Literal[1, 2]
+    format: Format
     cluster: str
     at_us: int = 0
     worked_us: int = 0

@@ -3,11 +3,10 @@
 import math
 from itertools import chain
 from operator import add, attrgetter
-from typing import Literal
 
 import msgspec
 
-from switchback.ledger.seal import ExcludedSummary, Gone, Member, MetricSummary, Missing, Seal
+from switchback.ledger.seal import ExcludedSummary, Format, Gone, Member, MetricSummary, Missing, Seal
 from switchback.ledger.values import Summary, add_parts
 from switchback.schedule.plan import KEPT, SLICES, BlockPlan
 from switchback.wire.stamp import Stamp, Status
@@ -94,7 +93,7 @@ class Tally(msgspec.Struct, array_like=True):
     versions: set[int] = set()
     confirmed: list[int] = msgspec.field(default_factory=_zeros)
     excluded: dict[str, list[int]] = {}
-    format: Literal[1, 2] = 1
+    format: Format = 1
     """Of the seal: the ledger's when the block was opened."""
     excluded_metrics: dict[str, ExcludedTally] = {}
     unlisted: int = 0

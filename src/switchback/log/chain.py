@@ -27,7 +27,7 @@ from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.merge import SealPart
-from switchback.ledger.records import Open, PartClosed, PartMerged, Sealed, Step
+from switchback.ledger.records import Dropped, Open, PartClosed, PartMerged, Sealed, Step
 from switchback.ledger.seal import Report
 from switchback.ledger.shards import FIRST, cluster_of, shard_name, start_of
 from switchback.ledger.totals import Minutes
@@ -220,7 +220,7 @@ async def open_plans(
         for record in step.records:
             if isinstance(record, Open):
                 plans[record.plan.experiment, record.plan.block] = record.plan
-            elif isinstance(record, Sealed | PartMerged):
+            elif isinstance(record, Sealed | PartMerged | Dropped):
                 plans.pop((record.experiment, record.block), None)
     return list(plans.values())
 
@@ -356,7 +356,7 @@ class LogWriter:
             if reports or totals
             else []
         )
-        changed = any(isinstance(record, PartClosed | PartMerged | Sealed) for record in step.records)
+        changed = any(isinstance(record, PartClosed | PartMerged | Dropped | Sealed) for record in step.records)
         if has_parts := bool(parts) and (changed or state_before is not None):
             raw.append(encode(SealParts(1, list(parts))))
         return Draft(raw, kept, state_before is not None, has_parts, None, ready or {}, bool(parts))
