@@ -74,6 +74,7 @@ class Gone(msgspec.Struct, frozen=True, array_like=True):
 CACHE_UNCONFIRMED = "cache_unconfirmed"
 _SEAL_TAG = 1
 _FORMAT_1_FIELDS = 10
+_FORMAT_2_FIELDS = 16
 
 
 class Doubt(msgspec.Struct, frozen=True, array_like=True):
@@ -130,7 +131,7 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
         return {"included": included, "washout": sum(self.confirmed) - included, "excluded": excluded}
 
     def digest(self) -> str:
-        fields = msgspec.structs.astuple(self)[:-1]
+        fields = msgspec.structs.astuple(self)[:_FORMAT_2_FIELDS]
         if not self.plan.labels:
             fields = (self.cluster, msgspec.structs.astuple(self.plan)[:-1], *fields[2:-1])
         if self.format == 1:

@@ -356,7 +356,9 @@ class LogWriter:
             if reports or totals
             else []
         )
-        changed = any(isinstance(record, PartClosed | PartMerged | Dropped | Sealed) for record in step.records)
+        changed = any(
+            isinstance(record, PartClosed | PartMerged | Dropped | Sealed) for record in step.records
+        )
         if has_parts := bool(parts) and (changed or state_before is not None):
             raw.append(encode(SealParts(1, list(parts))))
         return Draft(raw, kept, state_before is not None, has_parts, None, ready or {}, bool(parts))

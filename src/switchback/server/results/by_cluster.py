@@ -1,16 +1,31 @@
 """Users see clusters. What the owners of a split cluster's shards say of the present is put together here."""
 
-from collections.abc import Iterable, Sequence
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from itertools import groupby
 from operator import attrgetter
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from switchback.api.blocks import Marked, Node, WaitingBlock
+from switchback.api.blocks import Marked, MarkRequest, Node, WaitingBlock
+from switchback.errors import NotFoundError, UnavailableError
+from switchback.ledger.shards import END, FIRST, shard_name
 from switchback.server.ingest.shard import ShardView, WaitingView
 
 NAMED_STREAMS = 10
+_NEW_SHARD_TRIES = 20
+_NEW_SHARD_PAUSE_S = 0.2
+
+
+class ShardMarks(msgspec.Struct, frozen=True):
+    marked: list[Node]
+    end: str
+    """Of the shard's range, once the marks were committed."""
+
+
+Answer = TypeVar("Answer", ShardView, ShardMarks)
 
 
 class RosterSummary(msgspec.Struct, frozen=True):
@@ -21,6 +36,28 @@ class RosterSummary(msgspec.Struct, frozen=True):
     longest_away: list[Node]
     slowest: Node
     """Its watermark is the oldest."""
+
+
+async def ask_every_shard(
+    cluster: str, known: Sequence[str], ask: Callable[[str], Awaitable[Answer]]
+) -> list[Answer]:
+    """Answers whose ranges cover every stream id, in order, even if a shard splits meanwhile."""
+    answers = dict(zip(known, await asyncio.gather(*map(ask, known)), strict=True))
+    covering, start = list[Answer](), FIRST
+    while start != END:
+        shard = shard_name(cluster, start)
+        covering.append(answers.get(shard) or await _ask_new_shard(shard, ask))
+        start = covering[-1].end
+    return covering
+
+
+async def _ask_new_shard(shard: str, ask: Callable[[str], Awaitable[Answer]]) -> Answer:
+    for _ in range(_NEW_SHARD_TRIES):
+        try:
+            return await ask(shard)
+        except (NotFoundError, UnavailableError):
+            await asyncio.sleep(_NEW_SHARD_PAUSE_S)
+    raise UnavailableError(f"The new shard {shard} has no owner yet.")
 
 
 def one_view(views: Sequence[ShardView]) -> ShardView:
@@ -38,11 +75,11 @@ def one_view(views: Sequence[ShardView]) -> ShardView:
     )
 
 
-def one_marked(answers: Sequence[Marked]) -> Marked:
-    """Every shard was asked for every stream."""
-    nodes = sorted((node for answer in answers for node in answer.marked), key=attrgetter("node", "stream"))
-    absent = set.intersection(*(set(answer.absent) for answer in answers))
-    return Marked(nodes, sorted(absent), answers[0].gone)
+def one_marked(request: MarkRequest, answers: Sequence[ShardMarks]) -> Marked:
+    """Every shard was asked for every stream. One that moved in a split may have been marked twice."""
+    marked = {node.stream: node for answer in answers for node in answer.marked}
+    nodes = sorted(marked.values(), key=attrgetter("node", "stream"))
+    return Marked(nodes, sorted(set(request.streams) - marked.keys()), request.gone)
 
 
 def waiting_blocks(of_shards: Iterable[WaitingBlock]) -> list[WaitingBlock]:

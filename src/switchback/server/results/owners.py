@@ -11,6 +11,7 @@ import secrets
 import shutil
 import ssl
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from itertools import groupby
 from operator import attrgetter
 from typing import TypeVar
@@ -35,7 +36,14 @@ from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.shard import ShardView
 from switchback.server.ingest.traffic import traffic_of
 from switchback.server.placement.heartbeat import Member
-from switchback.server.results.by_cluster import NAMED_STREAMS, RosterSummary, one_marked, one_view
+from switchback.server.results.by_cluster import (
+    NAMED_STREAMS,
+    RosterSummary,
+    ShardMarks,
+    ask_every_shard,
+    one_marked,
+    one_view,
+)
 from switchback.wire.vouch import CacheFinding, CacheQuestion
 
 T = TypeVar("T")
@@ -77,16 +85,18 @@ class LocalShards:
     def view(self, name: str) -> ShardView:
         return self._shard(name).view()
 
-    async def mark(self, name: str, request: MarkRequest, by: str) -> Marked:
+    async def mark(self, name: str, request: MarkRequest, by: str) -> ShardMarks:
         shard, wanted = self._shard(name), set(request.streams)
         nodes = [node for node in nodes_of(shard.view()) if node.stream in wanted]
+        marked: list[Node] = []
 
         async def mark(node: Node) -> None:
-            with contextlib.suppress(NotFoundError):  # It has closed meanwhile.
+            with contextlib.suppress(NotFoundError):  # It has closed meanwhile, or left in a split.
                 await shard.mark(node.stream, request.gone, by)
+                marked.append(node)
 
         await asyncio.gather(*map(mark, nodes))
-        return Marked(nodes, sorted(wanted - {node.stream for node in nodes}), request.gone)
+        return ShardMarks(marked, shard.view().end)
 
     async def check_caches(self, cluster: str, arms: Arms) -> list[CacheFinding]:
         question = CacheQuestion(secrets.token_hex(8), arms.control, arms.treatment)
@@ -148,11 +158,11 @@ class Owners:
         self._token = server_token
 
     async def view(self, cluster: str) -> ShardView:
-        return one_view(await asyncio.gather(*map(self.view_shard, self._shards_of(cluster))))
+        return one_view(await ask_every_shard(cluster, self._shards_of(cluster), self.view_shard))
 
     async def mark(self, cluster: str, request: MarkRequest, by: str) -> Marked:
-        marks = (self.mark_in_shard(shard, request, by) for shard in self._shards_of(cluster))
-        return one_marked(await asyncio.gather(*marks))
+        ask = partial(self.mark_in_shard, request=request, by=by)
+        return one_marked(request, await ask_every_shard(cluster, self._shards_of(cluster), ask))
 
     async def view_shard(self, shard: str, *, own: bool = False) -> ShardView:
         """With `own`, ask no other server: one has already been asked."""
@@ -160,9 +170,13 @@ class Owners:
             return self._here.view(shard)
         return await self._call(owner, f"shards/{shard}", ShardView)
 
-    async def mark_in_shard(self, shard: str, request: MarkRequest, by: str, *, own: bool = False) -> Marked:
+    async def mark_in_shard(
+        self, shard: str, request: MarkRequest, by: str, *, own: bool = False
+    ) -> ShardMarks:
         if (owner := self._other_owner(shard, own)) is not None:
-            return await self._call(owner, f"shards/{shard}/marks", Marked, request, MARK_TIMEOUT_S, by=by)
+            return await self._call(
+                owner, f"shards/{shard}/marks", ShardMarks, request, MARK_TIMEOUT_S, by=by
+            )
         try:
             async with asyncio.timeout(MARK_TIMEOUT_S):
                 return await self._here.mark(shard, request, by)
