@@ -190,6 +190,12 @@ class Socket:
         elif data and not self._client.dead:
             self._up.write(data)
 
+    def has_unread(self) -> bool:
+        return not self._inbox.empty()
+
+    def has_undelivered(self) -> bool:
+        return bool(self._up._flying)
+
     def abort(self) -> None:
         self._client.at_death.pop(self.abort, None)
         self._up.write(b"")

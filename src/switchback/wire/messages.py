@@ -168,6 +168,10 @@ class Grant(Message, frozen=True, tag=19):
     """For an agent."""
     uncounted_from_us: int | None = None
     """Set if the stream owns the source with its name. No other stream has counted an increase after this."""
+    restored_us: int | None = None
+    """When a node on another machine last put control back by itself.
+
+    Treatment that was applied before then must be applied again."""
 
 
 class Closed(Message, frozen=True, tag=20):

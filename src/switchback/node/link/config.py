@@ -1,6 +1,6 @@
 """What a stream needs in order to reach its servers. A simulation passes in its own network and clock."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 from typing import NamedTuple
 
@@ -15,3 +15,5 @@ class LinkConfig(NamedTuple):
     open_connection: Opener
     clock: Clock
     random: Random
+    read_token: Callable[[], str] | None = None
+    """Asked after a server has denied the token, which may have been replaced. Empty if there is none."""

@@ -32,6 +32,7 @@ class Link(LinkState):
     ) -> None:
         super().__init__(spool, listener, config.random, sender)
         self.cluster, self._token, self._clock = config.cluster, config.token, config.clock
+        self._read_token = config.read_token
         self.born_us = born_us
         self.dialer = Dialer(config.addresses, config.open_connection, config.random)
         self.introduced = False
@@ -137,7 +138,7 @@ class Link(LinkState):
         # Clones share the state of every random source, so the clocks go into the new id too.
         old, now_us = self.spool.origin, self._clock.monotonic_us()
         seed = f"{old.stream} {self.random.getrandbits(128)} {now_us} {self._clock.wall_us()}"
-        stream = hashlib.sha256(seed.encode()).hexdigest()[:32]
+        stream = old.stream[:2] + hashlib.sha256(seed.encode()).hexdigest()[:30]  # In the same shard.
         news = (
             "A clone of node %r has continued stream %s. What has no answer is dropped, and this is now %s."
         )
@@ -155,6 +156,10 @@ class Link(LinkState):
         if refusal.code == "unavailable":
             return
         self.acked_seq = None
+        token = self._read_token() if refusal.code == "denied" and self._read_token else ""
+        if token and token != self._token:
+            self._token = token
+            return
         if self._warned != self.dialer.problem:
             self._warned = self.dialer.problem
             _log.warning("Node %r of %s was %s", self.spool.origin.node, self.cluster, self._warned)
