@@ -25,7 +25,7 @@ from switchback.service.logs import add_fields, start_logging
 def _role(settings: ServerSettings) -> Coroutine[None, None, None]:
     """Each imports only what it needs. All load numpy, which must follow the settings in `main`."""
     if STANDBY_VARIABLE in os.environ:
-        from switchback.server.halting.standby import stand_by
+        from switchback.server.standby import stand_by
 
         return stand_by(settings)
     if sys.argv[2:]:
