@@ -285,15 +285,21 @@ static bool put(PyObject *dict, PyObject *key, PyObject *value) {
     return done;
 }
 
+static bool append_sums(PyObject *parts, const Octave *octave) {
+    bool sound = true;
+    for (int half = 0; half < 2; half++) {
+        sound = sound && (!octave->sums[half] || append(parts, PyFloat_FromDouble(octave->sums[half])));
+    }
+    return sound;
+}
+
 static PyObject *summary_of(const Column *column, Py_ssize_t rows) {
     PyObject *parts = PyList_New(0), *buckets = PyDict_New();
     bool sound = parts && buckets;
     Py_ssize_t valid = 0, zeros = 0;
     for (int chain = 0; chain < CHAINS; chain++) {
         for (const Octave *octave = column->chains[chain]; octave; octave = octave->next) {
-            for (int half = 0; half < 2; half++) {
-                sound = sound && (!octave->sums[half] || append(parts, PyFloat_FromDouble(octave->sums[half])));
-            }
+            sound = sound && append_sums(parts, octave);
             for (long step = 0; sound && step < BUCKETS; step++) {
                 long bucket = (long)octave->top_bits * BUCKETS + step;
                 long key = bucket < NEGATIVE ? bucket : NEGATIVE - bucket;
@@ -330,6 +336,29 @@ static PyObject *Sums_summary(Sums *self, PyObject *args) {
         return PyErr_Format(PyExc_ValueError, "that piece and column were not summed");
     }
     return summary_of(&self->pieces[index]->columns[column], self->pieces[index]->rows);
+}
+
+static PyObject *Sums_total(Sums *self, PyObject *argument) {
+    Py_ssize_t column = PyLong_AsSsize_t(argument), valid = 0;
+    if (column < 0 || column >= PyBytes_GET_SIZE(self->widths)) {
+        return PyErr_Format(PyExc_ValueError, "there is no such column");
+    }
+    PyObject *parts = PyList_New(0);
+    bool sound = parts;
+    for (Py_ssize_t index = 1; index <= cut_count(self); index++) {
+        for (int chain = 0; self->pieces[index] && chain < CHAINS; chain++) {
+            const Octave *octave = self->pieces[index]->columns[column].chains[chain];
+            for (; octave; octave = octave->next) {
+                sound = sound && append_sums(parts, octave);
+                for (int step = 0; step < BUCKETS; step++) {
+                    valid += octave->counts[step];
+                }
+            }
+        }
+    }
+    PyObject *total = sound ? Py_BuildValue("nO", valid, parts) : NULL;
+    Py_XDECREF(parts);
+    return total;
 }
 
 static PyObject *Sums_new(PyTypeObject *type, PyObject *args, PyObject *Py_UNUSED(keywords)) {
@@ -386,6 +415,7 @@ PyMODINIT_FUNC PyInit__fold(void) {
         {"add", (PyCFunction)Sums_add, METH_VARARGS, NULL},
         {"pieces", (PyCFunction)Sums_pieces, METH_NOARGS, NULL},
         {"summary", (PyCFunction)Sums_summary, METH_VARARGS, NULL},
+        {"total", (PyCFunction)Sums_total, METH_O, NULL},
         {0},
     };
     static PyTypeObject type = {

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from switchback.ledger._fold import Sums
 from switchback.ledger.columns import Run
 from switchback.ledger.tally import ExcludedTally, MetricTally, Tally
-from switchback.ledger.values import MAX_MAGNITUDE, Summary
+from switchback.ledger.values import MAX_MAGNITUDE, Summary, add_parts
 from switchback.wire.batch import WIDTH_BYTES
 from switchback.wire.stamp import Stamp
 
@@ -23,6 +23,9 @@ _MOST_ROWS = 1 << 25
 """Half of what can be summed exactly."""
 _SHAPE_BYTES = 1024
 _NAME_BYTES = 200
+
+RunningTotals = dict[str, tuple[int, list[float]]]
+"""By metric: a count of valid values, and floats that add up to their sum exactly."""
 
 
 class Piece(NamedTuple):
@@ -70,6 +73,16 @@ class Fold:
         )
         self._rows += group.count
         return self._size_bytes > _MOST_BYTES or self._rows > _MOST_ROWS
+
+    def added_to(self, totals: RunningTotals) -> RunningTotals:
+        """Those totals plus what it holds. It builds no histogram, and changes nothing."""
+        added = dict(totals)
+        for (_, metrics, _), sums in self._sums.items():
+            for column, name in enumerate(metrics):
+                if self._metrics is None or name in self._metrics:
+                    (count, parts), (more, more_parts) = added.get(name, (0, [])), sums.total(column)
+                    added[name] = count + more, add_parts(parts, more_parts)
+        return added
 
     def drain(self) -> Iterator[Piece]:
         held, self._sums = self._sums, {}

@@ -23,7 +23,7 @@ import msgspec
 from switchback.ledger import sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
-from switchback.ledger.fold import Fold
+from switchback.ledger.fold import Fold, RunningTotals
 from switchback.ledger.merge import SealPart, merge
 from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import (
@@ -72,6 +72,7 @@ class Ledger:
         self.late_bytes = sum(answer_bytes(answer) for answers in state.late.values() for answer in answers)
         self._folding: Fold | None = None
         """What the tallies do not hold yet. Made when it is needed, as its cuts change with each block."""
+        self._drained: RunningTotals = {}
 
     @classmethod
     def empty(cls, cluster: str) -> "Ledger":
@@ -205,6 +206,10 @@ class Ledger:
                 return tally
         raise KeyError(f"block {block} of {experiment} is not open")
 
+    def running_totals(self) -> RunningTotals:
+        """Of what this object has taken for open blocks, whatever the stamp. No checkpoint holds them."""
+        return self._folding.added_to(self._drained) if self._folding else self._drained
+
     def seal(self, experiment: str, block: int) -> Seal:
         """`apply`, for a cluster's only shard, whose owner needs the seal in order to write its record."""
         return merge(self.state.cluster, self.state.at_us, [self.close(experiment, block)])
@@ -253,6 +258,7 @@ class Ledger:
 
     def _fold(self) -> None:
         if self._folding is not None:
+            self._drained = self.running_totals()
             self._folding.drain_into(self.state.tallies)
 
     def _forget(self) -> None:

@@ -20,7 +20,9 @@ KEPT_KEYS = 1000
 _NAMED_NODES = 3
 
 Book = Literal["install", "marks"]
-Action = Literal["create", "edit", "halt", "set_aside", "mark", "credentials", "retention", "restore"]
+Action = Literal[
+    "create", "edit", "halt", "suspend", "resume", "set_aside", "mark", "credentials", "retention", "restore"
+]
 
 
 class Act(msgspec.Struct, frozen=True, array_like=True):

@@ -89,10 +89,12 @@ def _decide(grant: ExperimentGrant, now: Interval, expired: bool) -> Decision:
     choice = _choice(grant, block)
     end_us = grant.start_us + (run.first_block + len(run.arms)) * grant.block_us
     finished = grant.expires_us > end_us  # Or else the grant would stop where its runs do.
-    if block < run.first_block or (choice is None and (finished or not expired)):
+    if block < run.first_block or (choice is None and (finished or grant.suspended or not expired)):
         return Decision(None, control, control)
     if grant.halted:
         status = Status.HALTED
+    elif grant.suspended:
+        status = Status.SUSPENDED
     elif expired or choice is None:
         status = Status.EXPIRED
     elif any(_choice(grant, other) != choice for other in range(first, last + 1)):

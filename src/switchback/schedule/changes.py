@@ -7,7 +7,7 @@ gets the first answer, and cannot undo an edit that someone else made in between
 
 import math
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -18,13 +18,15 @@ from switchback.schedule.experiment import MINUTE_US, Experiment
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.grants import frozen, lease_us
 from switchback.schedule.rules import check_sealing_rate, refuse, with_like_arms
-from switchback.schedule.versions import History, Loss, SetAside, Trip, Version
+from switchback.schedule.versions import History, Loss, SetAside, Suspension, Trip, Version
 from switchback.wire.limits import MAX_EXPERIMENTS
 
 START_MARGIN_US = SECOND_US // 2
 MAX_VERSIONS = 100
 MAX_HISTORY_BYTES = 1_000_000
 """etcd takes 1.5 MiB in one request."""
+MAX_SUSPENSIONS_BYTES = 250_000
+"""About a thousand. Past this, those of the fewest clusters are forgotten, oldest first, once explained."""
 MAX_SET_ASIDES = 3
 MAX_SET_ASIDE_SHARE = 0.1
 """Of the planned pairs, rounded up."""
@@ -121,6 +123,18 @@ def halt(
             f"{history.name} finished at {format_instant(history.end_us)}, so there is nothing to halt."
         )
     return msgspec.structs.replace(history, halted_us=now_us, halted_by=author, trip=trip)
+
+
+def suspend(history: History, read: Sequence[Suspension], new: Sequence[Suspension]) -> History:
+    """Replace the suspensions, unless they have changed since they were `read`, as when two servers watch."""
+    if history.halted_us is not None or history.suspensions != tuple(read):
+        return history
+    kept = list(new)
+    while len(msgspec.json.encode(kept)) > MAX_SUSPENSIONS_BYTES:
+        if not (spent := [each for each in kept if each.until_us and not each.suspect]):
+            break
+        kept.remove(min(spent, key=lambda each: len(each.clusters) or math.inf))
+    return msgspec.structs.replace(history, suspensions=tuple(kept))
 
 
 def set_aside(history: History, new: SetAside) -> tuple[History, SetAsideChange]:

@@ -7,6 +7,9 @@ writes, and an edit waits at most that much longer than the lease.
 A grant expires a lease after the server's last linearizable read began, so a server that has not seen a
 halt cannot extend anyone's lease past it. It expires sooner if the frozen blocks end sooner, since a node
 takes any time that its grant does not cover to be outside the experiment.
+
+A suspended cluster's grant has expired already. A node remembers a halt for good, but takes a later grant in
+place of an expired one, so every node obeys a suspension and its end.
 """
 
 from collections.abc import Iterable
@@ -119,14 +122,17 @@ class Schedule:
         if cluster not in self._runs:
             self._runs[cluster] = self.runs(cluster, self._runs_from, end)
         lease = lease_us(self.history, read_us)
+        expires_us = read_us + lease if end == self.blocks else min(read_us + lease, grid.start_of(end))
+        suspended = any(each.covers(cluster) for each in self.history.suspended(read_us))
         return ExperimentGrant(
             name=grid.name,
             start_us=grid.start_us,
             block_us=grid.block_us,
             lease_us=lease,
-            expires_us=read_us + lease if end == self.blocks else min(read_us + lease, grid.start_of(end)),
+            expires_us=0 if suspended else expires_us,
             halted=self.history.halted_us is not None,
             runs=self._runs[cluster],
+            suspended=suspended,
         )
 
     def plans(

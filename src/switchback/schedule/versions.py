@@ -56,15 +56,56 @@ class Loss(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Trip(msgspec.Struct, frozen=True, kw_only=True):
-    """Why an experiment halted by itself. That rests on unsealed blocks, so it holds no number."""
+    """Why an experiment was suspended or halted itself. It rests on unsealed blocks, so it has no number."""
 
     metric: str
-    rule: Literal["halt_above", "halt_below", "twice_as_bad"]
+    rule: Literal["halt_above", "halt_below", "twice_as_bad", "traffic_vanished"]
 
     def __str__(self) -> str:
+        if self.rule == "traffic_vanished":
+            return f"the requests that report {self.metric} vanished under treatment"
         if self.rule == "twice_as_bad":
             return f"{self.metric} was at least twice as bad under treatment"
         return f"{self.metric} broke its `{self.rule}` limit under treatment"
+
+
+class Suspension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Treatment is withdrawn from some clusters, to see whether harm goes with it. No arm changes.
+
+    It holds all that the harm watch has concluded, so that any server can carry on from it.
+    """
+
+    trip: Trip
+    from_us: int
+    until_us: int | None = None
+    """None while it is in force."""
+    clusters: tuple[str, ...] = ()
+    """Empty for all."""
+    witness: str
+    """The busiest cluster that showed the harm. The times below are its own."""
+    treated_us: int
+    """When its unbroken time on treatment began."""
+    harmed_us: int
+    """When the harm began."""
+    recovered_us: int | None = None
+    """When it ended, if it has."""
+    evidence: float = 0.0
+    """That treatment is the cause, with that of the suspensions before: see `analysis.halting.evidence`."""
+    suspect: bool = True
+    """False once the harm has been explained, or is too slight to stand in the way of a verdict."""
+
+    def covers(self, cluster: str) -> bool:
+        return not self.clusters or cluster in self.clusters
+
+    @property
+    def where(self) -> str:
+        if len(self.clusters) > 3:
+            return f"{len(self.clusters):,} clusters"
+        return ", ".join(self.clusters) or "every cluster"
+
+    def __str__(self) -> str:
+        after = "" if self.recovered_us is None else ", and that ended once treatment was withdrawn"
+        return f"{self.trip} at {format_instant(self.harmed_us - self.harmed_us % SECOND_US)}{after}"
 
 
 class SetAside(msgspec.Struct, frozen=True, kw_only=True):
@@ -104,6 +145,8 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     """Often a secret, so it is in no version, and the API leaves it out."""
     set_asides: tuple[SetAside, ...] = ()
     """In the order in which they were made. None is ever removed."""
+    suspensions: tuple[Suspension, ...] = ()
+    """In the order in which they began."""
 
     @classmethod
     def begin(cls, experiment: Experiment, now_us: int = 0, author: str = "", request: str = "") -> "History":
@@ -160,6 +203,20 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
         if now_us < self.experiment.start_us:
             return "waiting"
         return "running" if now_us < self.end_us else "finished"
+
+    def suspended(self, now_us: int) -> tuple[Suspension, ...]:
+        """Those that are in force."""
+        running = self.state(now_us) == "running"
+        return tuple(each for each in self.suspensions if running and each.until_us is None)
+
+    def suspended_spans_us(self, cluster: str) -> list[tuple[int, int]]:
+        """One that was never lifted lasts to the end of the experiment."""
+        covering = (each for each in self.suspensions if each.covers(cluster))
+        return [(each.from_us, each.until_us or self.end_us) for each in covering]
+
+    def suspicion(self) -> Suspension | None:
+        """The latest harm that treatment may have caused. Nothing may ship while there is one."""
+        return next((each for each in reversed(self.suspensions) if each.suspect), None)
 
     def is_lost(self, cluster: str, block: int) -> bool:
         return self.loss is not None and block >= self.loss.first_blocks.get(cluster, block + 1)

@@ -7,7 +7,7 @@ import msgspec
 from switchback.errors import InputError, NotFoundError
 from switchback.schedule.grants import Schedule
 from switchback.schedule.rules import suggestion
-from switchback.schedule.versions import History, Loss, State, Trip, Version
+from switchback.schedule.versions import History, Loss, State, Suspension, Trip, Version
 
 MAX_CELLS = 4_000_000
 """Clusters times blocks, in one answer."""
@@ -38,6 +38,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """If it halted by itself."""
     planned_blocks: int = 0
     """As the experiment's file has it, whatever a halt did."""
+    suspended: tuple[Suspension, ...] = ()
+    """The suspensions that are in force."""
 
     @classmethod
     def of(cls, history: History, now_us: int) -> "Summary":
@@ -60,6 +62,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             loss=history.loss,
             trip=history.trip,
             planned_blocks=experiment.blocks,
+            suspended=history.suspended(now_us),
         )
 
 

@@ -152,6 +152,8 @@ class ExperimentGrant(msgspec.Struct, frozen=True, array_like=True):
     halted: bool
     """If so, the runs confirm nothing. They only say which version and block to stamp as halted."""
     runs: tuple[GrantedRun, ...]
+    suspended: bool = False
+    """Until a later grant. `expires_us` is then 0, so a node that ignores this field runs control too."""
 
 
 class Grant(Message, frozen=True, tag=19):

@@ -31,10 +31,16 @@ class Status(IntEnum):
     APPLY_FAILED = 5
     MIXED = 6
     """A cache node served the request under another stamp. The only exclusion that may say treatment."""
+    SUSPENDED = 7
 
     @property
     def label(self) -> str:
         return self.name.lower()
+
+    @property
+    def is_stopped(self) -> bool:
+        """Whether the node may not run treatment at all for now."""
+        return self in (Status.EXPIRED, Status.HALTED, Status.SUSPENDED)
 
 
 class Stamp(msgspec.Struct, frozen=True, array_like=True, gc=False):

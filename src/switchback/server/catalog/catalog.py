@@ -22,7 +22,7 @@ from switchback.schedule.changes import MAX_HISTORY_BYTES, Change, SetAsideChang
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.grants import Schedule, frozen, rounding
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History, SetAside, Trip, decode_history
+from switchback.schedule.versions import History, SetAside, Suspension, Trip, decode_history
 from switchback.server.catalog.change_list import RecentWrites
 from switchback.server.catalog.credentials import (
     Access,
@@ -240,6 +240,9 @@ class Catalog:
 
         return await self._write(decide)
 
+    async def suspend(self, name: str, read: Sequence[Suspension], new: Sequence[Suspension]) -> None:
+        await self._write(lambda _: (self._history_put(changes.suspend(self.history(name), read, new)), None))
+
     async def set_aside(
         self, name: str, from_us: int, to_us: int, reason: str, author: str = ""
     ) -> SetAsideChange:
@@ -383,8 +386,11 @@ def restoration_puts(restoration: Restoration) -> dict[str, bytes]:
     return {RESTORE: msgspec.msgpack.encode(restoration), CATALOG: msgspec.json.encode(RecentWrites())}
 
 
-def _edits(histories: Mapping[str, History]) -> set[tuple[str, int | None]]:
-    return {(history.versions[-1].digest, history.halted_us) for history in histories.values()}
+def _edits(histories: Mapping[str, History]) -> set[tuple[object, ...]]:
+    return {
+        (one.versions[-1].digest, one.halted_us, *(s.clusters for s in one.suspensions if s.until_us is None))
+        for one in histories.values()
+    }
 
 
 def _credential_puts(credentials: Sequence[Credential]) -> dict[str, bytes]:

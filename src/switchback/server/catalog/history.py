@@ -43,6 +43,10 @@ def _acts_in(history: History) -> Iterator[Act]:
         yield Act(version.created_us, version.author, action, name, describe_version(history, version))
     for each in history.set_asides:
         yield Act(each.created_us, each.author, "set_aside", name, each.described(history.experiment))
+    for one in history.suspensions:
+        yield Act(one.from_us, "switchback", "suspend", name, f"on {one.where}, because {one.trip}")
+        if one.until_us:
+            yield Act(one.until_us, "switchback", "resume", name, f"on {one.where}")
     if (halted_us := history.loss.halted_us if history.loss else history.halted_us) is not None:
         by = "switchback" if history.trip else history.halted_by
         yield Act(halted_us, by, "halt", name, describe_halt(history, halted_us))
