@@ -5,12 +5,12 @@ C_SOURCES := $(wildcard src/switchback/*/*.c)
 # Each worker's tests start servers of their own, so more workers than this only slow each other.
 MAX_WORKERS ?= 8
 
-.PHONY: demo test lint sanitize install etcd valkey seaweedfs promtool kubernetes chromium node-example valkey-example lock clean
+.PHONY: demo test lint sanitize install etcd valkey seaweedfs promtool kubernetes browsers node-example valkey-example lock clean
 
 demo: install
 	$(BIN)/switchback demo
 
-test: lint etcd valkey seaweedfs promtool kubernetes chromium node-example
+test: lint etcd valkey seaweedfs promtool kubernetes browsers node-example
 	SWITCHBACK_ETCD="$(CURDIR)/.tools/etcd" $(BIN)/pytest -n auto --maxprocesses $(MAX_WORKERS) --dist worksteal $(PYTEST_ARGS)
 
 lint: install
@@ -72,11 +72,11 @@ kubernetes: install .tools/helm .tools/kube-apiserver
 .tools/helm .tools/kube-apiserver:
 	scripts/get-tool.sh .tools $(@F)
 
-chromium: install .tools/chromium
-	ln -sf ../../.tools/chromium $(BIN)/chromium
+browsers: install .tools/chromium .tools/firefox
+	ln -sf ../../.tools/chromium ../../.tools/firefox $(BIN)/
 
-.tools/chromium:
-	scripts/get-chromium.sh .tools
+.tools/chromium .tools/firefox:
+	scripts/get-browser.sh .tools $(@F)
 
 node-example: install .tools/node
 	ln -sf ../../.tools/node $(BIN)/node

@@ -10,6 +10,7 @@ from switchback.analysis.report import Interval
 from switchback.ledger.seal import Missing
 from switchback.schedule.versions import History, Loss
 from tests.analysis.worlds import experiment, seals
+from tests.web.served import only_chromium
 from tests.web.worlds import HISTORY, LAPTOP, PHONE, PLAN, SEALS, opened, view_of, with_guardrails, withheld
 
 SIZES = pytest.mark.parametrize("size", [LAPTOP, PHONE], ids=["laptop", "phone"])
@@ -133,6 +134,7 @@ def test_a_large_grid_can_be_zoomed_and_walked(page, tmp_path):
         expect(page.locator(".readout")).to_be_in_viewport(ratio=1)
 
 
+@only_chromium  # Playwright cannot tap in an ordinary Firefox.
 def test_on_a_phone_a_run_of_trouble_is_drawn_and_can_be_reached_by_touch(page, tmp_path):
     opened(page, with_a_node_missing(), tmp_path, PHONE)
     canvas = page.locator(".viewport canvas")
@@ -146,6 +148,7 @@ def test_on_a_phone_a_run_of_trouble_is_drawn_and_can_be_reached_by_touch(page, 
     expect(page.get_by_role("button", name="Zoom out")).to_be_enabled()
 
 
+@only_chromium  # Playwright cannot make an ordinary Firefox use the styles for print.
 def test_paper_gets_every_block_and_section_in_the_wide_layout(page, tmp_path):
     opened(page, view_of(SEALS), tmp_path, PHONE)
     page.get_by_role("button", name="Zoom in").click()

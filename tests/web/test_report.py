@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from switchback.analysis.panel import Panel
 from switchback.analysis.results import results
 from switchback.api.blocks import LateStream, Story
-from switchback.api.status import ServerStatus
+from switchback.api.status import ServerStatus, Status
 from switchback.ledger.seal import Doubt, Gone, Missing
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History
 from switchback.server.results.blocks import detail, lost_to, summarize
-from switchback.server.results.fleet import fleet_view
+from switchback.server.results.fleet import exclusions, fleet_view
 from switchback.server.results.owners import SelfReport
 from switchback.web import render
 from switchback.web.overview import Cell
@@ -56,7 +56,7 @@ def test_a_flip_takes_as_long_as_its_excluded_traffic():
     rest = (0,) * (SLICES - 1)
     before = replace(before, confirmed=(*before.confirmed[:-1], 97), excluded={"clock": (*rest, 3)})
     after = replace(after, confirmed=(90, *after.confirmed[1:]), excluded={"applying": (10, *rest)})
-    fleet = fleet_view(0, [], [], [[before, after]])
+    fleet = fleet_view(Status(servers=[]), [], [[before, after]], set())
     assert [(flip.measurements, flip.unconfirmed_us) for flip in fleet.flips] == [(13, PLAN.block_us / 100)]
     assert fleet.unconfirmed == []
 
@@ -85,7 +85,8 @@ def test_trouble_is_named_in_the_story_and_the_fleet_view():
     for text in ("1,234 late measurements", "&lt;tardy&gt;", "&lt;cache&gt;", "Cache unconfirmed"):
         assert text in html
     down = ServerStatus(name="s2", up=False, dir="", pids=[], problem="no answer")
-    fleet = fleet_view(0, [SelfReport(down)], list(concerns.of_servers([down])), [[seal]])
+    status = Status(servers=[down], attention=list(concerns.of_servers([down])))
+    fleet = fleet_view(status, [SelfReport(down)], [[seal]], set())
     html = render.page("fleet", fleet=fleet, behind_us=1)
     for text in ("s2 is down: no answer", "0 of 1", "50%", "&lt;cache&gt;"):
         assert text in html
@@ -126,9 +127,9 @@ def test_a_cluster_that_cannot_apply_one_arm_stays_listed_under_the_other():
         for s in pair
     ]
     for run in (pair, pair[::-1]):
-        fleet = fleet_view(0, [], [], [run])
+        fleet = fleet_view(Status(servers=[]), [], [run], set())
         assert [(each.arm, each.share) for each in fleet.unconfirmed] == [("treatment", 1)]
-        assert "`apply_failed`" in fleet.attention[0].text
+        assert "`apply_failed`" in next(exclusions([run])).text
 
 
 def test_history_says_what_an_edit_changed_and_whether_it_took_effect():

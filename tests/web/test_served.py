@@ -17,6 +17,7 @@ from playwright.sync_api import expect
 import switchback
 from switchback.cli.client import Client
 from switchback.schedule.experiment import Experiment, Metric
+from tests.web.served import planned, refresh, sign_in, until_shown
 
 MARKUP = '<img src=x onerror="alert(1)">'
 SLEEPER = """
@@ -69,11 +70,6 @@ def run_with_a_dead_node(folder):
 def wait_for_seals(count):
     while len(Client().get("/v1/experiments/eviction/blocks")["blocks"]) < count:
         time.sleep(0.2)
-
-
-def sign_in(page, token):
-    page.get_by_label("Reader's token").fill(token)
-    page.get_by_role("button", name="Sign in").click()
 
 
 def test_a_reader_follows_a_stuck_block_to_its_seal(one_server, page, cli, tmp_path):
@@ -149,39 +145,6 @@ def test_a_reader_follows_a_stuck_block_to_its_seal(one_server, page, cli, tmp_p
     page.get_by_role("button", name="Sign out").click()
     page.reload()
     expect(page.get_by_label("Reader's token")).to_be_visible()
-
-
-def planned(name, clusters, start_in_s, **changes):
-    experiment = Experiment(
-        name=name,
-        weights=dict.fromkeys(clusters, 1.0),
-        start_us=time.time_ns() // 1000 + start_in_s * 1_000_000,
-        block_us=600_000,
-        washout_us=200_000,
-        blocks=1800,
-        seed=1,
-        primary="latency_ms",
-        metrics={"latency_ms": Metric("lower")},
-        control={name: 1},
-        treatment={name: 64},
-        auto_halt=False,
-    )
-    experiment = replace(experiment, **changes)
-    Client().post("/v1/experiments", {"experiment": experiment})
-    return experiment
-
-
-def refresh(page):
-    page.evaluate("document.dispatchEvent(new Event('visibilitychange'))")
-
-
-def until_shown(page, selector, text):
-    """Sooner than the page's own refresh would show it."""
-    deadline = time.monotonic() + 60
-    while text not in " ".join(page.locator(selector).all_inner_texts()):
-        assert time.monotonic() < deadline, page.locator("main").inner_text()
-        refresh(page)
-        page.wait_for_timeout(1000)
 
 
 @pytest.fixture

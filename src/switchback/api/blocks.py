@@ -143,6 +143,8 @@ class WaitingBlock(msgspec.Struct, frozen=True):
     """How many streams it waits for. With none, it is giving new nodes time to register."""
     waiting_for: list[Node]
     """The first few of them."""
+    overdue: bool = False
+    """It has waited for longer than a seal may take. Only `status` says so."""
 
 
 class Waits(msgspec.Struct, frozen=True):

@@ -17,7 +17,7 @@ Phase = Literal["not_started", "running", "sealing", "finished", "halted", "rest
 
 
 class Concern(msgspec.Struct, frozen=True):
-    kind: Literal["server", "install", "wait", "nodes", "cache", "exclusions"]
+    kind: Literal["server", "install", "wait", "nodes", "cache", "exclusions", "verdict"]
     text: str
     command: str = ""
     """That mends it."""
@@ -59,6 +59,14 @@ class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Connected to it."""
     time_error_us: int | None = None
     storage: Storage | None = None
+    waits_for_quorum: bool = False
+    """It was started while etcd had no quorum, and only takes halts until there is one."""
+    etcd_problem: str = ""
+    """What keeps its etcd member from voting."""
+
+    @property
+    def works(self) -> bool:
+        return self.up and not self.problem
 
 
 class ExperimentStatus(msgspec.Struct, frozen=True):
@@ -82,7 +90,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     notes: list[str] = []
     """Experiments' clusters that have no node, and then any nodes that no experiment covers."""
     attention: list[Concern] = []
-    """The problems and the notes, with the servers' troubles and the overdue blocks, urgent ones first."""
+    """All that needs someone, urgent ones first: the problems and the notes, servers, nodes and verdicts."""
     disk: DiskForecast | None = None
 
 

@@ -21,6 +21,7 @@ from switchback.clock import SECOND_US
 from switchback.errors import InputError, NotFoundError
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.views import Summary
+from switchback.wording.concerns import is_dead
 from switchback.wording.states import tell
 
 _NAMES_SHOWN = 3
@@ -73,7 +74,7 @@ def blocks(
         say(f"\nLost in the restore of {format_instant(loss.restored_us)}:")
         print_table(("CLUSTER", "FROM BLOCK"), lost.items())
     waits = client.get(f"{root}/waiting", type=Waits, cluster=clusters)
-    print_waiting(waits.blocks)
+    print_waiting(waits.blocks, "Ended, and not sealed yet:")
     if waits.unknown:
         say(f"\nNo working owner answered for {', '.join(waits.unknown)}, so their blocks may be waiting.")
 
@@ -94,24 +95,26 @@ def nodes(cluster: str, as_json: bool) -> None:
 
 @click.command()
 @click.argument("cluster")
-@click.argument("target", metavar="NODE_OR_STREAM")
+@click.argument("targets", metavar="[NODE_OR_STREAM]...", nargs=-1)
+@click.option("--silent", is_flag=True, help="Every node that is not connected, and has been silent for 10s.")
 @click.option("--gone", is_flag=True, help="Also take it off the roster, so that later seals do not name it.")
 @json_option
-def mark(cluster: str, target: str, gone: bool, as_json: bool) -> None:
-    """Stop waiting for a node of CLUSTER. Seals name it as missing, and what it sends for them is late.
+def mark(cluster: str, targets: tuple[str, ...], silent: bool, gone: bool, as_json: bool) -> None:
+    """Stop waiting for nodes of CLUSTER. Seals name them as missing, and what they send for those is late.
 
     A node that restarted has a stream for each life. Its name then stands for those that are not connected.
     """
+    if bool(targets) == silent:
+        raise InputError("Name the nodes to mark, or give --silent.")
     client, root = Client(), f"/v1/clusters/{segment(cluster)}"
-    named = [
-        node for node in client.get(f"{root}/nodes", type=list[Node]) if target in (node.node, node.stream)
-    ]
-    if not named:
-        raise NotFoundError(
-            f"No node or stream {target[:160]!r} is on the roster of {cluster}. "
-            f"`switchback nodes {cluster}` lists them."
-        )
-    chosen = [node for node in named if not node.connected] or named
+    roster, look = client.get(f"{root}/nodes", type=list[Node]), f"`switchback nodes {cluster}` lists them."
+    chosen = [node for node in roster if silent and is_dead(node)]
+    for target in dict.fromkeys(targets):
+        if not (named := [node for node in roster if target in (node.node, node.stream)]):
+            raise NotFoundError(f"No node or stream {target[:160]!r} is on the roster of {cluster}. {look}")
+        chosen += [node for node in named if not node.connected] or named
+    if not chosen:
+        raise NotFoundError(f"None of the nodes of {cluster} is silent. {look}")
     marked = client.post(f"{root}/marks", MarkRequest([node.stream for node in chosen], gone), type=Marked)
     if as_json:
         return print_json(marked)
@@ -120,16 +123,16 @@ def mark(cluster: str, target: str, gone: bool, as_json: bool) -> None:
         say(f"Marked {clean(node.node)} (stream {node.stream}) {'gone' if gone else 'missing'}.{undone}")
 
 
-def print_waiting(waiting: Sequence[WaitingBlock]) -> None:
+def print_waiting(waiting: Sequence[WaitingBlock], title: str) -> None:
     if not waiting:
         return
-    say("\nEnded, and not sealed yet:")
+    say(f"\n{title}")
     rows = []
     for block in waiting:
         names = [f"{n.node} (silent {_seconds(n.silent_us)})" for n in block.waiting_for[:_NAMES_SHOWN]]
         names += [f"{block.awaited - len(names):,} more"] if block.awaited > len(names) else []
         numbers = f"{block.block} and {block.later:,} later" if block.later else str(block.block)
-        whom = ", ".join(names) or "new nodes to register"
+        whom = ", ".join(names) or "no node"
         rows.append((block.experiment, block.cluster, numbers, format_instant(block.end_us), whom))
     print_table(("EXPERIMENT", "CLUSTER", "BLOCK", "ENDED", "WAITING FOR"), rows)
 

@@ -121,6 +121,7 @@ class Bundle:
     def settings(self, data: Path, bind: str) -> ServerSettings:
         machine = self.machine()
         me = machine.server
+        members = sorted(machine.members, key=lambda member: member != me)
         return ServerSettings(
             name=me.name,
             data_dir=str(data),
@@ -129,7 +130,8 @@ class Bundle:
             ingest_port=me.port,
             api_port=me.port + 1,
             worker_ports=tuple(range(me.port + FIXED_PORTS, me.port + PORTS_PER_SERVER)),
-            etcd=tuple(member.etcd_url for member in sorted(machine.members, key=lambda m: m != me)),
+            etcd=tuple(member.etcd_url for member in members),
+            etcd_servers=tuple(member.name for member in members),
             authority_file=str(self.authority_file),
             certificate_file=str(self.shown_files[0]),
             key_file=str(self.shown_files[1]),

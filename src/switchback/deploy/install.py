@@ -54,17 +54,17 @@ def local_servers(config_path: str | os.PathLike[str]) -> list[LocalServer]:
     return install.servers() if os.access(install.manifest_file, os.R_OK) and install.manifest().local else []
 
 
-def etcd_waits(config_path: str | os.PathLike[str]) -> list[str]:
-    """What the launchers say of members that do not vote. To ask takes the bundles beside `client.toml`."""
+def etcd_waits(config_path: str | os.PathLike[str]) -> dict[str, str]:
+    """Why members do not vote, by name. To ask their launchers takes the bundles beside `client.toml`."""
     install = Install(Path(config_path).resolve().parent)
     members = install.manifest().members if os.access(install.manifest_file, os.R_OK) else ()
     with ThreadPoolExecutor() as pool:
         states = pool.map(lambda member: _state(install.bundle(member.name), _STATUS_TIMEOUT_S), members)
-    return [
-        f"etcd on {member.name} does not vote: {state.etcd_waiting}."
+    return {
+        member.name: state.etcd_waiting
         for member, state in zip(members, states, strict=True)
         if state and state.etcd_waiting
-    ]
+    }
 
 
 class Install:

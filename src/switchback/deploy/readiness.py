@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from switchback import spans
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.install import Install
-from switchback.deploy.remote import not_ready
+from switchback.deploy.remote import not_whole
 from switchback.errors import UnavailableError
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.replicated.inventory import Survey
@@ -24,7 +24,7 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress) -> None:
     servers, deadline_s, said = install.manifest().servers, time.monotonic() + timeout_s, ""
     bundle = install.bundle(servers[0].name)
     tls = bundle.tls()
-    while reasons := [f"{s.name}: {reason}" for s in servers if (reason := not_ready(tls, s))]:
+    while reasons := [f"{s.name}: {reason}" for s in servers if (reason := not_whole(tls, s))]:
         if time.monotonic() > deadline_s:
             raise UnavailableError("The install is not whole.\n" + "\n".join(reasons))
         if reasons[0] != said:

@@ -6,6 +6,8 @@ from collections.abc import Iterable
 import msgspec
 
 from switchback.deploy.bundle import Server
+from switchback.deploy.etcd.admin import TIMEOUT_S as ETCD_TIMEOUT_S
+from switchback.deploy.etcd.start_order import Report
 from switchback.deploy.state import State
 from switchback.errors import UnavailableError
 from switchback.http_client.blocking import request
@@ -34,7 +36,7 @@ def launcher_state(tls: ssl.SSLContext, server: Server, timeout_s: float = 3) ->
 
 def require_ready(tls: ssl.SSLContext, servers: Iterable[Server]) -> None:
     for server in servers:
-        if reason := not_ready(tls, server):
+        if reason := not_whole(tls, server):
             raise UnavailableError(f"{server.name} is not ready: {reason}. Bring it up, then run this again.")
 
 
@@ -47,3 +49,15 @@ def not_ready(tls: ssl.SSLContext, server: Server) -> str | None:
     except UnavailableError as error:
         return str(error)
     return None
+
+
+def not_whole(tls: ssl.SSLContext, server: Server) -> str | None:
+    """A server is ready once it has any etcd member to work with. To be whole, its own must vote now."""
+    if (reason := not_ready(tls, server)) or not server.etcd:
+        return reason
+    try:
+        answer = fetch(tls, f"{server.launcher_url}/member", timeout_s=2 * ETCD_TIMEOUT_S)
+    except UnavailableError as error:
+        return str(error)
+    led = msgspec.json.decode(answer, type=Report).led
+    return None if led else "its etcd member does not answer, or has no leader"

@@ -13,7 +13,7 @@ import asyncio
 import functools
 import ssl
 from collections.abc import AsyncIterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import aiohttp
 import msgspec
@@ -53,6 +53,12 @@ class _Reply(msgspec.Struct):
 
 
 _REPLY = msgspec.json.Decoder(_Reply, strict=False)
+
+
+class MemberHealth(NamedTuple):
+    problem: str
+    """Empty if it answers, votes, has a leader and no alarm."""
+    size_bytes: int | None = None
 
 
 class EtcdMeta:
@@ -124,6 +130,18 @@ class EtcdMeta:
         """What that member says of itself."""
         answer = await self._post(endpoint, "/v3/maintenance/status", b"{}", TIMEOUT_S)
         return msgspec.json.decode(answer, type=dict[str, Any])
+
+    async def health(self, endpoint: str) -> MemberHealth:
+        try:
+            status = await self.status(endpoint)
+        except UnavailableError:
+            return MemberHealth("it gives no answer")
+        problem = "; ".join(status.get("errors", ()))
+        if "leader" not in status:
+            problem = "it has no leader"
+        elif status.get("isLearner"):
+            problem = "it is still catching up"
+        return MemberHealth(problem, int(status["dbSize"]))
 
     async def close(self) -> None:
         if self._scouting is not None:

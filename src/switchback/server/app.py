@@ -8,6 +8,8 @@ from typing import TYPE_CHECKING
 
 from switchback.clock import SystemClock
 from switchback.log.retention import Retention
+from switchback.metadata.etcd import EtcdMeta
+from switchback.metadata.store import MetaStore
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.server.catalog.history import keep_trimmed
@@ -33,6 +35,7 @@ from switchback.server.process import Process, identity, open_bucket
 from switchback.server.results.disk_forecast import Forecaster
 from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.results.reader import Reader
+from switchback.server.results.survey import Survey
 from switchback.server.results.verdicts import Verdicts
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
@@ -78,6 +81,9 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             meta, segments, core.time.now, SystemClock().monotonic_us, lambda: core.catalog.histories.values()
         )
         forecaster = Forecaster(core.catalog, owners, keeper)
+        verdicts = Verdicts(reader, announcer.announced)
+        etcd_problems = functools.partial(_etcd_problems, meta, settings)
+        survey = Survey(core.catalog, owners, reader, verdicts, forecaster, etcd_problems)
         scans = ScanPool(segments, meta, keeper, settings.data / "segments")
         cleanup.push_async_callback(scans.close)
 
@@ -93,8 +99,8 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *totals.routes(core.catalog, meta, segments),
             *history.routes(core.catalog, meta),
             *backup.routes(core.catalog, meta, segments, settings.install),
-            *pages.routes(core.catalog, meta, reader, owners, Verdicts(reader, announcer.announced)),
-            *status.routes(core, owners, forecaster),
+            *pages.routes(core.catalog, meta, reader, owners, survey),
+            *status.routes(owners, survey),
             *status.peer_routes(owners),
             *open_blocks.routes(),
         ]
@@ -112,3 +118,11 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             tasks.create_task(HarmWatch(core, open_blocks, reader).run())
             tasks.create_task(announcer.run())
             tasks.create_task(keep_trimmed(meta))
+
+
+async def _etcd_problems(meta: MetaStore, settings: ServerSettings) -> dict[str, str]:
+    """By the name of the server that runs the member."""
+    if not isinstance(meta, EtcdMeta):
+        return {}
+    members = await asyncio.gather(*map(meta.health, meta.endpoints))
+    return {name: member.problem for name, member in zip(settings.etcd_servers, members, strict=False)}

@@ -28,6 +28,8 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     """For nodes, one for each worker that it may start."""
     etcd: tuple[str, ...] = ()
     """Client URLs, the nearest first. With none, this is the only server, and it uses SQLite."""
+    etcd_servers: tuple[str, ...] = ()
+    """The name of the server that runs each of those members."""
     authority_file: str
     certificate_file: str
     """Serves both ports, and is the client certificate for etcd."""

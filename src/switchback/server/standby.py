@@ -10,14 +10,19 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 
 from aiohttp import web
 
+from switchback.api.status import ServerStatus
 from switchback.errors import UnavailableError
 from switchback.metadata.store import Outcome
+from switchback.segments.replicated.https import ROOT
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.http import experiments
 from switchback.server.http.base import public
+from switchback.server.placement.heartbeat import Member
 from switchback.server.process import Process, identity
+from switchback.server.results.owners import SelfReport
 from switchback.server.settings import ServerSettings
+from switchback.service.http import json_response
 from switchback.service.listener import bind
 
 _WAITING = "This server waits for a quorum of etcd. Until then it only takes halts."
@@ -46,12 +51,34 @@ async def _refuse(_: web.Request) -> web.Response:
     raise UnavailableError(_WAITING)
 
 
+def _status_route(me: Member) -> web.RouteDef:
+    """So that the other servers do not call this one down."""
+    server = ServerStatus(
+        name=me.name,
+        up=False,
+        dir=me.data_dir,
+        pids=[],
+        api=me.api_url,
+        problem=_WAITING,
+        waits_for_quorum=True,
+    )
+
+    async def status(_: web.Request) -> web.Response:
+        return json_response(SelfReport(server))
+
+    return web.get(ROOT + "/status", status)
+
+
 async def stand_by(settings: ServerSettings) -> None:
     async with contextlib.AsyncExitStack() as cleanup:
         process = Process(settings, identity(settings), cleanup, _NoMeta())
         core = process.core(RemoteSegments(settings.name, list, process.copies_needed, process.transport))
         disk = HaltDisk(core.halts, settings.data)
-        routes = [*experiments.routes(core.catalog, core.halts, disk), web.route("*", "/{path:.*}", _refuse)]
+        routes = [
+            *experiments.routes(core.catalog, core.halts, disk),
+            _status_route(identity(settings)),
+            web.route("*", "/{path:.*}", _refuse),
+        ]
         await process.serve_api(core, routes, bind(settings.bind, settings.api_port))
         process.serve_nodes(core)
         await asyncio.gather(core.sweep(), disk.keep_saved())

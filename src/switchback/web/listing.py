@@ -1,10 +1,10 @@
 """The list of experiments, with those that need someone first."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from switchback.analysis.report import Verdict
-from switchback.api.status import Concern, Phase
+from switchback.api.status import Concern, Phase, Status
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
 from switchback.wording import states
@@ -21,32 +21,24 @@ class Row(NamedTuple):
     headline: str
     attention: list[Concern]
 
-    @property
-    def should_halt(self) -> bool:
-        return self.phase == "running" and self.verdict in ("worse", "harmful")
 
-    @property
-    def needs_someone(self) -> bool:
-        in_vain = self.phase == "running" and self.verdict == "withheld"
-        return self.should_halt or in_vain or any(concern.urgent for concern in self.attention)
-
-
-def row(
-    history: History,
-    now_us: int,
-    all_sealed: bool,
-    brief: tuple[Verdict, str] | None,
-    attention: list[Concern],
-) -> Row:
+def row(history: History, now_us: int, brief: tuple[Verdict, str, bool] | None, status: Status) -> Row:
+    """`brief` has the verdict, the headline, and whether every block is sealed."""
+    none_waits = all(block.experiment != history.name for block in status.waiting)
+    verdict, headline, all_sealed = brief or (None, "", none_waits)
     phase = states.phase_of(summary := Summary.of(history, now_us), all_sealed)
-    verdict, headline = brief or (None, "")
-    own = [concern for concern in attention if history.name in concern.experiments]
+    own = [concern for concern in status.attention if history.name in concern.experiments]
     return Row(summary, phase, sorted(history.clusters()), verdict, states.headline_in(phase, headline), own)
 
 
-def ordered(rows: Iterable[Row]) -> list[Row]:
-    def rank(row: Row) -> tuple[bool, bool, int, int]:
+def ordered(rows: Iterable[Row], attention: Sequence[Concern]) -> list[Row]:
+    """Those with an urgent concern come first, in the order of their concerns."""
+
+    def rank(row: Row) -> tuple[int, int, int]:
+        urgency = min(
+            (attention.index(each) for each in row.attention if each.urgent), default=len(attention)
+        )
         phase = _PHASES.index(row.phase) if row.phase in _PHASES else len(_PHASES)
-        return not row.should_halt, not row.needs_someone, phase, -row.summary.start_us
+        return urgency, phase, -row.summary.start_us
 
     return sorted(rows, key=rank)

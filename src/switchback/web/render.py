@@ -67,7 +67,7 @@ _templates.globals.update(
     charts=charts,
     labels=labels,
     states=states,
-    mark_command=concerns.mark_command,
+    concerns=concerns,
     period=words.period,
 )
 _templates.filters.update(
@@ -75,6 +75,8 @@ _templates.filters.update(
     signed=_with_minus(words.signed),
     percent=_with_minus(words.percent),
     prose=_prose,
+    server_state=states.server_state,
+    trouble=concerns.LABELS.get,
     counted=words.count,
     span=words.span,
     instant=words.instant,

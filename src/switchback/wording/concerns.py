@@ -4,37 +4,45 @@ import re
 import shlex
 from collections.abc import Iterator, Sequence
 
+from switchback.analysis.report import Verdict
 from switchback.api.blocks import Node, WaitingBlock
-from switchback.api.status import Concern, ServerStatus
-from switchback.wording.format import count, listed, size, span
+from switchback.api.status import Concern, Phase, ServerStatus
+from switchback.schedule.views import Summary
+from switchback.timing import BATCH_INTERVAL_US
+from switchback.wording.format import NAMED, count, listed, size, span
+
+ALL_WELL = "Nothing needs attention."
+LABELS = {"wait": "Stuck", "nodes": "No nodes", "exclusions": "Losing blocks"}
+"""For a list of experiments, by kind."""
+FIX_RECORDING = "Fix the recording."
+_STOPPED = (
+    "Too few are left to acknowledge or seal anything. Nodes spool their measurements, and run control "
+    "when their lease ends."
+)
 
 
 def sentence(concern: Concern) -> str:
     return f"{concern.text} Run `{concern.command}`." if concern.command else concern.text
 
 
+def labelled(concern: Concern) -> str:
+    return f"{'Urgent' if concern.urgent else 'Notice'}: {sentence(concern)}"
+
+
 def of_servers(servers: Sequence[ServerStatus]) -> Iterator[Concern]:
-    down, working = [s for s in servers if not s.up], [s for s in servers if s.up and not s.problem]
+    down = [server for server in servers if not (server.up or server.waits_for_quorum)]
+    stopped = not any(server.works for server in servers)
     if down:
-        names = listed(server.name for server in down)
-        text = (
-            f"The servers {names} are down."
-            if down[1:]
-            else f"The server {names} is down: {down[0].problem}."
-        )
-        text += (
-            " The others carry on, with less to spare."
-            if working
-            else " Too few are left to acknowledge or seal anything. Nodes spool their measurements, and run "
-            "control when their lease ends."
-        )
-        command = _restart(down[0])
-        text += "" if command else " Start `switchback server` again on each machine that is down."
-        yield Concern("server", text, command, urgent=True)
+        yield _of_down(down, stopped)
+    if waiting := [server.name for server in servers if server.waits_for_quorum]:
+        text = f"{_servers(waiting)} started, and can only take halts until etcd has a quorum."
+        yield Concern("server", text, urgent=not down)
+    if without_etcd := [server for server in servers if server.up and server.etcd_problem]:
+        yield from _of_etcd(without_etcd, stopped, others_down=bool(down or waiting))
     for server in servers:
-        if server.up and server.problem and (working or not down):
+        if server.up and server.problem and not (stopped and (down or waiting or without_etcd)):
             yield Concern("server", f"The server {server.name} cannot work: {server.problem}.", urgent=True)
-        if not (storage := server.storage):
+        if not (storage := server.storage) or (stopped and down):
             continue
         if storage.failure:
             yield Concern("server", f"The server {server.name} cannot store: {storage.failure}", urgent=True)
@@ -45,22 +53,84 @@ def of_servers(servers: Sequence[ServerStatus]) -> Iterator[Concern]:
         yield Concern("server", f"Repair is under way for {count(short, 'pack')} that lack a copy.")
 
 
+def _servers(names: Sequence[str]) -> str:
+    return f"The servers {listed(names)} are" if names[1:] else f"The server {names[0]} is"
+
+
+def _of_down(down: Sequence[ServerStatus], stopped: bool) -> Concern:
+    why = "" if down[1:] else f": {down[0].problem}"
+    effect = _STOPPED if stopped else "The others carry on, with less to spare."
+    command = _restart(down[0])
+    step = "" if command else " Start `switchback server` again on each machine that is down."
+    return Concern("server", f"{_servers([s.name for s in down])} down{why}. {effect}{step}", command, True)
+
+
+def _of_etcd(servers: Sequence[ServerStatus], stopped: bool, others_down: bool) -> Iterator[Concern]:
+    if stopped and others_down:
+        return  # No member has a leader while too many are down.
+    effect = _STOPPED if stopped else "The install works, but it has one server less to spare."
+    for problem in sorted({server.etcd_problem for server in servers}):
+        names = listed(server.name for server in servers if server.etcd_problem == problem)
+        text = f"etcd on {names} does not vote: {problem}. {effect} If this lasts, restart that server."
+        yield Concern("server", text, urgent=True)
+
+
+def is_dead(node: Node) -> bool:
+    """One that has been away for less time may only be on its way to another server."""
+    return not node.connected and node.silent_us > BATCH_INTERVAL_US
+
+
 def of_wait(block: WaitingBlock, experiments: Sequence[str], now_us: int) -> Concern:
-    """`block` is the oldest that waits in its cluster, and waits for at least one node."""
+    """`block` is the oldest that waits in its cluster."""
+    waited = f"Block {block.block:,} of {block.cluster} has waited {span(max(now_us - block.end_us, 0))}"
+    holds_up = f"That holds up {listed(experiments)}"
+    if not block.waiting_for:
+        text = f"{waited} for its seal, though for no node. {holds_up}. The servers' logs have the cause."
+        return Concern("wait", text, "", True, list(experiments))
     first = block.waiting_for[0]
-    state = f"has been silent for {span(first.silent_us)}" if not first.connected else "is behind"
     more = f", and for {count(block.awaited - 1, 'more node')}" if block.awaited > 1 else ""
-    text = (
-        f"Block {block.block:,} of {block.cluster} has waited {span(max(now_us - block.end_us, 0))} for "
-        f"{first.node}, which {state}{more}. That holds up {listed(experiments)} until the node reports, "
-        "`missing_after` runs out, or you mark it missing."
-    )
-    return Concern("wait", text, mark_command(block.cluster, first), True, list(experiments))
+    if command := mark_command(block.cluster, block.waiting_for, block.awaited):
+        text = (
+            f"{waited} for {first.node}, which has been silent for {span(first.silent_us)}{more}. "
+            f"{holds_up} until {'they report' if more else 'it reports'} or `missing_after` runs out. "
+            "Restart what has died. Mark a node missing only if it will not come back, since what it sends "
+            "afterwards is late."
+        )
+    else:
+        text = f"{waited} for {first.node}, which is catching up{more}. {holds_up}."
+    return Concern("wait", text, command or f"switchback nodes {block.cluster}", True, list(experiments))
 
 
-def mark_command(cluster: str, node: Node) -> str:
+def mark_command(cluster: str, nodes: Sequence[Node], among: int) -> str:
+    """For those that are dead, of `among` nodes of which these are the longest silent. Empty if none is."""
+    if not (dead := [node for node in nodes if is_dead(node)]):
+        return ""
+    many = len(dead) > NAMED or len(dead) == len(nodes) < among
+    return shlex.join(["switchback", "mark", cluster, *(["--silent"] if many else map(_target, dead))])
+
+
+def _target(node: Node) -> str:
     plain = node.node.isprintable() and not re.search(r"\A-|`|\A\Z", node.node)
-    return shlex.join(["switchback", "mark", cluster, node.node if plain else node.stream])
+    return node.node if plain else node.stream
+
+
+def of_verdict(summary: Summary, phase: Phase, verdict: Verdict | None, headline: str) -> Concern | None:
+    """For an experiment that has begun, and did not end long ago. `verdict` is None if it is not known."""
+    name, look = summary.name, f"switchback results {summary.name}"
+    if summary.trip:
+        return Concern("verdict", f"{name} halted itself: {summary.trip}.", look, True, [name])
+    if phase in ("halted", "restored"):
+        return None
+    running = phase == "running"
+    if verdict is None:
+        return Concern("verdict", f"The verdict of {name} is still being worked out.", experiments=[name])
+    if running and verdict in ("worse", "harmful"):
+        halt = f"switchback halt {name}"
+        return Concern("verdict", f"{name} is still running. {headline}", halt, True, [name])
+    if verdict == "withheld" or headline.startswith(FIX_RECORDING):
+        state = "is running, but cannot give a verdict" if running else "has ended with no verdict"
+        return Concern("verdict", f"{name} {state}. {headline}", look, running, [name])
+    return None
 
 
 def _restart(server: ServerStatus) -> str:

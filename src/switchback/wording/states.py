@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from switchback.analysis.report import DO_NOT_SHIP, HALT, KEEP_RUNNING
 from switchback.api.blocks import Story
-from switchback.api.status import Phase
+from switchback.api.status import Phase, ServerStatus
 from switchback.schedule.plan import KEPT
 from switchback.schedule.views import Summary
 from switchback.wording.format import count, instant, span
@@ -17,6 +17,16 @@ LABELS: dict[Phase, str] = {
     "halted": "Halted",
     "restored": "Ended by a restore",
 }
+
+
+def server_state(server: ServerStatus) -> str:
+    if not server.up:
+        return "waiting" if server.waits_for_quorum else "down"
+    if server.problem:
+        return "cannot work"
+    if server.storage and server.storage.full:
+        return "full"
+    return "no etcd" if server.etcd_problem else "up"
 
 
 def phase_of(summary: Summary, all_sealed: bool) -> Phase:
@@ -100,7 +110,7 @@ def _unsealed(story: Story) -> Told:
         return Told("To come", False, "This block has not begun.")
     if story.state == "running":
         return Told("Running", False, "This block is running.")
-    whom = "an earlier block, or for new nodes to register"
+    whom = "an earlier block, or a few seconds in case a new node has yet to register"
     whom = count(len(story.waiting_for), "node") if story.waiting_for else whom
     return Told("Waiting", True, f"This block has ended, and waits for {whom}.")
 

@@ -70,11 +70,9 @@ def worker_routes(core: Core) -> list[web.RouteDef]:
 
 
 async def _add_etcd(scrape: Scrape, meta: EtcdMeta, endpoint: str) -> None:
-    member, status = endpoint.removeprefix("https://"), {}
-    with contextlib.suppress(UnavailableError):
-        status = await meta.status(endpoint)
-        scrape.gauge("etcd_size_bytes", "Of its database.", int(status["dbSize"]), member=member)
-    healthy = "leader" in status and not status.get("errors") and not status.get("isLearner")
+    member, (problem, size_bytes) = endpoint.removeprefix("https://"), await meta.health(endpoint)
+    if size_bytes is not None:
+        scrape.gauge("etcd_size_bytes", "Of its database.", size_bytes, member=member)
     scrape.gauge(
-        "etcd_up", "1 if that member answers, votes, has a leader and no alarm.", healthy, member=member
+        "etcd_up", "1 if that member answers, votes, has a leader and no alarm.", not problem, member=member
     )

@@ -1,7 +1,6 @@
 """The web page. Its shell and assets hold no data and need no token. All else is under `/v1/`."""
 
 import asyncio
-from collections.abc import Iterable
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -17,39 +16,32 @@ from switchback.server.catalog.history import events
 from switchback.server.http.base import public, works_offline
 from switchback.server.http.blocks import patiently, story_of
 from switchback.server.http.routes import get
-from switchback.server.results.fleet import FleetView, fleet_view, latest_seals
+from switchback.server.results.fleet import fleet_view
+from switchback.server.results.nodes import BEHIND_US, wanted_clusters
 from switchback.server.results.owners import Owners, nodes_of
 from switchback.server.results.reader import Reader
-from switchback.server.results.status import BEHIND_US, status_of
-from switchback.server.results.verdicts import Verdicts, basis_of
+from switchback.server.results.survey import Survey
+from switchback.server.results.verdicts import basis_of
 from switchback.web import listing, render
 from switchback.web.overview import findings, overview
 from switchback.wording import states
 
 
 def routes(
-    catalog: Catalog, meta: MetaStore, reader: Reader, owners: Owners, verdicts: Verdicts
+    catalog: Catalog, meta: MetaStore, reader: Reader, owners: Owners, survey: Survey
 ) -> list[web.RouteDef]:
     def now_us() -> int:
         return catalog.known_now().middle_us
 
-    async def survey(histories: Iterable[History]) -> FleetView:
-        """With the latest seals of those of the experiments that are recent."""
-        runs, reports = await asyncio.gather(
-            patiently(latest_seals(reader, histories, now_us())), owners.reports()
-        )
-        return await asyncio.to_thread(
-            fleet_view, now_us(), reports, status_of(catalog, reports).attention, runs
-        )
-
     async def attention_to(history: History, all_sealed: bool) -> list[Concern]:
-        if history.halted_us is not None:
-            found = status_of(catalog, await owners.reports()).attention
-            return [concern for concern in found if history.name in concern.experiments]
-        if all_sealed:
+        """What holds it up. Its verdict speaks for itself."""
+        halted = history.halted_us is not None
+        if all_sealed and not halted:
             return []
-        found = (await survey([history])).attention
-        return [c for c in found if history.name in c.experiments or (c.urgent and not c.experiments)]
+        found = (await survey.look([], [] if halted else [history])).status.attention
+        return [
+            c for c in found if history.name in c.experiments or (c.urgent and not (c.experiments or halted))
+        ]
 
     async def standing(request: web.Request) -> Standing:
         """Where the experiment stands, and what holds it up."""
@@ -71,12 +63,11 @@ def routes(
 
     async def experiments(_: web.Request) -> web.Response:
         histories = sorted(catalog.histories.values(), key=lambda history: -history.end_us)
-        view, judged = await asyncio.gather(survey(histories), patiently(verdicts.of(histories)))
-        rows = []
-        for history in histories:
-            basis, brief = judged[history.name]
-            rows.append(listing.row(history, view.now_us, basis.all_sealed, brief, view.attention))
-        return await _page("experiments", rows=listing.ordered(rows), fleet=view)
+        look, at_us = await survey.look(histories, histories), now_us()
+        rows = [listing.row(each, at_us, look.briefs.get(each.name), look.status) for each in histories]
+        return await _page(
+            "experiments", rows=listing.ordered(rows, look.status.attention), status=look.status, now_us=at_us
+        )
 
     async def experiment(request: web.Request) -> web.Response:
         return await _page("experiment", view=await overview_of(request), served=True)
@@ -95,7 +86,12 @@ def routes(
         )
 
     async def fleet(_: web.Request) -> web.Response:
-        return await _page("fleet", fleet=await survey(list(catalog.histories.values())), behind_us=BEHIND_US)
+        look, wanted = (
+            await survey.look(survey.recent(), survey.recent()),
+            wanted_clusters(catalog.histories, now_us()),
+        )
+        view = await asyncio.to_thread(fleet_view, look.status, look.reports, look.runs, wanted)
+        return await _page("fleet", fleet=view, behind_us=BEHIND_US)
 
     async def roster(request: web.Request) -> web.Response:
         cluster = request.match_info["cluster"]
@@ -113,7 +109,7 @@ def routes(
                 await catalog.read()
                 return await handler(request)
             except UnavailableError as error:
-                status = status_of(catalog, await owners.reports())
+                status = (await survey.look([], [])).status
                 return await _page("unavailable", status=status, why=str(error))
 
         return web.get(f"/v1/pages/{path}", handle)

@@ -36,6 +36,13 @@ class RosterSummary(msgspec.Struct, frozen=True):
     longest_away: list[Node]
     slowest: Node
     """Its watermark is the oldest."""
+    liveliest: Node | None = None
+    """As `liveliest` picks it."""
+
+
+def liveliest(nodes: Iterable[Node]) -> Node | None:
+    """If this one is dead, nothing in the cluster measures. An agent counts only where there is no app."""
+    return min(nodes, key=lambda n: (n.role != "app", not n.connected, n.marked, n.silent_us), default=None)
 
 
 async def ask_every_shard(
@@ -109,6 +116,7 @@ def roster_summaries(of_shards: Iterable[RosterSummary]) -> list[RosterSummary]:
                 away=sum(roster.away for roster in rosters),
                 longest_away=_longest_silent(node for roster in rosters for node in roster.longest_away),
                 slowest=min((roster.slowest for roster in rosters), key=attrgetter("watermark_us")),
+                liveliest=liveliest(roster.liveliest for roster in rosters if roster.liveliest),
             )
         )
     return found

@@ -5,7 +5,7 @@ measurements that were taken between arms, and that count over the request rate 
 """
 
 import asyncio
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import groupby, pairwise
 from operator import attrgetter
 
@@ -13,21 +13,24 @@ import msgspec
 
 from switchback.analysis.table import MAX_EXCLUDED_SHARE
 from switchback.api.blocks import Node, WaitingBlock
-from switchback.api.status import Concern, ServerStatus
-from switchback.clock import SECOND_US
+from switchback.api.status import Concern, ServerStatus, Status
 from switchback.ledger.seal import CACHE_UNCONFIRMED, Seal
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import History
-from switchback.server.results.by_cluster import RosterSummary, roster_summaries, waiting_blocks
-from switchback.server.results.owners import SelfReport
+from switchback.server.results.by_cluster import RosterSummary, roster_summaries
+from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.server.results.reader import Reader
-from switchback.wire.stamp import Status
+from switchback.server.results.status import of_working_servers
+from switchback.wire import stamp
 from switchback.wording.format import listed
 
-RECENT_US = 24 * 3600 * SECOND_US
-"""An experiment that ended before this is no news about the fleet."""
-_BETWEEN_ARMS = (Status.APPLYING.label, Status.CLOCK.label, Status.MIXED.label, CACHE_UNCONFIRMED)
+_BETWEEN_ARMS = (
+    stamp.Status.APPLYING.label,
+    stamp.Status.CLOCK.label,
+    stamp.Status.MIXED.label,
+    CACHE_UNCONFIRMED,
+)
 
 
 class Flip(msgspec.Struct, frozen=True):
@@ -57,27 +60,23 @@ class FleetView(msgspec.Struct, frozen=True, kw_only=True):
     servers: list[ServerStatus]
     attention: list[Concern]
     rosters: list[RosterSummary]
+    empty: list[str]
+    """Clusters that an experiment needs, and that have no node."""
     away: list[tuple[str, Node]]
-    waiting: list[WaitingBlock]
+    overdue: list[WaitingBlock]
     flips: list[Flip]
     unconfirmed: list[UnconfirmedBlock]
 
 
-async def latest_seals(reader: Reader, histories: Iterable[History], now_us: int) -> list[list[Seal]]:
-    """For each cluster in each recent experiment, those around its last flip and its last, in order."""
-
-    async def of(history: History) -> list[list[Seal]]:
-        seals = await reader.seals(history.name, history.clusters())
-        schedule, ends = Schedule(history), seals.recent.sealed_until
-        flips = await asyncio.to_thread(lambda: {c: _last_flip(schedule, c, ends[c]) for c in ends})
-        last = {cluster: range(max(end - 1, flips[cluster].stop), end) for cluster, end in ends.items()}
-        lines = [line.seal for wanted in (flips, last) async for line in seals.lines(wanted)]
-        latest = sorted(lines, key=attrgetter("cluster"))
-        return [list(run) for _, run in groupby(latest, attrgetter("cluster"))]
-
-    # Reads that wait together share one look at the heads.
-    recent = await asyncio.gather(*(of(each) for each in histories if each.end_us > now_us - RECENT_US))
-    return [run for runs in recent for run in runs]
+async def latest_seals(reader: Reader, history: History) -> list[list[Seal]]:
+    """For each cluster, those around its last flip and its last, in order."""
+    seals = await reader.seals(history.name, history.clusters())
+    schedule, ends = Schedule(history), seals.recent.sealed_until
+    flips = await asyncio.to_thread(lambda: {c: _last_flip(schedule, c, ends[c]) for c in ends})
+    last = {cluster: range(max(end - 1, flips[cluster].stop), end) for cluster, end in ends.items()}
+    lines = [line.seal for wanted in (flips, last) async for line in seals.lines(wanted)]
+    latest = sorted(lines, key=attrgetter("cluster"))
+    return [list(run) for _, run in groupby(latest, attrgetter("cluster"))]
 
 
 def _last_flip(schedule: Schedule, cluster: str, end_block: int) -> range:
@@ -89,26 +88,27 @@ def _last_flip(schedule: Schedule, cluster: str, end_block: int) -> range:
 
 
 def fleet_view(
-    now_us: int, reports: Sequence[SelfReport], attention: list[Concern], runs: Sequence[Sequence[Seal]]
+    status: Status, reports: Sequence[SelfReport], runs: Sequence[Sequence[Seal]], wanted: set[str]
 ) -> FleetView:
+    """`wanted` are the clusters that experiments need."""
+    reports = of_working_servers(reports)
     rosters = roster_summaries(roster for report in reports for roster in report.rosters)
     away = [(roster.cluster, node) for roster in rosters for node in roster.longest_away]
     flips = [flip for run in runs for flip in list(_flips(run))[-1:]]
     return FleetView(
-        now_us=now_us,
-        servers=[report.server for report in reports],
-        attention=sorted([*attention, *_exclusions(runs)], key=lambda concern: not concern.urgent),
+        now_us=status.now_us or 0,
+        servers=status.servers,
+        attention=status.attention,
         rosters=sorted(rosters, key=lambda roster: roster.slowest.watermark_us),
+        empty=sorted((wanted & served_clusters(reports)) - {roster.cluster for roster in rosters}),
         away=sorted(away, key=lambda each: -each[1].silent_us),
-        waiting=sorted(
-            waiting_blocks(b for report in reports for b in report.waiting), key=attrgetter("end_us")
-        ),
+        overdue=sorted((block for block in status.waiting if block.overdue), key=attrgetter("end_us")),
         flips=sorted(flips, key=lambda flip: -flip.unconfirmed_us),
         unconfirmed=_unconfirmed_in(runs),
     )
 
 
-def _exclusions(runs: Sequence[Sequence[Seal]]) -> Iterator[Concern]:
+def exclusions(runs: Sequence[Sequence[Seal]]) -> Iterator[Concern]:
     for each in _unconfirmed_in(runs):
         if each.share > MAX_EXCLUDED_SHARE:
             text = (
@@ -145,7 +145,7 @@ def _unconfirmed(seal: Seal) -> UnconfirmedBlock | None:
     counts = {
         reason: count
         for reason, by_slice in seal.excluded.items()
-        if reason != Status.HALTED.label and (count := sum(by_slice[KEPT]))
+        if reason != stamp.Status.HALTED.label and (count := sum(by_slice[KEPT]))
     }
     edges_us = seal.plan.edges_us()
     caches = {

@@ -41,6 +41,7 @@ from switchback.server.results.by_cluster import (
     RosterSummary,
     ShardMarks,
     ask_every_shard,
+    liveliest,
     one_marked,
     one_view,
 )
@@ -313,10 +314,10 @@ def awaited(view: ShardView, streams: list[str]) -> list[Node]:
 
 
 def _roster_summary(view: ShardView) -> RosterSummary:
-    away = sorted((stream for stream in view.streams if not stream.connected), key=lambda s: -s.silent_us)
-    named = [min(view.streams, key=attrgetter("watermark_us")), *away[:NAMED_STREAMS]]
-    slowest, *longest_away = msgspec.convert(named, list[Node], from_attributes=True)
-    return RosterSummary(view.cluster, len(view.streams), len(away), longest_away, slowest)
+    nodes = msgspec.convert(view.streams, list[Node], from_attributes=True)
+    away = sorted((node for node in nodes if not node.connected), key=lambda node: -node.silent_us)
+    slowest, longest_away = min(nodes, key=attrgetter("watermark_us")), away[:NAMED_STREAMS]
+    return RosterSummary(view.cluster, len(view.streams), len(away), longest_away, slowest, liveliest(nodes))
 
 
 def _first_waiting(view: ShardView) -> Iterator[WaitingBlock]:

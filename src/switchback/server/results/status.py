@@ -2,11 +2,8 @@
 
 import shlex
 from collections.abc import Iterator, Sequence
-from itertools import groupby
-from operator import attrgetter
 from typing import get_args
 
-from switchback import timing
 from switchback.api.blocks import WaitingBlock
 from switchback.api.status import Concern, ExperimentStatus, Status
 from switchback.ledger.caches import CacheTrouble
@@ -15,15 +12,14 @@ from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.restore_state import UNFINISHED
-from switchback.server.results.by_cluster import RosterSummary, roster_summaries, waiting_blocks
+from switchback.server.results import nodes
+from switchback.server.results.by_cluster import roster_summaries, waiting_blocks
 from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.wire.vouch import Trouble
 from switchback.wording import concerns, states
 from switchback.wording.disk import MAKE_ROOM, outlook
-from switchback.wording.format import listed, span
+from switchback.wording.format import listed
 
-BEHIND_US = 3 * timing.BATCH_INTERVAL_US
-"""A node is behind if its watermark is older than this."""
 _CACHE_WORDS = {
     "left_on_treatment": "MAY BE LEFT ON TREATMENT",
     "differs_from_control": "differs from control",
@@ -34,27 +30,35 @@ _CACHE_WORDS = {
 _HARMLESS_NOW = "no_agent", "down"
 
 
-def status_of(catalog: Catalog, reports: Sequence[SelfReport], disk: DiskForecast | None = None) -> Status:
+def status_of(
+    catalog: Catalog,
+    reports: Sequence[SelfReport],
+    disk: DiskForecast | None = None,
+    from_seals: Sequence[Concern] = (),
+) -> Status:
     now_us = now.middle_us if (now := catalog.now()) else None
     servers = [report.server for report in reports]
-    served = served_clusters(reports)
-    rosters = roster_summaries(roster for report in reports for roster in report.rosters)
-    waiting = waiting_blocks(block for report in reports for block in report.waiting)
+    working = of_working_servers(reports)
+    served = served_clusters(working)
+    rosters = roster_summaries(roster for report in working for roster in report.rosters)
+    waiting = waiting_blocks(block for report in working for block in report.waiting)
     rank = get_args(Trouble).index
     caches = sorted(
-        {each for report in reports for each in report.caches},
+        {each for report in working for each in report.caches},
         key=lambda each: (rank(each.trouble), each.cluster, each.cache),
     )
     problems = [*_problems(catalog, reports, served), *(c for c in map(_of_cache, caches) if c.urgent)]
     if disk and disk.full_at_us:
         problems.append(Concern("install", f"{outlook(disk)} {MAKE_ROOM}", urgent=True))
     notes = [concern for concern in map(_of_cache, caches) if not concern.urgent]
-    experiments, delays = [], []
+    experiments, of_nodes = [], []
     if now_us is not None:
-        notes[:0] = _clusters_without_nodes(catalog, served, {roster.cluster for roster in rosters}, now_us)
-        experiments = [_experiment(one, waiting, now_us) for one in catalog.histories.values()]
-        delays = list(_delays(catalog, waiting, rosters, now_us))
-    attention = [*concerns.of_servers(servers), *problems, *delays, *notes]
+        histories = catalog.histories
+        waiting = nodes.with_overdue(histories, waiting, now_us)
+        notes[:0] = nodes.of_empty_clusters(histories, served, {roster.cluster for roster in rosters}, now_us)
+        experiments = [_experiment(one, waiting, now_us) for one in histories.values()]
+        of_nodes = list(nodes.of_silence(histories, waiting, rosters, now_us))
+    attention = [*concerns.of_servers(servers), *from_seals, *problems, *of_nodes, *notes]
     return Status(
         servers=servers,
         now_us=now_us,
@@ -66,6 +70,11 @@ def status_of(catalog: Catalog, reports: Sequence[SelfReport], disk: DiskForecas
         disk=disk,
         attention=sorted(attention, key=lambda concern: not concern.urgent),
     )
+
+
+def of_working_servers(reports: Sequence[SelfReport]) -> list[SelfReport]:
+    """A server that cannot work hears from no node, so it would blame them all."""
+    return [report for report in reports if report.server.works]
 
 
 def _experiment(history: History, waiting: list[WaitingBlock], now_us: int) -> ExperimentStatus:
@@ -87,7 +96,7 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
         yield Concern("install", f"{key} cannot be used: {why}", urgent=True)
     if not catalog.restoration.done:
         yield Concern("install", UNFINISHED, urgent=True)
-    if unserved := catalog.clusters() - served:
+    if of_working_servers(reports) and (unserved := catalog.clusters() - served):
         text = f"No working owner answered for {listed(unserved)}, so their nodes and blocks are not shown."
         yield Concern("install", text, urgent=True)
     for report in reports:
@@ -97,54 +106,8 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
                 f"{server.dir}, or let old raw measurements go."
             )
             yield Concern("install", text, "switchback retention DURATION", urgent=True)
+    for report in of_working_servers(reports):
         yield from (Concern("install", fault, urgent=True) for fault in report.faults)
-
-
-def _delays(
-    catalog: Catalog, waiting: list[WaitingBlock], rosters: list[RosterSummary], now_us: int
-) -> Iterator[Concern]:
-    def overdue(block: WaitingBlock) -> bool:
-        history = catalog.histories.get(block.experiment)
-        return bool(history and now_us - block.end_us > timing.seal_delay_us(history.experiment.block_us))
-
-    stuck = sorted((b for b in waiting if b.waiting_for and overdue(b)), key=attrgetter("cluster", "end_us"))
-    by_cluster = {cluster: list(blocks) for cluster, blocks in groupby(stuck, attrgetter("cluster"))}
-    for blocks in sorted(by_cluster.values(), key=lambda blocks: blocks[0].end_us):
-        yield concerns.of_wait(blocks[0], sorted({block.experiment for block in blocks}), now_us)
-    for roster in sorted(rosters, key=lambda roster: roster.slowest.watermark_us):
-        node = roster.slowest
-        behind_us = now_us - node.watermark_us
-        if roster.cluster not in by_cluster and behind_us > BEHIND_US and not node.marked:
-            text = f"Blocks of {roster.cluster} will wait for {node.node}, which is {span(behind_us)} behind."
-            command = f"switchback nodes {roster.cluster}"
-            yield Concern(
-                "wait", text, command if node.connected else concerns.mark_command(roster.cluster, node)
-            )
-
-
-def _clusters_without_nodes(
-    catalog: Catalog, served: set[str], joined: set[str], now_us: int
-) -> list[Concern]:
-    """A misspelt name shows as a cluster that has no node, and as nodes that no experiment covers."""
-    found, covered = [], set[str]()
-    for history in catalog.histories.values():
-        if (state := history.state(now_us)) not in ("waiting", "running"):
-            continue
-        clusters = set(history.clusters_at(max(0, history.experiment.block_at(now_us))))
-        covered |= history.clusters()
-        if empty := (clusters & served) - joined:
-            text = (
-                f"{history.name} is {state}, and has no node in {listed(empty)}. Start the nodes, or correct "
-                "the cluster's name with `switchback edit`."
-            )
-            found.append(Concern("nodes", text, urgent=state == "running", experiments=[history.name]))
-    if found and (uncovered := joined - covered):
-        text = (
-            f"No running or waiting experiment covers the nodes in {listed(uncovered)}. "
-            "Compare the name in connect() or --cluster with the experiment file."
-        )
-        found.append(Concern("nodes", text))
-    return found
 
 
 def _of_cache(each: CacheTrouble) -> Concern:

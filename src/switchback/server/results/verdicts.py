@@ -13,8 +13,6 @@ from switchback.server.halting.announcements import Announced
 from switchback.server.results.follower import Snapshot
 from switchback.server.results.reader import Reader
 
-PATIENCE_S = 2
-
 
 class Basis(NamedTuple):
     """A verdict can change only with this: when one more pair is sealed everywhere, for one."""
@@ -27,6 +25,7 @@ class Basis(NamedTuple):
 class Brief(NamedTuple):
     verdict: Verdict
     headline: str
+    all_sealed: bool
 
 
 async def basis_of(history: History, snapshot: Snapshot) -> Basis:
@@ -43,27 +42,31 @@ class Verdicts:
         self._reader = reader
         self._announced = announced
         self._known: dict[str, tuple[str, Brief]] = {}
-        self._working: asyncio.Task[None] | None = None
 
-    async def of(self, histories: Collection[History]) -> dict[str, tuple[Basis, Brief | None]]:
-        """Those that take long are worked out in the background, in the order given."""
-        snapshot = await self._reader.follower.snapshot()
-        bases = {history.name: await basis_of(history, snapshot) for history in histories}
-        lacking = [(one, bases[one.name]) for one in histories if not self._brief(one.name, bases[one.name])]
-        if lacking and (self._working is None or self._working.done()):
-            self._working = asyncio.create_task(self._work_out(lacking))
-        if lacking and self._working:
-            await asyncio.wait([self._working], timeout=PATIENCE_S)
-        return {name: (basis, self._brief(name, basis)) for name, basis in bases.items()}
+    async def of(self, histories: Collection[History], patience_s: float) -> dict[str, Brief]:
+        """Those that are ready in time. The others are worked out in the background, for the next call."""
+        briefs = {}
 
-    def _brief(self, name: str, basis: Basis) -> Brief | None:
-        if (announced := self._announced(name)).judged == basis.key and announced.headline:
-            return Brief(announced.verdict, announced.headline)
-        key, brief = self._known.get(name, ("", None))
-        return brief if key == basis.key else None
+        async def add(history: History) -> None:
+            with contextlib.suppress(SwitchbackError, TimeoutError):
+                async with asyncio.timeout(patience_s):
+                    briefs[history.name] = await self._brief(history)
 
-    async def _work_out(self, lacking: list[tuple[History, Basis]]) -> None:
-        for history, basis in lacking:
-            with contextlib.suppress(SwitchbackError):
-                found = await self._reader.analyze(history, results)
-                self._known[history.name] = basis.key, Brief(found.verdict, found.headline)
+        await asyncio.gather(*map(add, histories))
+        return briefs
+
+    async def _brief(self, history: History) -> Brief:
+        basis = await basis_of(history, await self._reader.follower.snapshot())
+        if (announced := self._announced(history.name)).judged == basis.key and announced.headline:
+            return Brief(announced.verdict, announced.headline, basis.all_sealed)
+        if self._known.get(history.name, ("",))[0] != basis.key:
+            work = asyncio.create_task(self._work_out(history, basis))
+            work.add_done_callback(lambda done: done.cancelled() or done.exception())
+            return await asyncio.shield(work)
+        return self._known[history.name][1]
+
+    async def _work_out(self, history: History, basis: Basis) -> Brief:
+        found = await self._reader.analyze(history, results)
+        brief = Brief(found.verdict, found.headline, basis.all_sealed)
+        self._known[history.name] = basis.key, brief
+        return brief

@@ -1,0 +1,119 @@
+"""What needs attention among the nodes: clusters that have none, or none alive, and blocks that wait."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import groupby
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from switchback import timing
+from switchback.api.blocks import WaitingBlock
+from switchback.api.status import Concern
+from switchback.schedule.versions import History
+from switchback.server.results.by_cluster import RosterSummary
+from switchback.wording import concerns
+from switchback.wording.format import listed, span
+
+BEHIND_US = 3 * timing.BATCH_INTERVAL_US
+"""A node is behind if its watermark is older than this."""
+
+Histories = Mapping[str, History]
+
+
+def with_overdue(histories: Histories, waiting: Sequence[WaitingBlock], now_us: int) -> list[WaitingBlock]:
+    """Every block waits a moment for its seal. A seal that is only just late is no news either."""
+
+    def overdue(block: WaitingBlock) -> bool:
+        if (history := histories.get(block.experiment)) is None:
+            return False
+        late_us = now_us - block.end_us - timing.seal_delay_us(history.experiment.block_us)
+        return late_us > (timing.SEAL_COMMIT_US if block.waiting_for else BEHIND_US)
+
+    return [replace(block, overdue=overdue(block)) for block in waiting]
+
+
+def of_silence(
+    histories: Histories, waiting: Sequence[WaitingBlock], rosters: Sequence[RosterSummary], now_us: int
+) -> Iterator[Concern]:
+    stuck = sorted((block for block in waiting if block.overdue), key=attrgetter("cluster", "end_us"))
+    by_cluster = {cluster: list(blocks) for cluster, blocks in groupby(stuck, attrgetter("cluster"))}
+    running = [
+        (history, _clusters_now(history, now_us)) for history in _in_state(histories, now_us, "running")
+    ]
+    later: list[Concern] = []
+    for roster in sorted(rosters, key=lambda roster: roster.slowest.watermark_us):
+        covering = [history for history, clusters in running if roster.cluster in clusters]
+        if covering and (dead := _of_dead_cluster(roster, covering)):
+            yield dead
+        elif covering and roster.cluster not in by_cluster:
+            later += _of_slowest(roster, covering, now_us)
+    for blocks in sorted(by_cluster.values(), key=lambda blocks: blocks[0].end_us):
+        yield concerns.of_wait(blocks[0], sorted({block.experiment for block in blocks}), now_us)
+    yield from later
+
+
+def _of_dead_cluster(roster: RosterSummary, covering: Sequence[History]) -> Concern | None:
+    node, names = roster.liveliest, sorted(history.name for history in covering)
+    if not node or node.connected:
+        return None
+    if not (node.marked or concerns.is_dead(node) or node.silent_us > _missing_after_us(covering)):
+        return None
+    text = (
+        f"{roster.cluster} has no live node: the last was heard {span(node.silent_us)} ago. Restart its "
+        f"nodes. Until then, {listed(names)} gets no measurements from it."
+    )
+    return Concern("nodes", text, f"switchback nodes {roster.cluster}", True, names)
+
+
+def _of_slowest(roster: RosterSummary, covering: Sequence[History], now_us: int) -> Iterator[Concern]:
+    node, look = roster.slowest, f"switchback nodes {roster.cluster}"
+    if node.marked or (behind_us := now_us - node.watermark_us) <= BEHIND_US:
+        return
+    if node.silent_us > _missing_after_us(covering):
+        text = (
+            f"Blocks of {roster.cluster} are sealed without {node.node}, which has been silent for "
+            f"{span(node.silent_us)}. Restart it, unless its machine is gone for good."
+        )
+    else:
+        text = f"Blocks of {roster.cluster} will wait for {node.node}, which is {span(behind_us)} behind."
+    others = roster.away - (not node.connected)
+    yield Concern("wait", text + f" Other nodes that are away: {others:,}." * bool(others), look)
+
+
+def _missing_after_us(covering: Sequence[History]) -> int:
+    return max(history.experiment.missing_after_us for history in covering)
+
+
+def of_empty_clusters(histories: Histories, served: set[str], joined: set[str], now_us: int) -> list[Concern]:
+    """A misspelt name shows as a cluster that has no node, and as nodes that no experiment covers."""
+    found, covered = [], set[str]()
+    for history in _in_state(histories, now_us, "waiting", "running"):
+        covered |= history.clusters()
+        if empty := (_clusters_now(history, now_us) & served) - joined:
+            state = history.state(now_us)
+            text = (
+                f"{history.name} is {state}, and has no node in {listed(empty)}. Start the nodes, or correct "
+                "the cluster's name with `switchback edit`."
+            )
+            found.append(Concern("nodes", text, urgent=state == "running", experiments=[history.name]))
+    if found and (uncovered := joined - covered):
+        text = (
+            f"No running or waiting experiment covers the nodes in {listed(uncovered)}. "
+            "Compare the name in connect() or --cluster with the experiment file."
+        )
+        found.append(Concern("nodes", text))
+    return found
+
+
+def wanted_clusters(histories: Histories, now_us: int) -> set[str]:
+    """Those of the experiments that run or are to come."""
+    coming = _in_state(histories, now_us, "waiting", "running")
+    return {cluster for history in coming for cluster in _clusters_now(history, now_us)}
+
+
+def _in_state(histories: Histories, now_us: int, *states: str) -> list[History]:
+    return [history for history in histories.values() if history.state(now_us) in states]
+
+
+def _clusters_now(history: History, now_us: int) -> set[str]:
+    return set(history.clusters_at(max(0, history.experiment.block_at(now_us))))
