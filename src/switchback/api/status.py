@@ -12,8 +12,9 @@ from switchback.schedule.forecast import DiskForecast
 JUMP_US = SECOND_US
 """Wall clocks that are this close to fleet time agree with it."""
 
-Phase = Literal["not_started", "running", "sealing", "finished", "halted", "restored"]
-"""`sealing`: its time is up, and some of its blocks are not sealed."""
+Phase = Literal["not_started", "running", "suspended", "sealing", "finished", "halted", "restored"]
+"""`suspended`: it runs, but treatment is withdrawn for now from some or all of its clusters.
+`sealing`: its time is up, and some of its blocks are not sealed."""
 
 
 class Concern(msgspec.Struct, frozen=True):

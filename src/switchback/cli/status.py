@@ -44,7 +44,7 @@ def status(as_json: bool) -> None:
     told = report.attention or [Concern("install", text, urgent=True) for text in report.problems]
     quiet = [replace(server, etcd_problem="") if server.name in waits else server for server in servers]
     attention = [
-        *concerns.of_servers(quiet if report.servers or (waits and local) else []),
+        *concerns.of_servers(quiet if report.servers else []),
         *(Concern("install", text, urgent=True) for text in said),
         *(concern for concern in told if concern.kind != "server"),
     ]

@@ -10,6 +10,7 @@ from switchback.api.status import Concern, Phase, ServerStatus
 from switchback.schedule.views import Summary
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wording.format import NAMED, count, listed, size, span
+from switchback.wording.states import suspensions
 
 ALL_WELL = "Nothing needs attention."
 LABELS = {"wait": "Stuck", "nodes": "No nodes", "exclusions": "Losing blocks"}
@@ -121,6 +122,8 @@ def of_verdict(summary: Summary, phase: Phase, verdict: Verdict | None, headline
         return Concern("verdict", f"{name} halted itself: {summary.trip}.", look, True, [name])
     if phase in ("halted", "restored"):
         return None
+    if phase == "suspended":
+        return Concern("verdict", f"{name} is suspended. {suspensions(summary)}", "", True, [name])
     running = phase == "running"
     if verdict is None:
         return Concern("verdict", f"The verdict of {name} is still being worked out.", experiments=[name])

@@ -12,11 +12,14 @@ from switchback.wording.format import count, instant, span
 LABELS: dict[Phase, str] = {
     "not_started": "Not started",
     "running": "Running",
+    "suspended": "Suspended",
     "sealing": "Waiting for seals",
     "finished": "Finished",
     "halted": "Halted",
     "restored": "Ended by a restore",
 }
+LIVE: tuple[Phase, ...] = "running", "suspended"
+"""In these, a halt would stop something."""
 
 
 def server_state(server: ServerStatus) -> str:
@@ -34,7 +37,9 @@ def phase_of(summary: Summary, all_sealed: bool) -> Phase:
         return "restored" if summary.loss else "halted"
     if summary.state == "finished":
         return "finished" if all_sealed else "sealing"
-    return "running" if summary.state == "running" else "not_started"
+    if summary.state == "running":
+        return "suspended" if summary.suspended else "running"
+    return "not_started"
 
 
 def headline_in(phase: Phase, headline: str) -> str:
@@ -73,12 +78,21 @@ def standing(summary: Summary, phase: Phase) -> str:
             f"Halted at {instant(summary.halted_us)}, {where_halted(summary)}{why}. Connected nodes run "
             f"control within a second, and cut-off nodes by {instant(summary.leases_end_us)}."
         )
-    if phase == "running":
-        return f"Running block {summary.block:,} of {summary.blocks:,}, until {instant(summary.end_us)}."
+    if phase in LIVE:
+        running = f"Running block {summary.block:,} of {summary.blocks:,}, until {instant(summary.end_us)}."
+        return f"{running} {suspensions(summary)}" if summary.suspended else running
     if phase == "not_started":
         return f"Not started. It begins at {instant(summary.start_us)}."
     unsealed = ", but not all of its blocks are sealed" if phase == "sealing" else ""
     return f"Its last block ended at {instant(summary.end_us)}{unsealed}."
+
+
+def suspensions(summary: Summary) -> str:
+    told = (
+        f"Treatment has been suspended on {each.where} since {instant(each.from_us)}, because {each.trip}."
+        for each in summary.suspended
+    )
+    return " ".join([*told, "The experiment halts itself if treatment is the cause, and otherwise resumes."])
 
 
 def where_halted(summary: Summary) -> str:

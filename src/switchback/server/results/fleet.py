@@ -31,6 +31,7 @@ _BETWEEN_ARMS = (
     stamp.Status.MIXED.label,
     CACHE_UNCONFIRMED,
 )
+_WITHDRAWN = stamp.Status.HALTED.label, stamp.Status.SUSPENDED.label
 
 
 class Flip(msgspec.Struct, frozen=True):
@@ -145,7 +146,7 @@ def _unconfirmed(seal: Seal) -> UnconfirmedBlock | None:
     counts = {
         reason: count
         for reason, by_slice in seal.excluded.items()
-        if reason != stamp.Status.HALTED.label and (count := sum(by_slice[KEPT]))
+        if reason not in _WITHDRAWN and (count := sum(by_slice[KEPT]))
     }
     edges_us = seal.plan.edges_us()
     caches = {
