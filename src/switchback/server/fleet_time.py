@@ -4,63 +4,64 @@ Nodes bound their error by assuming that fleet time runs steadily, so it cannot 
 clocks, which jumps when a server dies or one clock steps. Instead, the longest-running server keeps it on
 its monotonic clock, and the others follow that server the way nodes do, ready to carry on from it.
 
+A new keeper knows the last one's time only within bounds. It narrows them no faster than nodes allow a clock
+to drift, so no node is ever contradicted by a change of keeper.
+
 The keeper steers gently towards what a majority of the servers' wall clocks say. It jumps only when a
 majority agree closely with each other and are far from it, so one wrong wall clock moves nothing.
 But a majority can be wrong too, and one server is its own majority. A jump back would reopen sealed blocks,
 and a jump forward would seal blocks empty, so neither happens across an experiment unless an operator
 accepts it. Fleet time that is off by a constant harms nobody.
 
-After a restart of all the servers, the keeper carries on by its monotonic clock. Only after a reboot must it
-believe the wall clocks, and then it begins no earlier than the servers left off.
+After a restart of all the servers, each carries on by its monotonic clock. After a reboot of all, the nodes
+that ran through it say how long it took. Only without them must the keeper believe the wall clocks.
+It then begins no earlier than the servers left off.
 """
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
-from statistics import median_low
+from math import inf
+from statistics import median_high, median_low
 
 import msgspec
 
 from switchback.api.status import JUMP_US, Jump
-from switchback.clock import DRIFT_PPM, SECOND_US, Fix, Interval, ServerClock, observe
-from switchback.errors import UnavailableError
+from switchback.clock import DRIFT_PPM, SECOND_US, Fix, Interval, ServerClock, drift_us, observe
 from switchback.metadata.store import MetaStore, Outcome
-from switchback.segments.store import Peer
+from switchback.schedule.experiment import DEFAULT_LEASE_US
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat import Bookmark
 from switchback.server.placement.membership import Membership
+from switchback.server.time_calls import ASK_EVERY_US, TURN_US, AskTime, Reading, TimeCalls
+from switchback.timing import BATCH_INTERVAL_US, NEWBORN_WAIT_US
+
+__all__ = ["AskTime", "FleetTime", "Reading"]
 
 TIME = "time"
 ACCEPTED_JUMP = "accepted-jump"
 TIME_KEYS = TIME, ACCEPTED_JUMP
 """Each heartbeat reads them."""
-ASK_EVERY_US = SECOND_US
-_ASK_TIMEOUT_US = 500_000
 _READING_LASTS_US = 2_500_000
+_KEEPER_LAPSES_US = 5 * SECOND_US
+"""After a longer gap in its keeping, another server may have kept time meanwhile."""
 _STEER_PPM = DRIFT_PPM // 2
 _AGREE_US = 250_000
 _HOLD_DIVISOR = 20
 LONGEST_HOLD_US = 20 * SECOND_US
 LONGEST_OUTAGE_US = 24 * 3600 * SECOND_US
-"""If the wall clocks say that a reboot took longer, experiments resume where they were."""
+LONGEST_LONE_OUTAGE_US = DEFAULT_LEASE_US
+"""If the wall clocks, or a lone one, say that a reboot took longer, experiments resume where they were."""
+MOST_WITNESSES = 15
+_ENOUGH_WITNESSES = 3
+_REBOOT_ERROR_US = 25_000
+"""How far a good wall clock, or a node's word, may be from the time that was kept before a reboot."""
+_REPORTED_AFTER_US = 3 * BATCH_INTERVAL_US
 _ACCEPTANCE_LASTS_US = 30 * SECOND_US
 _START_AGREE_US = 5 * SECOND_US
 """Without a majority this close, time starts only once every server's wall clock has been read."""
 
 log = logging.getLogger(__name__)
-
-
-class Reading(msgspec.Struct, frozen=True):
-    wall_us: int
-    fleet: Interval | None
-    alone: bool = False
-    """It reaches neither the metadata store nor its peers, though they may reach it."""
-    down: tuple[str, ...] = ()
-    """The servers that have been found dead. One that cannot read the metadata store learns it here."""
-
-
-AskTime = Callable[[Peer], Awaitable[Reading]]
 
 
 class FleetTime:
@@ -74,6 +75,8 @@ class FleetTime:
         catalog: Catalog,
     ) -> None:
         self.fix: Fix | None = None
+        self._kept: Fix | None = None
+        """The last that this server made as the keeper."""
         self._membership = membership
         self._health = health
         self._meta = meta
@@ -88,6 +91,9 @@ class FleetTime:
         self._reached_us = 0
         """Fleet time at the last heartbeat of any server that knew it."""
         self._recalled: Bookmark | None = None
+        self._witnesses: dict[str, int] = {}
+        """By stream: how far its node puts fleet time ahead of our monotonic clock."""
+        self._waiting_since_us = inf
         self._accepted: Jump | None = None
         """The last that an operator accepted."""
 
@@ -96,7 +102,16 @@ class FleetTime:
 
     def reading(self) -> Reading:
         down = tuple(peer.name for peer in self._membership.peers() if not peer.live)
-        return Reading(self._clock.wall_us(), self.now(), self._health.own() is Health.DOWN, down)
+        alone = self._health.own() is Health.DOWN and all(self._health.contact.misses.values())
+        now_us = self._clock.monotonic_us()
+        witnessed_us = {} if self.fix else {key: now_us + us for key, us in self._witnesses.items()}
+        return Reading(self._clock.wall_us(), self.now(), alone, down, witnessed_us)
+
+    def witness(self, stream: str, offset_us: int) -> None:
+        """An admitted node's Hello has put fleet time this far ahead of this machine's monotonic clock."""
+        if self.fix is None and (stream in self._witnesses or len(self._witnesses) < MOST_WITNESSES):
+            # A message's delay can only make it seem earlier.
+            self._witnesses[stream] = max(offset_us, self._witnesses.get(stream, offset_us))
 
     def follow(self, fix: Fix | None) -> None:
         """For a worker, given its server's."""
@@ -107,10 +122,9 @@ class FleetTime:
         self._recalled = bookmark
 
     def bookmark(self) -> Bookmark | None:
-        now = self.now()
-        return (
-            Bookmark(self._clock.boot(), self._clock.monotonic_us(), now.middle_us) if now else self._recalled
-        )
+        if (now := self.now()) is None:
+            return self._recalled
+        return Bookmark(self._clock.boot(), self._clock.monotonic_us(), now.middle_us)
 
     def puts(self) -> dict[str, bytes]:
         """To write with a heartbeat."""
@@ -126,34 +140,29 @@ class FleetTime:
         await self._meta.transact(put={ACCEPTED_JUMP: msgspec.json.encode(jump)})
 
     async def run(self, ask: AskTime) -> None:
-        name, health = self._membership.name, self._health
-        while True:
-            began_us, keeper = self._clock.monotonic_us(), self._membership.assignment.time_keeper
-            peers = [peer for peer in self._membership.peers() if peer.name != name]
-            await asyncio.gather(*(self._ask(ask, peer, keeper) for peer in peers))
-            health.forget_all_but({peer.name for peer in peers})
-            if health.own() > Health.DOUBTED and self._membership.assignment.time_keeper == name:
-                self._keep()
-            hurry = self.fix is None or health.own() is Health.DOUBTED or 1 in health.contact.misses.values()
-            left_us = 0 if hurry else began_us + ASK_EVERY_US - self._clock.monotonic_us()
-            await asyncio.sleep(max(left_us, ASK_EVERY_US // 10) / SECOND_US)
+        membership, health = self._membership, self._health
+        calls = TimeCalls(membership, health, self._clock, ask, self._hear, lambda: self.fix is None)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(calls.run())
+            while True:
+                if health.own() > Health.DOUBTED:
+                    self._carry_on()
+                    if membership.assignment.time_keeper == membership.name:
+                        self._keep()
+                await asyncio.sleep((ASK_EVERY_US if self.fix else TURN_US) / SECOND_US)
 
-    async def _ask(self, ask: AskTime, peer: Peer, keeper: str) -> None:
-        sent_us = self._clock.monotonic_us()
-        try:
-            async with asyncio.timeout(_ASK_TIMEOUT_US / SECOND_US):
-                reading = await ask(peer)
-        except (UnavailableError, TimeoutError):
-            self._health.called(peer.name, answered=False)
-            return
-        self._health.called(
-            peer.name, answered=True, alone=reading.alone, gave_up=self._membership.name in reading.down
+    def _hear(self, name: str, sent_us: int, reading: Reading) -> None:
+        now_us, keeper = self._clock.monotonic_us(), self._membership.assignment.time_keeper
+        # Its wall clock is taken to agree with ours if the round trip allows, so a slow one shifts nothing.
+        offset_us = max(
+            reading.wall_us - now_us, min(self._clock.wall_us() - now_us, reading.wall_us - sent_us)
         )
-        received_us = self._clock.monotonic_us()
-        self._walls[peer.name] = received_us, reading.wall_us - (sent_us + received_us) // 2
+        self._walls[name] = now_us, offset_us
         keeper_is_near = keeper in self._wall_offsets_us()
-        if reading.fleet and (peer.name == keeper or not (self.fix and keeper_is_near)):
-            self.fix = observe(self.fix, sent_us, reading.fleet, received_us)
+        if reading.fleet and (name == keeper or not (self.fix and keeper_is_near)):
+            self.fix = observe(self.fix, sent_us, reading.fleet, now_us)
+        for stream, fleet_us in reading.witnessed_us.items():
+            self.witness(stream, fleet_us - now_us)
 
     def _wall_offsets_us(self) -> dict[str, int]:
         now_us = self._clock.monotonic_us()
@@ -178,6 +187,17 @@ class FleetTime:
         time_us = self.fix.at(now_us).middle_us
         return Jump(time_us, median_low(walls_us) - time_us)
 
+    def _carry_on(self) -> None:
+        """From before a restart, unless the machine has rebooted, or the others have run on without us."""
+        bookmark, reached_us, now_us = self._recalled, self._reached_us, self._clock.monotonic_us()
+        all_called = len(self._health.contact.misses) + 1 >= len(self._membership.servers)
+        if self.fix or not (all_called and bookmark and bookmark.boot == self._clock.boot() != ""):
+            return
+        if (unseen_us := abs(reached_us - bookmark.fleet_us)) < _START_AGREE_US:
+            error_us = drift_us(unseen_us + ASK_EVERY_US)
+            time_us = max(reached_us, bookmark.fleet_us + now_us - bookmark.monotonic_us)
+            self.fix = Fix(now_us, Interval(time_us - error_us, time_us + error_us))
+
     def _keep(self) -> None:
         now_us = self._clock.monotonic_us()
         walls_us, spread_us = self._walls_us(now_us)
@@ -185,52 +205,80 @@ class FleetTime:
         if abs(wall_us - now_us - self._wall_offset_us) > JUMP_US:
             self._stepped_us = now_us
         self._wall_offset_us = wall_us - now_us
-        if self.fix is None:
-            every_wall = len(walls_us) >= max(len(self._membership.servers), 3)
-            if spread_us is None or (spread_us > _START_AGREE_US and not every_wall):
-                return
-            if (time_us := self._starting_us(now_us, wall_us, witnesses=len(walls_us))) is None:
-                return
-        else:
-            time_us = self.fix.at(now_us).middle_us
-            if jump := self.wanted_jump():
-                time_us += self._correction_us(jump, now_us, now_us - self.fix.monotonic_us)
-        self.fix = Fix(now_us, Interval(time_us, time_us))
+        every_wall = len(walls_us) >= max(len(self._membership.servers), 3)
+        if self.fix:
+            self.fix = self._kept = Fix(now_us, self._steered(self.fix, now_us))
+        elif spread_us is not None and (spread_us <= _START_AGREE_US or every_wall):
+            time_us = self._starting_us(now_us, wall_us, alone=len(walls_us) == 1)
+            if time_us is not None:
+                error_us = _REBOOT_ERROR_US if self._may_have_nodes(wall_us) else 0
+                self.fix = self._kept = Fix(now_us, Interval(time_us - error_us, time_us + error_us))
 
-    def _starting_us(self, now_us: int, wall_us: int, witnesses: int) -> int | None:
+    def _steered(self, fix: Fix, now_us: int) -> Interval:
+        elapsed_us = now_us - fix.monotonic_us
+        if fix is self._kept and elapsed_us < _KEEPER_LAPSES_US:
+            now = Interval(fix.then.low_us + elapsed_us, fix.then.high_us + elapsed_us)
+        else:
+            now = fix.at(now_us)
+        most_us, jump = elapsed_us * _STEER_PPM // 1_000_000, self.wanted_jump()
+        if jump and self._jumps(jump, now_us):
+            return Interval(jump.from_us + jump.by_us, jump.from_us + jump.by_us)
+        if now.low_us < now.high_us:
+            return Interval(
+                min(now.low_us + most_us, now.middle_us), max(now.high_us - most_us, now.middle_us)
+            )
+        time_us = now.low_us + (max(-most_us, min(most_us, jump.by_us)) if jump else 0)
+        return Interval(time_us, time_us)
+
+    def _may_have_nodes(self, wall_us: int) -> bool:
+        """Whether an experiment has run since the servers left off, so that stamps rest on their time."""
+        by_us = max(wall_us - self._reached_us, JUMP_US)
+        return self._reached_us > 0 and self._skips_blocks(Jump(self._reached_us, by_us))
+
+    def _starting_us(self, now_us: int, wall_us: int, alone: bool) -> int | None:
         """Where time resumes when no server has it. None to wait."""
-        reached_us, bookmark = self._reached_us, self._recalled
-        if (
-            bookmark
-            and bookmark.boot == self._clock.boot() != ""
-            and abs(reached_us - bookmark.fleet_us) < _START_AGREE_US  # Or else the others ran on without us.
-        ):
-            return max(reached_us, bookmark.fleet_us + now_us - bookmark.monotonic_us)
-        jump = Jump(reached_us, wall_us - reached_us)
-        if not reached_us or jump.by_us <= JUMP_US:
-            return max(wall_us, reached_us)
+        reached_us = self._reached_us
+        if not reached_us:
+            return wall_us
         if not self._catalog.revision:
             return None
-        too_long = bookmark is not None and jump.by_us > LONGEST_OUTAGE_US and self._skips_blocks(jump)
-        doubtful = too_long or (witnesses == 1 and (bookmark is not None or self._skips_blocks(jump)))
+        self._waiting_since_us = min(self._waiting_since_us, now_us)
+        jump, waited_us = Jump(reached_us, wall_us - reached_us), now_us - self._waiting_since_us
+        matters = self._recalled is not None and self._may_have_nodes(wall_us)
+        if matters:
+            if witnessed_us := self._witnessed_us(now_us, wall_us):
+                sure = len(witnessed_us) >= _ENOUGH_WITNESSES or abs(witnessed_us[0] - wall_us) <= JUMP_US
+                return median_high(witnessed_us) if sure or waited_us >= ASK_EVERY_US else None
+            if waited_us < NEWBORN_WAIT_US:
+                return None
+        if jump.by_us <= JUMP_US:
+            return max(wall_us, reached_us)
+        too_long = matters and jump.by_us > (LONGEST_LONE_OUTAGE_US if alone else LONGEST_OUTAGE_US)
+        doubtful = too_long or (alone and (self._recalled is not None or self._skips_blocks(jump)))
         if doubtful and not self._has_held(jump, now_us):
             return None
-        return reached_us if too_long else wall_us
+        return reached_us + int(waited_us) if too_long else wall_us
 
-    def _correction_us(self, jump: Jump, now_us: int, elapsed_us: int) -> int:
+    def _witnessed_us(self, now_us: int, wall_us: int) -> list[int]:
+        """The nodes' times that could be right. If some agree with the wall clocks, only those."""
+        latest_us = max(wall_us + JUMP_US, self._reached_us + LONGEST_OUTAGE_US)
+        times_us = [now_us + offset_us for offset_us in self._witnesses.values()]
+        times_us = [time_us for time_us in times_us if self._reached_us <= time_us <= latest_us]
+        return [time_us for time_us in times_us if abs(time_us - wall_us) <= JUMP_US] or times_us
+
+    def _jumps(self, jump: Jump, now_us: int) -> bool:
         if abs(jump.by_us) <= JUMP_US:
             self._warned = False
         elif self._may(jump, now_us):
             log.warning("fleet time jumps by %.3f s, to follow most servers' clocks", jump.by_us / 1e6)
-            return jump.by_us
+            return True
         elif not self._warned:
             self._warned = True
             log.warning(
                 "the wall clock is %+.3f s from fleet time, which stays for now: see `switchback clock`",
                 jump.by_us / 1e6,
             )
-        most_us = min(elapsed_us, ASK_EVERY_US) * _STEER_PPM // 1_000_000
-        return max(-most_us, min(most_us, jump.by_us))
+        return False
 
     def _may(self, jump: Jump, now_us: int) -> bool:
         if (
@@ -241,7 +289,9 @@ class FleetTime:
             return True
         if jump.by_us < 0:
             return self._catalog.at_rest_since(jump.from_us + jump.by_us)
-        return self._has_held(jump, now_us) and not self._skips_blocks(jump)
+        # Nodes check their clocks when they report, so a block's last batches must be in first.
+        with_reports = Jump(jump.from_us - _REPORTED_AFTER_US, jump.by_us + _REPORTED_AFTER_US)
+        return self._has_held(jump, now_us) and not self._skips_blocks(with_reports)
 
     def _has_held(self, jump: Jump, now_us: int) -> bool:
         """The further the wall clocks would take us, the longer they must have run without a step."""

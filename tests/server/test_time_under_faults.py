@@ -1,0 +1,124 @@
+"""A server's fault, a slow one or a wrong clock after a reboot costs the nodes no good data."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from switchback.clock import SECOND_US
+from switchback.server.placement.health import Health
+from tests.server.clients import CLUSTER, started
+from tests.server.test_fleet_time import errors_us, has_time, long_experiment, restart, worst_error_us
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
+from verification.simulation.rawlog import Stored
+
+HOUR_US = 3600 * SECOND_US
+
+
+async def serving(servers, seed=1, block_s=1, blocks=40):
+    world = await started(servers, seed)
+    for _ in range(4):
+        world.node(CLUSTER, rate=20)
+    experiment = world.experiment("alpha", [CLUSTER], block_us=block_s * SECOND_US, blocks=blocks)
+    await world.users.write("create", experiment)
+    await asyncio.sleep(8)
+    return world
+
+
+def doubted(world):
+    return sum(row.clock_in_doubt for row in Stored(world.install).logs[CLUSTER].rows)
+
+
+def keeper(world):
+    return world.install.machines["s1"].server.core.membership.assignment.time_keeper
+
+
+def slow_down_calls(world, monkeypatch, there_s, back_s):
+    """Those between servers."""
+    call = world.network.call
+
+    async def slow(caller, callee, work):
+        between = caller.place in world.install.machines and callee.place in world.install.machines
+        await asyncio.sleep(there_s * between)
+        answer = await call(caller, callee, work)
+        await asyncio.sleep(back_s * between)
+        return answer
+
+    monkeypatch.setattr(world.network, "call", slow)
+
+
+@pytest.mark.parametrize("how", ["keeper lost"])
+@pytest.mark.parametrize("seed", range(3))
+@simulated
+async def test_servers_that_know_the_time_only_roughly_contradict_no_node(monkeypatch, how, seed):
+    world = await serving(3, seed, blocks=90)
+    slow_down_calls(world, monkeypatch, 0.2, 0)
+    await asyncio.sleep(60)
+    if how == "keeper lost":
+        world.install.machines[keeper(world)].server.process.kill()
+    else:
+        await restart(world, 2)
+    await world.all_seal()
+    assert doubted(world) == 0
+
+
+@simulated
+async def test_with_no_node_to_ask_a_lone_clock_skips_no_hours():
+    world = await long_experiment(1)
+    await restart(world, 5, 3 * HOUR_US, reboot=True)
+    await has_time(world)
+    assert await worst_error_us(world, 30) < 10 * SECOND_US
+
+
+@simulated
+async def test_one_frozen_node_does_not_outvote_the_clocks_and_another_node():
+    world = await serving(1, block_s=2, blocks=30)
+    await restart(world, 20, reboot=True)
+    time, now_us = (
+        world.install.machines["s1"].server.core.time,
+        world.install.machines["s1"].clock.monotonic_us(),
+    )
+    for stream, behind_s in ("a", 15), ("b", 15), ("c", 0):
+        time.witness(stream, true_us() - behind_s * SECOND_US - now_us)
+    await has_time(world)
+    assert await worst_error_us(world, 3) < 20_000
+
+
+@pytest.mark.parametrize("reboot", [False])
+@pytest.mark.parametrize("seed", range(5))
+@simulated
+async def test_time_is_back_soon_after_the_metadata_store(reboot, seed):
+    world = await serving(3, seed)
+    heal = world.network.cut(("s",), ("etcd",))
+    await restart(world, 5, reboot=reboot)
+    await asyncio.sleep(3)
+    heal()
+    healed_us = true_us()
+    await has_time(world)
+    assert true_us() - healed_us < (2.5 if reboot else 1.5) * SECOND_US
+
+
+@simulated
+async def test_servers_whose_answers_take_seconds_keep_their_time_and_stay_able(monkeypatch):
+    world = await started(3)
+    slow_down_calls(world, monkeypatch, 1, 1)
+    await asyncio.sleep(4)
+    healths = Counter()
+    for _ in range(300):
+        await asyncio.sleep(0.1)
+        healths.update(machine.server.core.health.own() for machine in world.install.machines.values())
+    assert set(healths) == {Health.UP}
+    assert await worst_error_us(world, 1) < 20_000
+
+
+@simulated
+async def test_such_servers_also_get_time_back_after_a_reboot(monkeypatch):
+    world = await started(3)
+    slow_down_calls(world, monkeypatch, 1, 0)
+    await restart(world, 5, reboot=True)
+    await has_time(world)
+    assert all(
+        (now := machine.server.core.time.now()).low_us - 10_000 < true_us() < now.high_us + 10_000
+        for machine in world.install.machines.values()
+    )
