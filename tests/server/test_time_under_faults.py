@@ -8,7 +8,7 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.server.placement.health import Health
 from tests.server.clients import CLUSTER, started
-from tests.server.test_fleet_time import errors_us, has_time, long_experiment, restart, worst_error_us
+from tests.server.test_fleet_time import has_time, long_experiment, restart, worst_error_us
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
 from verification.simulation.rawlog import Stored
