@@ -124,7 +124,9 @@ class FleetTime:
     def bookmark(self) -> Bookmark | None:
         if (now := self.now()) is None:
             return self._recalled
-        return Bookmark(self._clock.boot(), self._clock.monotonic_us(), now.middle_us)
+        return Bookmark(
+            self._clock.boot(), self._clock.monotonic_us(), now.middle_us, now.high_us - now.middle_us
+        )
 
     def puts(self) -> dict[str, bytes]:
         """To write with a heartbeat."""
@@ -194,7 +196,7 @@ class FleetTime:
         if self.fix or not (all_called and bookmark and bookmark.boot == self._clock.boot() != ""):
             return
         if (unseen_us := abs(reached_us - bookmark.fleet_us)) < _START_AGREE_US:
-            error_us = drift_us(unseen_us + ASK_EVERY_US)
+            error_us = bookmark.error_us + drift_us(unseen_us + ASK_EVERY_US)
             time_us = max(reached_us, bookmark.fleet_us + now_us - bookmark.monotonic_us)
             self.fix = Fix(now_us, Interval(time_us - error_us, time_us + error_us))
 
