@@ -15,7 +15,7 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.schedule.assignment import Coin, Design
 from switchback.schedule.plan import slice_edges_us
-from switchback.wire.limits import guard_us_of
+from switchback.wire.limits import MAX_LABEL_CHARACTERS, guard_us_of
 from switchback.wire.rounding import EXACT_BITS
 from switchback.wire.series import SeriesRule
 
@@ -53,6 +53,13 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     per: str = ""
     """The series that count the measurements, unless `series` is a histogram, which counts its own."""
     scale: float | None = None
+    gauge: Literal["mean", "sum"] | None = None
+    """If set, `series` is a gauge. This says how a cluster's sources are combined at each instant."""
+
+    def unmatched_name(self, name: str) -> str:
+        """The metric that marks a ratio's measurements from a source that lacked one of its series."""
+        marker = f"{name}.unmatched"
+        return marker if self.per and len(marker) <= MAX_LABEL_CHARACTERS else ""
 
     def edge_names(self, name: str) -> tuple[str, str] | None:
         """The metrics that bound each value, if this one's quantiles come from a source's buckets."""
@@ -122,13 +129,29 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         """What nodes record and seals hold, sorted. A ratio's two parts stand in its place."""
         parts = (metric.ratio or (name,) for name, metric in self.metrics.items())
         edges = (rule.edges or () for rule in self.series_rules)
-        return tuple(sorted({name for names in (*parts, *edges) for name in names}))
+        markers = [rule.unmatched for rule in self.series_rules if rule.unmatched]
+        return tuple(sorted({name for names in (*parts, *edges, markers) for name in names}))
+
+    @property
+    def tick_us(self) -> int:
+        """How often a gauge is measured. There are few choices, so that most experiments can share one."""
+        kept_us = self.block_us - self.washout_us
+        return next((each for each in (10 * SECOND_US, SECOND_US) if kept_us >= 60 * each), SECOND_US // 10)
 
     @property
     def series_rules(self) -> tuple[SeriesRule, ...]:
         labels = tuple(sorted(self.labels.items()))
         return tuple(
-            SeriesRule(name, metric.series, metric.per, metric.scale or 1.0, metric.edge_names(name), labels)
+            SeriesRule(
+                name,
+                metric.series,
+                metric.per,
+                metric.scale or 1.0,
+                metric.edge_names(name),
+                () if metric.gauge else labels,
+                self.tick_us if metric.gauge else 0,
+                metric.unmatched_name(name),
+            )
             for name, metric in self.metrics.items()
             if metric.series
         )

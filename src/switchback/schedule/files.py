@@ -63,6 +63,7 @@ METRIC_EXAMPLES = {
     "series": "series = 'http_request_duration_seconds{route=\"/search\"}'",
     "per": 'per = "http_requests_total"',
     "scale": "scale = 1000",
+    "gauge": 'gauge = "mean", or gauge = "sum"',
 }
 _KINDS = {
     str: "text",
@@ -343,6 +344,7 @@ def _metric(field: str, value: Any) -> Metric:
         series=text("series"),
         per=text("per"),
         scale=number("scale"),
+        gauge=_choice(f"{field}.gauge", table["gauge"], ("mean", "sum")) if "gauge" in table else None,
     )
 
 

@@ -294,8 +294,9 @@ def _check_ratio(name: str, metrics: dict[str, Metric]) -> None:
 def _check_series(name: str, metrics: dict[str, Metric]) -> None:
     metric, field = metrics[name], f"metrics.{name}"
     if not metric.series:
-        if metric.per or metric.scale is not None:
-            raise refuse(f"{field}.series", "`per` and `scale` apply to a series. Add one, or remove them.")
+        if metric.per or metric.gauge or metric.scale is not None:
+            fix = "`per`, `gauge` and `scale` apply to a series. Add one, or remove them."
+            raise refuse(f"{field}.series", fix)
         return
     for key, text in ("series", metric.series), ("per", metric.per or metric.series):
         try:
@@ -304,12 +305,21 @@ def _check_series(name: str, metrics: dict[str, Metric]) -> None:
             raise refuse(f"{field}.{key}", str(error)) from error
     if metric.ratio:
         raise refuse(f"{field}.series", "a ratio is made from two metrics. To divide series, use `per`.")
-    for selector in () if metric.per else parse_selectors(metric.series):
+    if metric.gauge and (metric.per or metric.quantiles):
+        raise refuse(f"{field}.gauge", "a gauge gives its mean over time. Remove `per` and `quantiles`.")
+    if metric.gauge == "sum" and (metric.halt_above, metric.halt_below) != (None, None):
+        raise refuse(
+            f"{field}.gauge",
+            "a sum is known only once every source has reported, which is too late for a limit. "
+            'Put the limit on another metric, with gauge = "mean".',
+        )
+    for selector in () if metric.per or metric.gauge else parse_selectors(metric.series):
         if selector.name.endswith(("_total", "_count", "_sum")):
             raise refuse(
                 f"{field}.per",
                 f'{selector.name} is a total, so say what it is divided by: per = "http_requests_total". '
-                "For the mean of a histogram, name the histogram with no suffix.",
+                "For the mean of a histogram, name the histogram with no suffix. "
+                'For a gauge, add gauge = "mean".',
             )
     if metric.per and metric.quantiles:
         raise refuse(f"{field}.quantiles", "only a histogram has quantiles. Remove them, or remove `per`.")
@@ -317,6 +327,8 @@ def _check_series(name: str, metrics: dict[str, Metric]) -> None:
         raise refuse(f"{field}.precision", "a series takes almost no room as it is. Remove this.")
     if metric.scale is not None and not 1e-12 <= metric.scale <= 1e12:
         raise refuse(f"{field}.scale", "use a number from 1e-12 to 1e12, such as 1000 for seconds to ms.")
+    if (marker := metric.unmatched_name(name)) in metrics:
+        raise refuse(field, f"it needs the name {marker!r}, which is taken. Rename it.")
     for edge in metric.edge_names(name) or ():
         if edge in metrics or len(edge) > MAX_LABEL_CHARACTERS:
             raise refuse(field, f"its buckets need the name {edge!r}, which is taken or too long. Rename it.")

@@ -1,11 +1,14 @@
 """What is said about sources: processes whose own counters and histograms an agent reads for them."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
-from switchback.wire.limits import MAX_GROUPS, Count, Instant
+from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS, Count, Instant, Label
+
+MAX_PROBLEMS = 24
+MAX_PROBLEM_CHARACTERS = 300
 
 
 class SeriesRule(msgspec.Struct, frozen=True, array_like=True):
@@ -19,6 +22,22 @@ class SeriesRule(msgspec.Struct, frozen=True, array_like=True):
     """The metrics that hold the lower and the upper edge of each measurement's bucket, for quantiles."""
     labels: tuple[tuple[str, tuple[str, ...]], ...] = ()
     """Those by which the effect is broken down, each with its listed values."""
+    tick_us: int = 0
+    """Set for a gauge, which has a measurement from each source at every multiple of this."""
+    unmatched: str = ""
+    """The metric that marks measurements made while one of the selectors had no series at all."""
+
+
+class SourceProblem(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    kind: Literal["unread", "blind", "absent", "uncertain"]
+    """unread: nothing is read. blind: the metric cannot be made from this source's series. absent: it has no
+    such series, which other sources may have. uncertain: some increases were lately left out."""
+    text: Annotated[str, Meta(max_length=MAX_PROBLEM_CHARACTERS)]
+    metric: Annotated[str, Meta(max_length=MAX_LABEL_CHARACTERS)] = ""
+
+
+class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    problems: Annotated[tuple[SourceProblem, ...], Meta(max_length=MAX_PROBLEMS)] = ()
 
 
 class SourceReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -28,5 +47,9 @@ class SourceReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How long before `time_us` a confirmed measurement of this batch may have finished."""
     time_us: Instant = 0
     unread: Annotated[tuple[tuple[Instant, Instant], ...], Meta(max_length=MAX_GROUPS)] = ()
-    """Spans whose increases may not all be counted. One that reaches into the future is cut short when the
+    """Spans in which it did not answer, or died. One that reaches into the future is cut short when the
     source has an owner again."""
+    uncertain: Annotated[tuple[tuple[Label, Instant, Instant], ...], Meta(max_length=MAX_GROUPS)] = ()
+    """Metrics, each with a span in which it lived, or left in order, and may still not all be counted."""
+    state: SourceState | None = None
+    """None if it has not changed."""
