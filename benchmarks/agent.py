@@ -1,6 +1,6 @@
 """Times the agent's interfaces on small and large inputs. Needs a running install.
 
-switchback up /tmp/bench && SWITCHBACK_CONFIG=/tmp/bench/client.toml python benchmarks/agent.py
+switchback up /tmp/bench && SWITCHBACK_CONFIG=/tmp/bench/client.toml python -m benchmarks.agent
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""`audit` and `export` on a real server: python benchmarks/audit.py [--seconds 300] [--export]
+"""`audit` and `export` on a real server: python -m benchmarks.audit [--seconds 300] [--export]
 
 It writes the log of 40 uneven clusters and 3,000 streams, at 2 million measurements a second, straight into
 a stopped one-server install. It then starts the server, and times the commands while a node probes how long

@@ -1,6 +1,6 @@
 """Time a backup under load, a repeat, and a restore, and check that the restored seals are the same.
 
-python benchmarks/backup.py --servers 3 --megabytes 1000 [--s3 URL] [--retention 20s]
+python -m benchmarks.backup --servers 3 --megabytes 1000 [--s3 URL] [--retention 20s]
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""What a benchmark needs from a local install of three or more servers, and no user's command offers.
+"""What a benchmark needs from the folder of an install of three or more servers, and no command offers.
 
 Real blocks last 20 minutes, and a disk holds only a minute or two of the large loads. So the experiment is
 created as if 20 minutes ago, and the block that is still open at the end is checked in its shards' logs.
@@ -9,13 +9,17 @@ import contextlib
 import tempfile
 from collections.abc import AsyncIterator, Iterable
 from fractions import Fraction
+from functools import partial
 from typing import NamedTuple
 
+import msgspec
+
+from switchback.cli.client import Client
 from switchback.clock import SECOND_US, Interval
 from switchback.deploy.install import Install
 from switchback.ledger.shards import cluster_of
 from switchback.ledger.tally import Tally
-from switchback.log.chain import read_heads, read_ledger, read_tail
+from switchback.log.chain import Head, read_heads, read_ledger, read_tail
 from switchback.metadata.etcd import EtcdMeta
 from switchback.schedule.files import parse_experiment
 from switchback.segments.replicated.disks import DiskSegments
@@ -30,7 +34,7 @@ class Stores(NamedTuple):
     segments: DiskSegments
 
 
-class OpenBlock(NamedTuple):
+class OpenBlock(msgspec.Struct, frozen=True):
     """One shard's tally of it."""
 
     experiment: str
@@ -39,12 +43,14 @@ class OpenBlock(NamedTuple):
     end_us: int
     count: int
     confirmed: int
+    doubted: int
     sums: dict[str, Fraction]
 
 
 @contextlib.asynccontextmanager
 async def stores(install: Install) -> AsyncIterator[Stores]:
-    manifest, up = install.manifest(), {server.name for server in install.servers() if server.pids}
+    manifest = install.manifest()
+    up = {server["name"] for server in Client(install.config).get("/v1/status")["servers"] if server["up"]}
     bundle = install.bundle(manifest.servers[0].name)
     meta = EtcdMeta([member.etcd_url for member in manifest.members], bundle.tls())
     transport = HttpsTransport(bundle.tls(), bundle.machine().server_token)
@@ -61,8 +67,8 @@ async def create_in_the_past(install: Install, files: Iterable[str]) -> None:
     async with stores(install) as (meta, _):
         for text in files:
             experiment = parse_experiment(text.encode(), "benchmark").experiment
-            then = Interval(experiment.start_us - 10 * SECOND_US, experiment.start_us - 10 * SECOND_US)
-            catalog = Catalog(meta, lambda then=then: then)
+            then_us = experiment.start_us - 10 * SECOND_US
+            catalog = Catalog(meta, partial(Interval, then_us, then_us))
             await catalog.refresh()
             await catalog.create(experiment)
 
@@ -72,7 +78,7 @@ async def open_blocks(install: Install) -> list[OpenBlock]:
     async with stores(install) as (meta, segments):
         turns = asyncio.Semaphore(4)
 
-        async def replay(name: str, head) -> list[OpenBlock]:
+        async def replay(name: str, head: Head) -> list[OpenBlock]:
             async with turns:
                 ledger = await read_ledger(segments, cluster_of(name), head.checkpoint)
                 for _, step in await read_tail(segments, head):
@@ -91,4 +97,5 @@ def _totals(cluster: str, tally: Tally) -> OpenBlock:
         for name in plan.metrics
     }
     count = confirmed + sum(map(sum, tally.excluded.values()))
-    return OpenBlock(plan.experiment, cluster, plan.start_us, plan.end_us, count, confirmed, sums)
+    doubted = sum(tally.excluded.get("clock", ()))
+    return OpenBlock(plan.experiment, cluster, plan.start_us, plan.end_us, count, confirmed, doubted, sums)

@@ -1,279 +1,329 @@
-"""One node of the bulk sender: the SDK's own link, dialer and stamper, with batches made by numpy.
+"""One node of the bulk sender: the SDK's own link, pacer and clock check, with batches made by numpy.
 
-Only the request path and the spool on disk are left out, and it cuts its batches when the SDK would. Rows
-are drawn a million at a time, already in byte planes. A latency is a float32 of at least 1/8, so it is a
-whole number of `LATENCY_UNIT`, and sums are kept as integers.
+Only the request path and the spool on disk are left out. A node dates its rows by the lower bound of its
+fleet time, and stamps them as a node with an exact clock would, so the nodes of a cluster share their stamps.
 """
 
 import asyncio
 import time
 import uuid
-from collections import OrderedDict
+from collections import Counter, OrderedDict
+from dataclasses import dataclass, field
 from random import Random
 from types import SimpleNamespace
-from typing import NamedTuple
+from typing import NamedTuple, cast
+from zlib import crc32
 
 import msgspec
-import numpy as np
 
-from switchback.clock import SECOND_US, Fix, SystemClock, drift_us
+from benchmarks.bulk_rows import METRICS, Source
+from switchback.clock import SECOND_US, Fix, Interval, SystemClock
+from switchback.config import ClientConfig
+from switchback.node.dating import Dating, dating_of
+from switchback.node.grant_holder import GrantHolder
 from switchback.node.link.config import LinkConfig
-from switchback.node.link.dialer import Opener
-from switchback.node.link.link import Link
+from switchback.node.link.tls import TlsConnection, open_tls
+from switchback.node.pacer import Pacer
 from switchback.node.spool.recorder import CUT_BYTES
-from switchback.node.stamper import GrantState, decide
-from switchback.schedule.experiment import Metric
-from switchback.timing import next_batch_us
+from switchback.node.spool.records import Origin, Progress
+from switchback.node.spool.spool import Spool
+from switchback.node.stamper import FOREVER_US, GrantState, decide, to_next_edge_us
 from switchback.wire.batch import Batch, Group
-from switchback.wire.messages import Ack, Grant
+from switchback.wire.messages import Ack, ExperimentGrant, Grant
 from switchback.wire.packing import pack
 from switchback.wire.rounding import Rounding
 from switchback.wire.stamp import Stamp
 
-METRICS = ("latency_ms", "hit", "error")
-LATENCY_UNIT = 2.0**-26
 MOST_ROWS = CUT_BYTES // (8 * (2 + len(METRICS)))
-"""In one batch. The SDK cuts there too."""
-DRAWN_ROWS = 1 << 20
-
-Totals = dict[tuple[str, tuple[Stamp, ...]], list[int]]
-"""By cluster and stamps: the count, then the sum of each metric."""
+"""The SDK cuts a batch as soon as it has this many."""
+WAIT_STEP_MS = 20
 
 clock = SystemClock()
 
 
-class Source:
-    """New random rows: Poisson arrivals, a log-normal latency and two flags."""
+class Record(msgspec.Struct):
+    """What nodes have seen. Seconds are Unix seconds, and times are rounded up to `WAIT_STEP_MS`."""
 
-    def __init__(self, precision: str, reuse: int) -> None:
-        self.totals: Totals = {}
-        percent = float(precision.rstrip("%")) if precision else None
-        self._kept_bits = min(23, Metric("lower", precision_percent=percent).kept_bits)
-        self._reuse, self._passes = reuse, 0
-        self._random = np.random.default_rng()
-        self._draw()
+    counts: dict[str, dict[int, int]] = {}
+    """By kind of event, then by second."""
+    waits: dict[str, dict[int, dict[int, int]]] = {}
+    """By what was awaited, the second in which the wait began, and its length in milliseconds."""
 
-    def take(
-        self, cluster: str, stamps: tuple[Stamp, ...], count: int, from_us: int, to_us: int
-    ) -> tuple[Group, bytes]:
-        if self._next + count >= DRAWN_ROWS:
-            self._passes, self._next = self._passes + 1, 0
-            if self._passes % self._reuse == 0:
-                self._draw()
-        first, end = self._next, self._next + count
-        self._next = end
-        arrivals = self._arrivals[first : end + 1]
-        offsets_us = (arrivals[:-1] - arrivals[0]) * ((to_us - from_us) / (arrivals[-1] - arrivals[0]))
-        offsets_us = offsets_us.astype("<u4")
-        last_us = from_us + int(offsets_us[-1])
-        offsets_us[1:] -= offsets_us[:-1]
-        planes = offsets_us.view(np.uint8).reshape(-1, 4).T.tobytes() + self._planes[:, first:end].tobytes()
-        totals = self.totals.setdefault((cluster, stamps), [0, 0, 0, 0])
-        for index, amount in enumerate([count, *(self._sums[:, end] - self._sums[:, first]).tolist()]):
-            totals[index] += amount
-        return Group(stamps, METRICS, ("f", "B", "B"), count, from_us, last_us), planes
+    def count(self, kind: str, amount: int = 1, second: int | None = None) -> None:
+        by_second, second = self.counts.setdefault(kind, {}), second or int(time.time())
+        by_second[second] = by_second.get(second, 0) + amount
 
-    def _draw(self) -> None:
-        random = self._random
-        latency = np.exp(random.standard_normal(DRAWN_ROWS, np.float32) * 0.6 + 0.7).clip(0.125, 4096)
-        latency.view(np.uint32)[:] &= ~np.uint32((1 << 23 - self._kept_bits) - 1)
-        chance = random.random((2, DRAWN_ROWS), np.float32)
-        self._planes = np.empty((6, DRAWN_ROWS), np.uint8)
-        self._planes[:4] = latency.view(np.uint8).reshape(-1, 4).T
-        self._planes[4:] = chance[0] < 0.55, chance[1] < 0.002
-        self._sums = np.zeros((3, DRAWN_ROWS + 1), np.int64)
-        self._sums[0, 1:] = latency / LATENCY_UNIT
-        self._sums[1:, 1:] = self._planes[4:]
-        self._sums.cumsum(axis=1, out=self._sums)
-        self._arrivals = (random.standard_exponential(DRAWN_ROWS) + 1e-6).cumsum()
-        self._next = 0
+    def waited(self, kind: str, since_s: float) -> None:
+        lengths = self.waits.setdefault(kind, {}).setdefault(int(since_s), {})
+        length_ms = (int((time.time() - since_s) * 1000) // WAIT_STEP_MS + 1) * WAIT_STEP_MS
+        lengths[length_ms] = lengths.get(length_ms, 0) + 1
+
+    def absorb(self, other: "Record") -> None:
+        for kind, counts in other.counts.items():
+            for second, amount in counts.items():
+                self.count(kind, amount, second)
+        for kind, waits in other.waits.items():
+            by_second = self.waits.setdefault(kind, {})
+            for second, lengths in waits.items():
+                by_second[second] = dict(Counter(by_second.get(second)) + Counter(lengths))
+
+    def total(self, kind: str, from_s: float = 0, to_s: float = FOREVER_US) -> int:
+        return sum(n for second, n in self.counts.get(kind, {}).items() if from_s <= second < to_s)
+
+    def lengths_s(self, kind: str, from_s: float = 0, to_s: float = FOREVER_US) -> dict[str, float]:
+        """Of the waits that began in that time."""
+        lengths: Counter[int] = Counter()
+        for second, some in self.waits.get(kind, {}).items():
+            if from_s <= second < to_s:
+                lengths.update(some)
+        figures: dict[str, float] = {"count": lengths.total()}
+        seen = 0
+        for length_ms, count in sorted(lengths.items()):
+            seen += count
+            for name, share in ("median", 0.5), ("p99", 0.99), ("worst", 1):
+                if seen >= share * figures["count"]:
+                    figures.setdefault(name, length_ms / 1000)
+        return figures
 
 
 class Entry(NamedTuple):
     seq: int
-    count: int
+    count: int  # type: ignore[assignment]
     data: bytes
-    cut_us: int
-    floor_us: int = 0
+    cut_s: float
+    floor_us: int
+    follows: int | None
+    dating: Dating | None
     own_time: bool = False
-    follows: None = None
-    dating: None = None
 
 
 class MemorySpool:
-    """What `Link` uses of a spool. It holds whatever the servers have not answered, without a limit."""
+    """What a link uses of a spool. It holds whatever the servers have not answered, without a limit."""
 
-    def __init__(self, node: str, counts: "Counts") -> None:
-        self.origin = SimpleNamespace(stream=uuid.uuid4().hex, node=node, role="app")
-        self.progress = SimpleNamespace(next_seq=0, ended=False, lost=False)
+    def __init__(self, node: str, record: Record) -> None:
+        self.origin = Origin(uuid.uuid4().hex, node, "app", "", clock.monotonic_us(), 0)
+        self.progress = Progress()
         self.entries: OrderedDict[int, Entry] = OrderedDict()
         self.backlog = SimpleNamespace(entries=self.entries, read=lambda entry: entry.data)
-        self.unanswered_seq = self._watermark_us = 0
-        self._counts = counts
+        self.unanswered_seq = 0
+        self._grants: tuple[ExperimentGrant, ...] = ()
+        self._fix: Fix | None = None
+        self._record = record
 
-    def add(self, watermark_us: int, rows: list[tuple[Group, bytes]], rounding: Rounding) -> None:
+    def add(self, watermark_us: int, rows: list[tuple[Group, bytes]], rounding: Rounding | None) -> None:
         """It makes at once the smaller copy that the SDK makes as it sends."""
-        seq, groups = self.progress.next_seq, tuple([group for group, _ in rows])
-        batch = Batch(1, self.origin.stream, seq, watermark_us, (), groups, b"")
+        progress, groups = self.progress, tuple([group for group, _ in rows])
+        seq, follows, floor_us = progress.next_seq, progress.checksum, progress.watermark_us or 0
+        batch = Batch(1, self.origin.stream, seq, watermark_us, (), groups, b"", follows=follows)
+        dating = progress.fix and dating_of(batch, progress.fix, self._grants)
         if rows:
-            batch = pack(batch, b"".join([planes for _, planes in rows]), rounding, self._watermark_us, seq)
-            batch = msgspec.structs.replace(batch, copy_of=seq)
-        self._watermark_us = watermark_us
-        entry = self.entries[seq] = Entry(
-            seq, batch.count, msgspec.msgpack.encode(batch), clock.monotonic_us()
-        )
-        self.progress.next_seq += 1
-        self._counts.recorded += entry.count
-        self._counts.batches += 1
+            assert rounding
+            batch = pack(batch, b"".join([planes for _, planes in rows]), rounding, floor_us, seq)
+        data = msgspec.msgpack.encode(msgspec.structs.replace(batch, copy_of=seq) if rows else batch)
+        self.entries[seq] = Entry(seq, batch.count, data, time.time(), floor_us, follows, dating)
+        progress.next_seq, progress.checksum = seq + 1, seq if rows else crc32(data)
+        progress.watermark_us, progress.fix = watermark_us, self._fix
+        self._record.count("recorded", batch.count)
+        self._record.count("batches")
 
     def see_fix(self, fix: Fix) -> None:
-        pass
+        self._fix, self.progress.fix = fix, self.progress.fix or fix
+
+    def see_grants(self, grants: tuple[ExperimentGrant, ...]) -> None:
+        self._grants = grants
 
     def contradicts(self, ack: Ack) -> bool:
         return False
 
     def answer(self, ack: Ack) -> None:
-        next_seq, late = ack.next_seq, {answer.seq: answer.count for answer in ack.late}
-        for seq in range(self.unanswered_seq, next_seq):
-            waited_us = clock.monotonic_us() - self.entries[seq].cut_us
-            self._counts.waited_us += waited_us
-            self._counts.longest_wait_us = max(self._counts.longest_wait_us, waited_us)
-            self._counts.acknowledged += self.entries.pop(seq).count - late.get(seq, 0)
-            self._counts.late += late.get(seq, 0)
-        self.unanswered_seq = max(self.unanswered_seq, next_seq)
+        late = {answer.seq: answer.count for answer in ack.late}
+        while self.unanswered_seq < ack.next_seq:
+            entry = self.entries.pop(self.unanswered_seq)
+            self.unanswered_seq += 1
+            self._record.waited("answer", entry.cut_s)
+            self._record.count("acknowledged", entry.count - late.get(entry.seq, 0))
+            if entry.seq in late:
+                self._record.count("late", late[entry.seq])
 
     def discard(self, entry: Entry) -> None:
         raise RuntimeError(f"A server refused batch {entry.seq} of {self.origin.node}.")
 
 
-class Counts(msgspec.Struct):
-    recorded: int = 0
-    acknowledged: int = 0
-    late: int = 0
-    batches: int = 0
-    waited_us: int = 0
-    """From cut to answer, summed over the batches."""
-    longest_wait_us: int = 0
-    streams: int = 0
-    connections: int = 0
+class Surge(NamedTuple):
+    """A time in which every node records `times` as much."""
+
+    from_us: int = 0
+    to_us: int = 0
+    times: float = 1
+
+    def weighted_us(self, from_us: int, to_us: int) -> float:
+        inside_us = max(0, min(to_us, self.to_us) - max(from_us, self.from_us))
+        return to_us - from_us + inside_us * (self.times - 1)
 
 
-class Shared(NamedTuple):
+@dataclass
+class Shared:
     """What the nodes of one process have in common."""
 
-    token: str
-    addresses: tuple[str, ...]
+    config: ClientConfig
     source: Source
-    counts: Counts
-    random: Random
+    surge: Surge
+    record: Record = field(default_factory=Record)
+    random: Random = field(default_factory=Random)
+    _stamps: dict[object, tuple[Stamp, ...]] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.tls = self.config.tls()
+
+    def stamps(
+        self, cluster: str, grants: tuple[ExperimentGrant, ...], at_us: int
+    ) -> tuple[tuple[Stamp, ...], int]:
+        """Those of a request at that fleet time, and the time until which they stay so."""
+        ends_us = [at_us + to_next_edge_us(grant, at_us) for grant in grants]
+        until_us = min([FOREVER_US, *ends_us, *(g.expires_us for g in grants if g.expires_us > at_us)])
+        key = cluster, *ends_us, *((grant.halted, grant.expires_us > at_us) for grant in grants)
+        if key not in self._stamps:
+            middle_us = (at_us + until_us) // 2
+            decisions, _ = decide(GrantState(grants, 0, Fix(0, Interval(middle_us, middle_us))), 0)
+            self._stamps[key] = tuple([each.stamp for each in decisions.values() if each.stamp])
+        return self._stamps[key], until_us
 
 
-class Node:
-    """One stream. It records at `rate` from `begin` on, whenever it has fleet time and a grant."""
+class Node(GrantHolder):
+    """One stream. It records `rate` rows a second from `begin` on."""
 
-    def __init__(self, cluster: str, name: str, rate: float, opener: Opener, shared: Shared) -> None:
-        self.rate = rate
+    def __init__(self, cluster: str, name: str, rate: float, shared: Shared) -> None:
+        self.batches = MemorySpool(name, shared.record)
+        config = shared.config
+        link_config = LinkConfig(cluster, config.node_token, config.ingest, self._open, clock, shared.random)
+        super().__init__(link_config, cast(Spool, self.batches))
+        self.sending = asyncio.create_task(self.link.run())
+        self.informed = asyncio.Event()
         self.speed = 1.0
         """Seconds' worth of rows and batches in each second."""
-        self.ready = asyncio.Event()
-        self._cluster, self._shared = cluster, shared
-        self._spool = MemorySpool(name, shared.counts)
-        link_config = LinkConfig(cluster, shared.token, shared.addresses, opener, clock, shared.random)
-        self.link = Link(link_config, self._spool, self, clock.monotonic_us())
-        self.sending = asyncio.create_task(self.link.run())
-        shared.counts.streams += 1
-        self._knowledge = GrantState()
+        self._cluster, self._rate, self._shared = cluster, rate, shared
+        self._born_s = time.time()
+        self._pacer = Pacer(self.link, clock, self._tick)
+        self._full: asyncio.TimerHandle | None = None
+        self._owes_heartbeat = False
         self._stamps: tuple[Stamp, ...] = ()
         self._stamped_until_us = 0
         self._spans: list[tuple[int, int, tuple[Stamp, ...]]] = []
-        """Not yet cut. In fleet time, by the fix that made the stamps, so that each row is in its block."""
-        self._offset_us = 0
+        """Times whose rows are not yet cut."""
         self._reached_us: int | None = None
-        self._watermark_us = self._cut_us = 0
-        self._phase = shared.random.random()
+        self._connections = 0
+        self._awaited_halts: dict[str, tuple[float, int | None]] = {}
+        self._pacer.start()
+        shared.record.count("streams")
+
+    async def _open(self, address: str) -> TlsConnection:
+        count = self._shared.record.count
+        try:
+            connection = await open_tls(self._shared.tls, address)
+        except BaseException as error:
+            count("refused_calls" if isinstance(error, ConnectionRefusedError) else "abandoned_calls")
+            raise
+        count("reconnections" if self.informed.is_set() else "first_connections")
+        self._connections += 1
+        return connection
 
     def on_fix(self, fix: Fix) -> None:
-        self._knowledge = self._knowledge._replace(fix=fix)
-        if self.link.grant:
-            self.ready.set()
+        super().on_fix(fix)
+        self._review()
 
     def on_grant(self, grant: Grant) -> None:
-        now_us = clock.monotonic_us()
-        self._stamp_until(now_us)
-        self._knowledge = self._knowledge._replace(experiments=grant.experiments, granted_us=now_us)
+        self._stamp_until_now()
         self._stamped_until_us = 0
-        if self._knowledge.fix:
-            self.ready.set()
+        super().on_grant(grant)
+        self._review()
+        for each in grant.experiments if self._awaited_halts else ():
+            if each.halted and each.name in self._awaited_halts:
+                asked_s, connection = self._awaited_halts.pop(each.name)
+                kind = "halt" if connection == self._connections else "halt_after_connecting"
+                self._shared.record.waited(kind, asked_s)
 
     def on_ack(self, next_seq: int) -> None:
-        pass
+        if self._owes_heartbeat and self.link.caught_up:
+            self._tick()
+
+    def _review(self) -> None:
+        self._pacer.review()
+        if self.ready and not self.informed.is_set():
+            self.informed.set()
+            self._shared.record.waited("joining", self._born_s)
+            self._shared.record.count("joined")
+
+    def await_halt(self, name: str, asked_s: float) -> None:
+        """Time it. It counts as a halt of a connected node if it comes on the connection that is open now."""
+        self._awaited_halts[name] = asked_s, self._connections if self.link.connected else None
 
     def begin(self) -> None:
-        self._reached_us = clock.monotonic_us()
+        self._reached_us = self._low_us()
+        self._cut_when_full(self._shared.random.random())
 
-    async def run_until(self, end_s: float) -> None:
-        """Cut batches when they are due, up to that Unix time."""
-        while True:
-            link, fix = self.link, self._knowledge.fix
-            assert fix is not None
-            now_us = fix.at(clock.monotonic_us()).low_us
-            last_us = self._watermark_us = self._watermark_us or now_us
-            interval_us = int(min(link.interval_us, MOST_ROWS / self.rate * SECOND_US) / self.speed)
-            due_us = next_batch_us(
-                max(last_us, self._cut_us), self._phase, interval_us, self._knowledge.experiments
-            )
-            wait_s, left_s = (due_us - now_us) / SECOND_US, end_s - time.time()
-            if left_s <= max(wait_s, 0):
-                await asyncio.sleep(left_s)
-                return
-            while (wait_us := due_us - self._knowledge.fix.at(clock.monotonic_us()).low_us) > 0:
-                await asyncio.sleep((wait_us + drift_us(wait_us)) / SECOND_US + 0.001)
-            self._cut_us = due_us
+    def close(self) -> None:
+        self._pacer.stop()
+        self._owes_heartbeat, self.batches.progress.ended = False, True
+        if self.ready:
+            self.cut()
+        self._reached_us = None
+
+    def _low_us(self) -> int:
+        now = self.now()
+        assert now
+        return max(now.low_us, self._reached_us or 0, self.batches.progress.watermark_us or 0)
+
+    def _tick(self) -> None:
+        """As in the SDK, a node that cannot send piles up no empty batches."""
+        self._owes_heartbeat = not self.link.caught_up
+        if self.ready:
             self.cut()
 
+    def _cut_when_full(self, share: float = 1) -> None:
+        if self._full:
+            self._full.cancel()
+        if self._reached_us is None or self.batches.progress.ended:
+            return
+        interval_us = self.link.interval_us
+        rows = self._rate * self._shared.surge.weighted_us(self._reached_us, self._reached_us + interval_us)
+        if (cuts := self.speed * max(1, rows / SECOND_US / MOST_ROWS)) > 1:
+            self._full = asyncio.get_running_loop().call_later(
+                share * interval_us / SECOND_US / cuts, self.cut
+            )
+
     def cut(self) -> None:
-        fix, shared, rounding = self._knowledge.fix, self._shared, self.link.grant.rounding
-        assert fix is not None
-        now_us = clock.monotonic_us()
-        self._stamp_until(now_us)
-        low_us = fix.at(now_us).low_us
-        if self._spans:
-            low_us = min(low_us, self._spans[-1][1])
+        assert self.link.grant
+        shared, rounding, low_us = self._shared, self.link.grant.rounding, self._stamp_until_now()
         rows: list[tuple[Group, bytes]] = []
-        held = 0
-        most = 2 * MOST_ROWS
+        held, most = 0, 2 * MOST_ROWS
         for from_us, to_us, stamps in self._spans:
-            count = int(self.rate * self.speed * max(0, to_us - from_us) / SECOND_US + shared.random.random())
-            from_us = max(from_us, self._watermark_us)
-            span_us = max(to_us - from_us, 0)
+            mean = self._rate * self.speed * shared.surge.weighted_us(from_us, to_us) / SECOND_US
+            count, span_us = int(mean + shared.random.random()), to_us - from_us
             for done in range(0, count if stamps else 0, most):
                 some = min(most, count - done)
                 start_us = from_us + span_us * done // count
                 if held + some > most:
-                    self._spool.add(min(start_us, low_us), rows, rounding)
+                    self.batches.add(start_us, rows, rounding)
                     rows, held = [], 0
                 end_us = from_us + span_us * (done + some) // count
                 rows.append(shared.source.take(self._cluster, stamps, some, start_us, end_us))
                 held += some
         self._spans.clear()
-        self._watermark_us = max(self._watermark_us, low_us)
-        if rows or self.link.caught_up:
-            self._spool.add(self._watermark_us, rows, rounding)
+        if rows or self.link.caught_up or self.batches.progress.ended:
+            self.batches.add(low_us or self._low_us(), rows, rounding)
+        self._cut_when_full()
         self.link.poke()
 
-    def close(self) -> None:
-        self._spool.progress.ended = True
-        self.cut()
-
-    def _stamp_until(self, now_us: int) -> None:
-        fix = self._knowledge.fix
-        while fix and self._reached_us is not None and self._reached_us < now_us:
-            if self._reached_us >= self._stamped_until_us:
-                decisions, self._stamped_until_us = decide(self._knowledge, self._reached_us)
-                self._stamps = tuple([decision.stamp for decision in decisions.values() if decision.stamp])
-                self._offset_us = fix.offset_us
-            from_us = self._reached_us + self._offset_us
-            self._reached_us = min(now_us, self._stamped_until_us)
+    def _stamp_until_now(self) -> int | None:
+        if self._reached_us is None:
+            return None
+        low_us = self._low_us()
+        while (from_us := self._reached_us) < low_us:
+            if from_us >= self._stamped_until_us:
+                grants = self.grant_state.experiments
+                self._stamps, self._stamped_until_us = self._shared.stamps(self._cluster, grants, from_us)
+            self._reached_us = min(low_us, self._stamped_until_us)
             if self._spans and self._spans[-1][2] == self._stamps:
                 from_us = self._spans.pop()[0]
-            self._spans.append((from_us, self._reached_us + self._offset_us, self._stamps))
+            self._spans.append((from_us, self._reached_us, self._stamps))
+        return low_us

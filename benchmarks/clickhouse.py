@@ -1,6 +1,6 @@
 """Switchback's cost beside the ClickHouse engine's, on the same measurements in the same run.
 
-    pip install ".[bench]" && python benchmarks/clickhouse.py [the options of scale.py]
+    pip install ".[bench]" && python -m benchmarks.clickhouse [the options of scale.py]
 
 First `scale.py` runs. Its batches are then read back from the log, in the order in which they arrived, and
 inserted into ClickHouse. ClickHouse's figure covers the inserts, its summary view and its merges. It keeps
@@ -14,11 +14,10 @@ import tempfile
 import time
 from pathlib import Path
 
-import behind_the_api
 import numpy as np
-import scale
 from chdb.session import Session
 
+from benchmarks import behind_the_api, scale
 from switchback.deploy.install import Install
 from switchback.ledger.columns import runs_of, times_of, values_of
 from switchback.ledger.payload import unpack_payload
@@ -124,7 +123,7 @@ def main() -> None:
     with scale.installed(options) as install:
         ours = scale.run(options, install)
         batches = asyncio.run(logged_batches(install))
-    assert ours["totals_match"] and sum(map(len, batches)) == ours["recorded"]
+    assert not ours["problems"] and sum(map(len, batches)) == ours["recorded"]
     inserts = [
         np.concatenate(batches[n : n + BATCHES_AN_INSERT]) for n in range(0, len(batches), BATCHES_AN_INSERT)
     ]

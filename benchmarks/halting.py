@@ -1,6 +1,6 @@
 """How long until every node is on control, on three local servers with a worker each.
 
-    python benchmarks/halting.py
+    python -m benchmarks.halting
 
 First treatment begins to fail in the middle of a block that has a limit. Then an operator halts, with two of
 the servers killed, and again with two of them paused.

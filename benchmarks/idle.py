@@ -1,6 +1,6 @@
 """What an install costs before any node has called: CPU by kind of process, memory, and the time to start.
 
-    python benchmarks/idle.py [--servers 3] [--seconds 20] [--switchback OTHER_RELEASE/bin/switchback]
+    python -m benchmarks.idle [--servers 3] [--seconds 20] [--switchback OTHER_RELEASE/bin/switchback]
 
 With SWITCHBACK_PROCESSES=8 in the environment, it shows what idle workers cost.
 """

@@ -1,4 +1,4 @@
-"""Every command and page, on small and large inputs: python benchmarks/interfaces.py [--keep DIR] [WORD ...]
+"""Every command and page, on small and large inputs: python -m benchmarks.interfaces [--keep DIR] [WORD ...]
 
 Three real servers hold two experiments that the stand-in fleet has run: 2 clusters by 12 blocks, and 400
 clusters by 100 blocks with up to 10 million measurements. Commands that need no seals get 400 clusters by

@@ -1,7 +1,7 @@
 """The main job at Farepath's size: three servers, the stand-in fleet, and one server killed midway.
 
-    python benchmarks/main_job.py [--seconds 300] [--no-kill] [--json]
-    python benchmarks/main_job.py --changing [--treatment kills-nodes|shared-database|fails-fast]
+    python -m benchmarks.main_job [--seconds 300] [--no-kill] [--json]
+    python -m benchmarks.main_job --changing [--treatment kills-nodes|shared-database|fails-fast]
 
 It fails unless every cluster's sealed blocks add up to what its nodes recorded. With `--changing` no server
 is killed. Instead the fleet is redeployed and loses machines, and the verdict is judged too.
@@ -23,9 +23,9 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import get_args
 
-import changing_job
 import psutil
 
+from benchmarks import changing_job
 from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install

@@ -1,4 +1,4 @@
-"""The read side at scale: python benchmarks/reports.py [--clusters 400] [--blocks 1008] [--experiments 1]
+"""The read side at scale: python -m benchmarks.reports [--clusters 400] [--blocks 1008] [--experiments 1]
 
 One server follows every block as it is sealed, and publishes summaries. Then a new process, with an empty
 disk, reads them from that server over TLS. It meets the longest stretch of seals that no summary has yet.

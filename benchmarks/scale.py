@@ -1,9 +1,9 @@
 """The bulk sender against a local install: cost, memory and seal delay, with the sealed totals checked.
 
-    python benchmarks/scale.py --row farepath|workers|tenfold|fiftyfold|fiftyfold-kill|split|catch-up|overload
-    python benchmarks/scale.py [--servers 3] [--cores 2] [--down] [--grow 6,12] [--experiments 10] [--json]
+    python -m benchmarks.scale --row farepath|workers|tenfold|fiftyfold|fiftyfold-kill|split|catch-up|overload
+    python -m benchmarks.scale [--servers 3] [--cores 2] [--down] [--grow 6,12] [--experiments 10] [--json]
 
-A row is a set of defaults, which other options override. It takes the load options of `bulk.py send` too.
+A row is a set of defaults, which other options override. Each field of `bulk.Load` is an option too.
 The steady window leaves out the first `--settle` seconds. With blocks longer than the run, the experiments
 began in the past, so that a block ends `--boundary` seconds into the load. The install is under TMPDIR.
 """
@@ -21,18 +21,17 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
-import behind_the_api
-import bulk
 import msgspec
-from main_job import COMMAND, Meter, Reader, folder_bytes, spread
 
+from benchmarks import behind_the_api, bulk, bulk_totals
+from benchmarks.main_job import COMMAND, Meter, Reader, folder_bytes, spread
 from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import MAX_SERVERS
 from switchback.ledger.shards import cluster_of
-from switchback.server.placement.workers import PROCESSES_VARIABLE
 
 BUSIEST = bulk.cluster_names(1)[0]
 _REAL = {"block": 1200, "precision": "0.1%", "seconds": 72, "settle": 12, "boundary": 30}
@@ -42,7 +41,7 @@ _FIFTYFOLD = {**_LARGE, "nodes": 100_000, "rate": 100e6, "ramp": 45, "servers": 
 _FIFTYFOLD |= {"processes": 12, "reuse": 50, "seconds": 52, "boundary": 20}
 _SPLIT = {"clusters": 4, "busiest": 0.8, "rate": 20e6, "precision": "0.1%", "processes": 6, "reuse": 50}
 _OVERLOAD = {**_REAL, "cores": 1, "together": True, "rate": 40e6, "processes": 10, "reuse": 50}
-ROWS = {
+ROWS: dict[str, dict[str, Any]] = {
     "farepath": {**_REAL, "cores": 2},
     "workers": {**_REAL, "cores": 2, "nodes": 24_000, "ramp": 30, "processes": 4},
     "tenfold": {**_TENFOLD, "processes": 12, "reuse": 10, "settle": 40, "boundary": 60, "seconds": 100},
@@ -61,36 +60,44 @@ def pinned(cores: int, together: bool = False) -> dict[str, list[str]]:
     return {f"s{n + 1}": ["taskset", "-c", ",".join(map(str, s))] for n, s in enumerate(shares) if s}
 
 
-def window(sent: bulk.Sent, marks: dict[int, Counter[str]], from_s: int, to_s: int) -> dict:
+def window(sent: bulk.Sent, marks: dict[int, Counter[str]], from_s: int, to_s: int) -> dict[str, Any]:
     from_s, to_s = (min(marks, key=lambda second: abs(second - edge_s)) for edge_s in (from_s, to_s))
     used = marks[to_s] - marks[from_s]
     etcd_s, servers_s = used.pop("etcd", 0), used.pop("server", 0)
-    millions = sum(sent.acknowledged_by_s.get(second, 0) for second in range(from_s, to_s)) / 1e6
+    millions = sent.record.total("acknowledged", from_s, to_s) / 1e6
     return {
         "million_per_s": millions / (to_s - from_s),
         "cpu_s_per_million": (etcd_s + servers_s) / millions if millions else None,
         "etcd_cpu_s_per_million": etcd_s / millions if millions else None,
-        "connections": sum(sent.connections_by_s.get(second, 0) for second in range(from_s, to_s)),
+        "reconnections": sent.record.total("reconnections", from_s, to_s),
         "cores": (etcd_s + servers_s) / (to_s - from_s),
         "cores_by_server": {name: cpu_s / (to_s - from_s) for name, cpu_s in sorted(used.items())},
     }
 
 
-def run(options: argparse.Namespace, install: Install) -> dict:
+def head_start_s(options: argparse.Namespace) -> int:
+    """How long before the load the experiments begin."""
+    return int(options.block - options.boundary if options.block > options.seconds + 60 else 1)
+
+
+def create(options: argparse.Namespace, install: Install) -> tuple[bulk.Load, int]:
+    """Return the load, with its start, and the Unix second at which its experiments begin."""
+    load = bulk.load_of(options)
+    start_s = int(time.time() + load.ramp + 6 + len(load.experiment_names))
+    if (begun_s := start_s - head_start_s(options)) < start_s - 1:
+        asyncio.run(behind_the_api.create_in_the_past(install, bulk.experiment_files(load, begun_s)))
+    else:
+        bulk.create(load, begun_s)
+    return msgspec.structs.replace(load, start=start_s), begun_s
+
+
+def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
     client = Client(install.config)
     if options.down:
         install.kill(f"s{options.servers}")
         time.sleep(3)
-    if long_blocks := options.block > options.seconds + 60:
-        start_s = int(time.time() + options.ramp + 8 + options.experiments / 2)
-        begun_s = start_s + options.boundary - options.block
-        shape = options.clusters, options.experiments, options.block, begun_s, options.precision
-        asyncio.run(behind_the_api.create_in_the_past(install, bulk.experiment_files(*shape)))
-        time.sleep(3)
-    else:
-        begun_s = bulk.create(options.clusters, options.experiments, options.block, options.precision)
-        start_s = int(time.time() + options.ramp + 3)
-    load = msgspec.structs.replace(bulk.load_of(options), start=start_s)
+    load, begun_s = create(options, install)
+    start_s = int(load.start)
     end_s = int(start_s + load.seconds)
     sizes = [options.servers, *options.grow]
     stages_s = [start_s + int(load.seconds * n / len(sizes)) for n in range(len(sizes) + 1)]
@@ -117,12 +124,11 @@ def run(options: argparse.Namespace, install: Install) -> dict:
             grown.result()
     sent = sending.result()
     reader.until_s = end_s
-    if not long_blocks:
-        reader.join(options.block + load.drain)
+    record = sent.record
+    holdings = bulk_totals.collect(install, load, begun_s, sent.ended_s)
+    reader.join(1)
+    problems = sent.problems() + bulk_totals.differences(sent, holdings)
     copies = [folder_bytes(install.data(server.name) / "server" / "segments") for server in install.servers()]
-    unsealed = asyncio.run(behind_the_api.open_blocks(install)) if long_blocks else []
-    unsealed = [block for block in unsealed if block.end_us / 1e6 > time.time() + load.drain]
-    problems = bulk.check(client, sent, load.drain, unsealed)
     audit_began_s = time.time()
     if options.audit and subprocess.run([*COMMAND, "audit", "eviction", "--cluster", BUSIEST]).returncode:
         problems.append("the audit failed")
@@ -131,12 +137,12 @@ def run(options: argparse.Namespace, install: Install) -> dict:
     timed_from_s = start_s + (load.outage if load.backlog else options.settle)
     blocks = reader.blocks.values()
     delays_s = [block["delay_s"] for block in blocks if timed_from_s <= block["end_us"] / 1e6 <= end_s]
-    millions = sent.counts["recorded"] / 1e6
+    millions = record.total("recorded") / 1e6
     return {
-        "totals_match": not problems,
         "problems": problems[:10],
         "start_s": start_s,
-        **sent.counts,
+        **{kind: record.total(kind) for kind in record.counts},
+        "excluded_as_clock": sum(held.doubted for held in holdings["eviction"].values()),
         **{
             f"steady on {size}": window(sent, marks, from_s + options.settle, to_s)
             for size, from_s, to_s in zip(sizes, stages_s, stages_s[1:], strict=False)
@@ -146,51 +152,46 @@ def run(options: argparse.Namespace, install: Install) -> dict:
         "busiest_shards": sum(cluster_of(shard) == BUSIEST for shard in shards),
         "busiest_seal_delays_s": [block["delay_s"] for block in blocks if block["cluster"] == BUSIEST],
         "audit_s": audit_s,
-        "longest_wait_s": sent.longest_wait_s,
+        "wait_s": record.lengths_s("answer", start_s),
         "bytes_per_measurement_per_copy": sum(copies) / min(3, len(copies) - options.down) / millions / 1e6,
         "peak_server_mb": meter.peak_bytes / 1e6,
         "processes": {server.name: len(server.pids) for server in install.servers()},
         "caught_up_s": sent.caught_up_s,
-        "best_5_s_million_per_s": max(
-            sum(sent.acknowledged_by_s.get(s + n, 0) for n in range(5)) for s in sent.acknowledged_by_s
-        )
-        / 5e6,
-        "million_each_s": [
-            round(count / 1e6, 1)
-            for second, count in sent.acknowledged_by_s.items()
-            if second >= start_s + (load.outage if load.backlog else 0)
-        ],
-        "connections_each_5_s": [
-            sum(sent.connections_by_s.get(from_s + n, 0) for n in range(5))
-            for from_s in range(min(sent.connections_by_s), max(sent.connections_by_s) + 1, 5)
-        ],
+        "million_each_s": [record.total("acknowledged", s, s + 1) / 1e6 for s in range(start_s, end_s)],
+        "reconnections_each_5_s": [record.total("reconnections", s, s + 5) for s in range(start_s, end_s, 5)],
         "sender_stall_s": sent.stall_s,
         "sender_cpu_s_per_million": sent.cpu_s / millions,
         "load_average": os.getloadavg()[0],
     }
 
 
+def add_load_options(parser: argparse.ArgumentParser) -> None:
+    """Call this last, since a row sets the defaults of other options."""
+    bulk.add_load_options(parser)
+    parser.add_argument("--processes", type=int, default=2, help="of the sender")
+    parser.add_argument("--boundary", type=int, default=30, help="seconds")
+    parser.add_argument("--row", choices=ROWS)
+    chooser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+    chooser.add_argument("--row")
+    parser.set_defaults(**ROWS.get(chooser.parse_known_args()[0].row, {}))
+
+
 def parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
-    bulk.add_load_options(parser)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--cores", type=int, default=0, help="pin each server to this many")
-    parser.add_argument("--server-processes", type=int, help="for each server; by default the load decides")
+    parser.add_argument("--server-processes", type=int, help="for each server")
     parser.add_argument("--together", action="store_true", help="pin all servers to the same cores")
     parser.add_argument(
         "--kill", type=int, default=0, help="the last server, this many seconds into the load"
     )
-    parser.add_argument("--boundary", type=int, default=30, help="seconds")
-    parser.add_argument("--row", choices=ROWS)
     parser.add_argument("--down", action="store_true", help="kill the last server before the load")
-    parser.add_argument("--grow", type=lambda text: list(map(int, text.split(","))), default=[])
-    parser.add_argument("--experiments", type=int, default=1)
-    parser.add_argument("--block", type=int, default=10, help="seconds")
+    parser.add_argument("--grow", type=bulk.whole_numbers, default=())
     parser.add_argument("--settle", type=int, default=10, help="seconds")
     parser.add_argument("--keep", type=Path, help="use this folder for the install, and leave it afterwards")
     parser.add_argument("--audit", action="store_true", help="the busiest cluster, afterwards")
     parser.add_argument("--json", action="store_true")
-    parser.set_defaults(**ROWS.get(parser.parse_known_args()[0].row, {}))
+    add_load_options(parser)
     return parser
 
 
@@ -200,7 +201,7 @@ def installed(options: argparse.Namespace) -> Iterator[Install]:
         install = Install(options.keep or folder, pinned(options.cores, options.together))
         os.environ[CONFIG_VARIABLE] = str(install.config_path)
         if options.server_processes:
-            os.environ[PROCESSES_VARIABLE] = str(options.server_processes)
+            os.environ["SWITCHBACK_PROCESSES"] = str(options.server_processes)
         install.up(options.servers)
         try:
             yield install
@@ -208,17 +209,17 @@ def installed(options: argparse.Namespace) -> Iterator[Install]:
             install.down()
 
 
-def measure(options: argparse.Namespace, **changes: float) -> dict:
+def measure(options: argparse.Namespace, **changes: float) -> dict[str, Any]:
     options = argparse.Namespace(**{**vars(options), **changes})
     with installed(options) as install:
         return run(options, install)
 
 
-def overload(options: argparse.Namespace) -> dict:
+def overload(options: argparse.Namespace) -> dict[str, Any]:
     """Capacity is what the servers take when they are offered a little more than they can."""
 
-    def steady(figures: dict) -> dict:
-        return figures[f"steady on {options.servers}"]
+    def steady(figures: dict[str, Any]) -> dict[str, Any]:
+        return dict(figures[f"steady on {options.servers}"])
 
     runs, offered = [measure(options)], [options.rate]
     while steady(runs[-1])["million_per_s"] * 1e6 > 0.95 * offered[-1]:
@@ -228,7 +229,7 @@ def overload(options: argparse.Namespace) -> dict:
     offered.append(3e6 * capacity)
     runs.append(measure(options, rate=offered[-1], drain=300))
     return runs[-1] | {
-        "totals_match": all(figures["totals_match"] for figures in runs),
+        "problems": [problem for figures in runs for problem in figures["problems"]],
         "offered_and_taken": [
             (r / 1e6, steady(f)["million_per_s"]) for r, f in zip(offered, runs, strict=True)
         ],
@@ -236,16 +237,20 @@ def overload(options: argparse.Namespace) -> dict:
     }
 
 
-def main() -> None:
-    options = parser(__doc__).parse_args()
-    figures = overload(options) if options.row == "overload" else measure(options)
-    if options.json:
+def show(figures: dict[str, Any], as_json: bool) -> None:
+    if as_json:
         print(json.dumps(figures))
     else:
         for name, value in json.loads(json.dumps(figures), parse_float=lambda x: round(float(x), 3)).items():
             print(f"{name:32}{value}")
-    if not figures["totals_match"]:
-        sys.exit("The sealed totals differ from what the nodes recorded.")
+
+
+def main() -> None:
+    options = parser(__doc__).parse_args()
+    figures = overload(options) if options.row == "overload" else measure(options)
+    show(figures, options.json)
+    if figures["problems"]:
+        sys.exit("The run failed.")
 
 
 if __name__ == "__main__":

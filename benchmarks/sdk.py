@@ -1,6 +1,6 @@
 """CPU that the SDK costs its process, background thread included, against a real server and beside its peer.
 
-    pip install -e '.[bench]' && python benchmarks/sdk.py [--seconds 20] [WORD ...]
+    pip install -e '.[bench]' && python -m benchmarks.sdk [--seconds 20] [WORD ...]
 
 Words choose cases by name. Each case runs in a new process, on new data, and serves what is due every 50 ms.
 A request is begin, arm, and record with three values, unless the name says otherwise. Its loop counts too.

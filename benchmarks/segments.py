@@ -1,6 +1,6 @@
 """What the segment store costs: three server processes on loopback, with TLS and real syncs.
 
-    python benchmarks/segments.py [--megabytes-per-s 11] [--seconds 20] [--folder DIR]
+    python -m benchmarks.segments [--megabytes-per-s 11] [--seconds 20] [--folder DIR]
 
 Each server puts four times a second. Then one reads back segments that it holds, and another has its
 folder emptied and is timed while it refills.

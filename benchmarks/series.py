@@ -1,6 +1,6 @@
 """What one agent costs to read many sources, with a real server. Every count is checked against the seals.
 
-python benchmarks/series.py [--only TEXT] [--seconds 30]
+python -m benchmarks.series [--only TEXT] [--seconds 30]
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """How much of what short-lived workers record is confirmed and counted, against a real server.
 
-    python benchmarks/short_lived.py [--seconds 20]
+    python -m benchmarks.short_lived [--seconds 20]
 
 One case forks a child for each job, 50 a second. Two run gunicorn with `--max-requests 100` under one client.
 """

@@ -1,7 +1,7 @@
 """The same load on both segment stores, alternately: the servers' disks, and SeaweedFS on loopback.
 
     make seaweedfs
-    PYTHONPATH=. python benchmarks/stores.py [--rounds 3] [the options of scale.py]
+    python -m benchmarks.stores [--rounds 3] [the options of scale.py]
 
 It prints a line of JSON for each run. Rates are of the steady window. SeaweedFS keeps one copy.
 """
@@ -18,8 +18,8 @@ from collections import Counter
 from pathlib import Path
 
 import psutil
-import scale
 
+from benchmarks import scale
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from tests.storage.seaweed import Seaweed, running
@@ -60,10 +60,10 @@ def measure(options: Namespace, folder: Path, seaweed: Seaweed | None) -> dict:
     result = {
         "store": "s3" if seaweed else "disks",
         **{
-            name: figures[name] for name in ("totals_match", "seal_delay_s", "peak_server_mb", "load_average")
+            name: figures[name]
+            for name in ("problems", "wait_s", "seal_delay_s", "peak_server_mb", "load_average")
         },
         **{name: steady[name] for name in ("million_per_s", "cpu_s_per_million")},
-        "mean_ack_s": figures["waited_us"] / figures["batches"] / 1e6,
     }
     if seaweed:
         from_s, to_s = figures["start_s"] + options.settle, figures["start_s"] + options.seconds
@@ -88,8 +88,8 @@ def main() -> None:
         for number, store in enumerate([None, seaweed] * options.rounds):
             result = measure(options, Path(folder, str(number)), store)
             print(json.dumps(result), flush=True)
-            if not result["totals_match"]:
-                raise SystemExit("The sealed totals differ from what the nodes recorded.")
+            if result["problems"]:
+                raise SystemExit("The run failed.")
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """One agent following a Valkey cluster: its cost, how soon a flip reaches every server, and the dry run.
 
-make valkey && python benchmarks/valkey_cluster.py [--servers 6]
+make valkey && python -m benchmarks.valkey_cluster [--servers 6]
 """
 
 import argparse

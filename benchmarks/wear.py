@@ -1,4 +1,4 @@
-"""What two weeks leave behind: python benchmarks/wear.py [--days 1 14] [--clusters 4] [--life-blocks 1]
+"""What two weeks leave behind: python -m benchmarks.wear [--days 1 14] [--clusters 4] [--life-blocks 1]
 
 For each age, a fresh install of three real servers gets that many days of 20-minute blocks. The logs are
 built directly, by the production ledger and log writer, and stored through the servers and etcd. Each

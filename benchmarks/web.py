@@ -1,4 +1,4 @@
-"""An experiment's page at scale: python benchmarks/web.py [--clusters 400] [--blocks 1008] [--keep FILE]
+"""An experiment's page at scale: python -m benchmarks.web [--clusters 400] [--blocks 1008] [--keep FILE]
 
 The seals are made up, and the last tenth of the blocks are still to come. It needs `make chromium`.
 """

@@ -1,0 +1,155 @@
+"""The figures of a run of `machines.py`, from the files that its machines wrote."""
+
+import datetime
+import json
+import math
+import re
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from benchmarks import bulk, bulk_totals
+from benchmarks.bulk_node import Record
+from benchmarks.main_job import spread
+
+SETTLE_S = 10
+"""The steady window begins when every node has had its first turn."""
+RECOVERY_S = 30
+"""A fault's p99 is of the batches that were cut in this time, and in the second before it."""
+RESTART_S = 10
+"""A server that has run for less than this may rightly be taken for down."""
+STEP_S = 5
+
+
+class Sample(msgspec.Struct, array_like=True):
+    second: int
+    cores: dict[str, float]
+    """By the role and id of each process."""
+    memory_bytes: int
+    machine_busy: float
+
+
+class Halt(msgspec.Struct):
+    asked_s: int
+    call_s: float
+
+
+class Conducted(msgspec.Struct):
+    load: bulk.Load
+    begun_s: int
+    halts: list[Halt] = []
+    owners: dict[int, dict[str, str]] = {}
+    """By Unix second, each shard's server."""
+    seal_delays_s: list[float] = []
+
+
+def figures(folder: Path, fault_at: int | None, cut_off: str) -> dict[str, Any]:
+    seen = msgspec.json.decode(next(folder.rglob("conducted")).read_bytes(), type=Conducted)
+    sent = bulk.merge(msgspec.json.decode(f.read_bytes(), type=bulk.Sent) for f in folder.rglob("*.sent"))
+    meters = {
+        file.stem: msgspec.json.Decoder(Sample).decode_lines(file.read_bytes())
+        for file in sorted(folder.rglob("*.meter"))
+    }
+    load, record, problems = seen.load, sent.record, sent.problems()
+    doubted = None
+    if file := next(folder.rglob("held"), None):
+        holdings = msgspec.json.decode(file.read_bytes(), type=bulk_totals.Holdings)
+        problems += bulk_totals.differences(sent, holdings)
+        doubted = sum(held.doubted for held in holdings["eviction"].values())
+    else:
+        problems.append("the servers' totals were not collected")
+    trouble_at = fault_at or (load.surge_at if load.surge_for else None)
+    steady = load.start + SETTLE_S, load.start + (trouble_at or load.seconds) - 1
+    downs = _declared_down(folder, meters, load, cut_off)
+    found: dict[str, Any] = {
+        "problems": problems[:5] + [f"{len(problems)} in all"] * (len(problems) > 5),
+        "recorded": record.total("recorded"),
+        "excluded_as_clock": doubted,
+        "sender_stall_s": sent.stall_s,
+        "wait_s": record.lengths_s("answer", load.start),
+        "joining_s": record.lengths_s("joining", load.start),
+        "steady": _window(record, meters, *steady),
+    }
+    if trouble_at:
+        from_s = load.start + trouble_at - 2
+        found |= {
+            "wait_in_recovery_s": record.lengths_s("answer", from_s, from_s + RECOVERY_S),
+            "connections_a_stream": record.total("reconnections", from_s) / load.nodes,
+            "abandoned_calls_a_stream": record.total("abandoned_calls", from_s) / load.nodes,
+        }
+    if load.surge_for:
+        from_s = load.start + load.surge_at
+        found["surge"] = _window(record, meters, from_s + SETTLE_S, from_s + load.surge_for)
+    for halt in seen.halts:
+        found[f"halt at {halt.asked_s - load.start:.0f}"] = {
+            "call_s": halt.call_s,
+            "connected": record.lengths_s("halt", halt.asked_s, halt.asked_s + 1),
+            "others": record.lengths_s("halt_after_connecting", halt.asked_s, halt.asked_s + 1),
+        }
+    steps_s = range(int(load.start), max(record.counts["acknowledged"]) + 1, STEP_S)
+    return found | {
+        "declared_down": [f"{name} at {at_s:.1f}" for name, at_s, _ in downs],
+        "wrongly_down": sum(wrongly for *_, wrongly in downs),
+        "shards_moved": _moves(seen),
+        "seals": len(seen.seal_delays_s),
+        "seal_delay_s": spread(seen.seal_delays_s) if len(seen.seal_delays_s) > 1 else None,
+        "peak_mb": {name: max(s.memory_bytes for s in samples) // 10**6 for name, samples in meters.items()},
+        "sender_cores": sent.cpu_s / (load.seconds + load.ramp),
+        f"each {STEP_S} s, million a second": [
+            record.total("acknowledged", s, s + STEP_S) / STEP_S / 1e6 for s in steps_s
+        ],
+        "  worst wait": [record.lengths_s("answer", s, s + STEP_S).get("worst") for s in steps_s],
+        "  senders' stall": [record.lengths_s("own_timer", s, s + STEP_S).get("worst") for s in steps_s],
+        "  reconnections": [record.total("reconnections", s, s + STEP_S) for s in steps_s],
+        "  streams joined": [record.total("joined", s, s + STEP_S) for s in steps_s],
+    }
+
+
+def _window(record: Record, meters: dict[str, list[Sample]], from_s: float, to_s: float) -> dict[str, Any]:
+    span_s, millions = to_s - from_s, record.total("acknowledged", from_s, to_s) / 1e6
+    inside = {name: [s for s in samples if from_s < s.second <= to_s] for name, samples in meters.items()}
+    cpu_s = {name: sum(sum(s.cores.values()) for s in samples) for name, samples in inside.items()}
+    return {
+        "seconds": span_s,
+        "million_per_s": millions / span_s,
+        "streams_joined_per_s": record.total("joined", from_s, to_s) / span_s,
+        "cpu_s_per_million": sum(cpu_s.values()) / millions if millions else None,
+        "cores": {name: used_s / span_s for name, used_s in cpu_s.items()},
+        "machines_busy": [sum(s.machine_busy for s in some) / max(1, len(some)) for some in inside.values()],
+        "wait_s": record.lengths_s("answer", from_s, to_s - STEP_S),
+        "reconnections": record.total("reconnections", from_s, to_s),
+    }
+
+
+def _declared_down(
+    folder: Path, meters: dict[str, list[Sample]], load: bulk.Load, cut_off: str
+) -> list[tuple[str, float, bool]]:
+    """From the servers' logs: who, when in the load, and whether it had been running all along."""
+    said = []
+    for file in folder.rglob("*.log"):
+        for line in file.read_text().splitlines():
+            if match := re.search(r'"server (\S+) is down', line):
+                said.append((datetime.datetime.fromisoformat(json.loads(line)["ts"]).timestamp(), match[1]))
+    downs, last_s = [], dict[str, float]()
+    for at_s, name in sorted(said):
+        if at_s >= load.start - load.ramp and at_s - last_s.get(name, -math.inf) > 2:
+            ids = [set(s.cores) for s in meters[name] if s.second <= at_s - RESTART_S][-1:]
+            ids += [set(s.cores) for s in meters[name] if s.second > at_s][:1]
+            ran = len(ids) == 2 and any(each.startswith("server") for each in ids[0] & ids[1])
+            downs.append((name, at_s - load.start, ran and name != cut_off))
+        last_s[name] = at_s
+    return downs
+
+
+def _moves(seen: Conducted) -> dict[int, int]:
+    """From one server to another, by the second of the load in which `status` showed it."""
+    owners: dict[str, str] = {}
+    moves: Counter[int] = Counter()
+    for second, now in sorted(seen.owners.items()):
+        moves[int(second - seen.load.start)] += sum(
+            owners.get(shard, now[shard]) != now[shard] for shard in now
+        )
+        owners |= now
+    return {second: count for second, count in moves.items() if count}
