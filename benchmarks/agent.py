@@ -3,6 +3,7 @@
 switchback up /tmp/bench && SWITCHBACK_CONFIG=/tmp/bench/client.toml python -m benchmarks.agent
 """
 
+import argparse
 import asyncio
 import http.client
 import json
@@ -13,10 +14,13 @@ import tempfile
 import threading
 import time
 from array import array
+from collections.abc import Callable
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from random import Random
 from statistics import median
+from typing import Any
 
 import psutil
 from openfeature import api
@@ -34,14 +38,14 @@ from switchback.wire.stamp import Arm, Stamp, Status
 BIN = Path(sys.executable).parent
 
 
-def cpu_us(work, repeats):
+def cpu_us(work: Callable[[], object], repeats: int) -> float:
     began = time.thread_time()
     for _ in range(repeats):
         work()
     return (time.thread_time() - began) / repeats * 1e6
 
 
-def create(folder, cluster, count):
+def create(folder: Path, cluster: str, count: int) -> None:
     for number in range(count):
         start = datetime.fromtimestamp(time.time() + 3, UTC).isoformat()
         (file := folder / "e.toml").write_text(
@@ -53,7 +57,7 @@ def create(folder, cluster, count):
     time.sleep(3)
 
 
-def flags_during(beside, path, work):
+def flags_during(beside: http.client.HTTPConnection, path: str, work: Callable[[], object]) -> None:
     connection, waits = http.client.HTTPConnection(beside.host, beside.port), []
     (thread := threading.Thread(target=work)).start()
     while thread.is_alive():
@@ -66,19 +70,32 @@ def flags_during(beside, path, work):
     print(f"  {'one flag, beside record calls of 10,000':<42}{worst_ms:9.2f} ms, the median of the 20 worst")
 
 
-def over_http(folder, cluster):
-    command = [BIN / "switchback", "agent", "--cluster", cluster, "--listen", "0", "--state-dir", folder]
+def over_http(folder: Path, cluster: str, share: float) -> None:
+    command: list[str | Path] = [
+        BIN / "switchback",
+        "agent",
+        "--cluster",
+        cluster,
+        "--listen",
+        "0",
+        "--state-dir",
+        folder,
+    ]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as agent:
-        connection = http.client.HTTPConnection(re.search(r"//(\S+)", agent.stderr.readline())[1])
+        assert agent.stderr
+        connection = http.client.HTTPConnection(re.findall(r"//(\S+)", agent.stderr.readline())[0])
         time.sleep(2)
 
-        def post(path, body):
+        def some(count: int) -> int:
+            return max(1, int(count * share))
+
+        def post(path: str, body: str) -> bytes:
             connection.request("POST", path, body)
             response = connection.getresponse()
             assert response.status < 300, response.read()
             return response.read()
 
-        def measure(label, path, bodies):
+        def measure(label: str, path: str, bodies: list[str]) -> None:
             before, waits = sum(psutil.Process(agent.pid).cpu_times()[:2]), []
             for body in bodies:
                 began = time.perf_counter()
@@ -89,9 +106,9 @@ def over_http(folder, cluster):
 
         try:
             flags = "/ofrep/v1/evaluate/flags"
-            measure("one flag", f"{flags}/{cluster}-0", [b"{}"] * 3000)
-            measure("all flags", flags, [b"{}"] * 3000)
-            stamps = [json.loads(post(flags, b"{}"))["metadata"]["stamp"] for _ in range(10_000)]
+            measure("one flag", f"{flags}/{cluster}-0", ["{}"] * some(3000))
+            measure("all flags", flags, ["{}"] * some(3000))
+            stamps = [json.loads(post(flags, "{}"))["metadata"]["stamp"] for _ in range(some(10_000))]
             for rows, shapes, calls in (1, 1, 40), (100, 1, 40), (5000, 1, 10), (5000, 5000, 5):
                 measurements = [
                     {
@@ -103,29 +120,29 @@ def over_http(folder, cluster):
                 ]
                 bodies = [
                     json.dumps({"id": f"{rows}/{shapes}/{i}", "measurements": measurements})
-                    for i in range(calls)
+                    for i in range(some(calls))
                 ]
                 measure(f"record {rows:,} in {shapes:,} shapes, {len(bodies[0]):,} B", "/v1/record", bodies)
             measurements = [m | {"metrics": {"x": 1.5}} for m in measurements] * 2
-            bodies = [json.dumps({"id": f"busy/{i}", "measurements": measurements}) for i in range(20)]
+            bodies = [json.dumps({"id": f"busy/{i}", "measurements": measurements}) for i in range(some(20))]
             flags_during(connection, f"{flags}/{cluster}-0", lambda: [post("/v1/record", b) for b in bodies])
         finally:
             agent.terminate()
 
 
-def in_python(folder, cluster):
-    def wsgi(environ, start_response):
+def in_python(folder: Path, cluster: str) -> None:
+    def wsgi(environ: Any, start_response: Any) -> list[bytes]:
         start_response("200 OK", [])
         return []
 
-    async def asgi(scope, receive, send):
+    async def asgi(scope: Any, receive: Any, send: Any) -> None:
         await send({"type": "http.response.start", "status": 200})
         await send({"type": "http.response.body"})
 
-    async def discard(message):
+    async def discard(message: Any) -> None:
         pass
 
-    async def ask(app):
+    async def ask(app: Any) -> float:
         began = time.thread_time()
         for _ in range(20_000):
             await app({"type": "http", "path": "/", "headers": [(b"host", b"h")] * 8}, None, discard)
@@ -147,24 +164,31 @@ def in_python(folder, cluster):
         print(f"  {label:<42}{cost_us:9.1f} us")
 
 
-def refold():
+def refold() -> None:
     plan = BlockPlan("e", 0, 1, Arm.CONTROL, 0, 1200 * 10**6, 300 * 10**6, 10**6, 1, ("x", "hit"))
     stamps, random = (Stamp("e", 1, 0, Arm.CONTROL, Status.CONFIRMED),), Random(1)
-    columns = {"x": array("f", [random.random() for _ in range(667)]), "hit": array("B", [1] * 667)}
+    columns: dict[str, Any] = {
+        "x": array("f", [random.random() for _ in range(667)]),
+        "hit": array("B", [1] * 667),
+    }
     rows = Rows(stamps, range(10**6, 10**6 + 667 * 1499, 1499), columns)
     record = Deliver(encode_batch("0" * 32, 0, 0, [rows]), 0, False)
     for label, to_us in ("passed over", 1000), ("withdrawn", 40 * 10**6):
         each = Refold(plan, (Doubt("c", 0, to_us),))
-        cost_us = cpu_us(lambda each=each: each.add(record, plan.end_us), 20_000)
+        cost_us = cpu_us(partial(each.add, record, plan.end_us), 20_000)
         print(f"Refolding, for a million measurements {label}: {cost_us / 667:.4f} CPU-s")
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--experiments", type=int, nargs="+", default=[1, 10])
+    parser.add_argument("--share", type=float, default=1, help="of the usual numbers of calls and rows")
+    options = parser.parse_args()
     refold()
     with tempfile.TemporaryDirectory() as name:
-        for experiments in (1, 10):
+        for experiments in options.experiments:
             cluster = f"bench{int(time.time())}"
             create(Path(name), cluster, experiments)
             print(f"With {experiments} experiments")
-            over_http(Path(name), cluster)
+            over_http(Path(name), cluster, options.share)
             in_python(Path(name), cluster)

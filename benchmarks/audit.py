@@ -14,7 +14,9 @@ import sys
 import tempfile
 import time
 from array import array
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -23,7 +25,8 @@ import psutil
 import switchback
 from switchback.deploy.install import Install
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Deliver, Join, Open, Sealed, Step
+from switchback.ledger.records import Deliver, Join, Open, Record, Sealed, Step
+from switchback.ledger.seal import Report
 from switchback.log.chain import LogWriter
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.experiment import Experiment, Metric
@@ -32,7 +35,7 @@ from switchback.schedule.versions import History
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.server.catalog.catalog import CATALOG, EXPERIMENTS
-from switchback.wire.batch import Rows, decode_batch, encode_batch
+from switchback.wire.batch import Batch, Rows, decode_batch, encode_batch
 from switchback.wire.stamp import Stamp, Status
 
 S = 1_000_000
@@ -41,9 +44,9 @@ PER_BATCH = 667
 STREAMS = {"cache-01": 750} | {f"cache-{i:02}": 58 for i in range(2, 41)}
 
 
-def sample_batch(rng):
+def sample_batch(rng: np.random.Generator) -> Batch:
     times_us = np.sort(rng.integers(0, S, PER_BATCH)).tolist()
-    columns = {
+    columns: dict[str, Any] = {
         "latency_ms": array("f", rng.lognormal(2.5, 0.8, PER_BATCH)),
         "hit": array("B", (rng.random(PER_BATCH) < 0.8).tolist()),
         "error": array("B", (rng.random(PER_BATCH) < 0.01).tolist()),
@@ -51,20 +54,22 @@ def sample_batch(rng):
     return decode_batch(encode_batch("", 0, None, [Rows((), times_us, columns)]))
 
 
-async def write_log(meta, store, schedule, cluster, samples):
+async def write_log(
+    meta: SqliteMeta, store: DiskSegments, schedule: Schedule, cluster: str, samples: Iterator[Batch]
+) -> None:
     experiment, replace = schedule.history.experiment, msgspec.structs.replace
     log, ledger = await LogWriter.claim(meta, cluster, "benchmark"), Ledger.empty(cluster)
     streams = [f"{cluster}{i}".encode().hex().zfill(32) for i in range(STREAMS[cluster])]
     for tick in range(4 * (experiment.blocks * BLOCK_S + 5)):
         at_us, second = experiment.start_us + tick * S // 4, tick // 4 - 1
-        records = [
-            Open(plan) for plan in schedule.plans(cluster, ledger.state.opened.get("e", -1) + 1, at_us)
+        records: list[Record] = [
+            Open(plan) for plan in schedule.plans(cluster, ledger.state.opened.get("e", -1) + 1, at_us) or ()
         ]
         if tick == 0:
             records += [Join(stream, f"app-{i}", "app", at_us) for i, stream in enumerate(streams)]
         if 0 <= second < experiment.blocks * BLOCK_S:
             from_us = experiment.start_us + second * S
-            (plan,) = schedule.plans(cluster, second // BLOCK_S, from_us)
+            (plan,) = schedule.plans(cluster, second // BLOCK_S, from_us) or []
             stamps = (Stamp("e", 1, plan.block, plan.arm, Status.CONFIRMED),)
             for stream, batch in zip(streams[tick % 4 :: 4], samples, strict=False):
                 (group,) = batch.groups
@@ -78,16 +83,16 @@ async def write_log(meta, store, schedule, cluster, samples):
         ledger.replay(step)
         seals = [ledger.seal("e", plan.block) for plan in ledger.due()]
         records += [Sealed("e", seal.plan.block, seal.digest()) for seal in seals]
-        draft = log.draft(step, seals, state_before)
+        draft = log.draft(step, list[Report](seals), state_before)
         kept = await store.put("kept", draft.kept) if seals else []
         log.committed(log.next_head(draft, await store.put("raw", draft.raw), kept), 0, at_us)
     await meta.transact(put={log.key: msgspec.msgpack.encode(log.head)})
 
 
-async def fill(folder, seconds):
+async def fill(folder: Path, seconds: int, clusters: list[str]) -> None:
     experiment = Experiment(
         name="e",
-        weights={cluster: float(streams) for cluster, streams in STREAMS.items()},
+        weights={cluster: float(STREAMS[cluster]) for cluster in clusters},
         start_us=(int(time.time()) - seconds - 60) * S,
         block_us=BLOCK_S * S,
         washout_us=5 * S,
@@ -98,23 +103,23 @@ async def fill(folder, seconds):
     )
     history = msgspec.structs.replace(History.begin(experiment), horizon=experiment.blocks)
     meta = SqliteMeta(folder / "metadata.sqlite")
-    store = DiskSegments("s1", FolderDisk(folder / "segments"), list, 1, transport=None)
+    store = DiskSegments("s1", FolderDisk(folder / "segments"), list, 1, transport=cast(Any, None))
     await meta.transact(put={EXPERIMENTS + "e": history.encode(), CATALOG: b"1"})
     rng = np.random.default_rng(1)
     samples = itertools.cycle([sample_batch(rng) for _ in range(3001)])
     await asyncio.gather(
-        *(write_log(meta, store, Schedule(history), cluster, samples) for cluster in STREAMS)
+        *(write_log(meta, store, Schedule(history), cluster, samples) for cluster in clusters)
     )
     await store.close()
     await meta.close()
 
 
-def timed(install, node, what, *command):
+def timed(install: Install, node: switchback.Node, what: str, *command: str | Path) -> None:
     server = next(
         p for p in map(psutil.Process, install.servers()[0].pids) if "switchback.server" in p.cmdline()
     )
 
-    def cpu_s():
+    def cpu_s() -> np.ndarray:
         own = server.cpu_times()
         return np.array(
             [sum(own[:2]), sum(own[2:4]) + sum(sum(c.cpu_times()[:2]) for c in server.children())]
@@ -127,7 +132,7 @@ def timed(install, node, what, *command):
             node.begin().record(x=1)
             node.flush(60)
             waits_s.append(time.monotonic() - sent)
-        answer = json.loads(process.stdout.read() or "{}")
+        answer = json.loads(process.communicate()[0] or "{}")
     own_s, children_s = cpu_s() - cpu
     print(
         f"{what}: {time.monotonic() - began:.1f} s, {answer.get('measurements', 0):,} measurements, "
@@ -136,17 +141,27 @@ def timed(install, node, what, *command):
     )
 
 
-def main(options, folder):
+def main(options: argparse.Namespace, folder: Path) -> None:
     install = Install(folder / "install")
     try:
         install.up(1)
         install.down()
-        asyncio.run(fill(next(install.data("s1").rglob("metadata.sqlite")).parent, options.seconds))
+        asyncio.run(
+            fill(
+                next(install.data("s1").rglob("metadata.sqlite")).parent,
+                options.seconds,
+                [*STREAMS][-options.clusters :],
+            )
+        )
         install.up()
-        command = [Path(sys.executable).with_name("switchback"), "--config", install.config_path]
+        command: list[str | Path] = [
+            Path(sys.executable).with_name("switchback"),
+            "--config",
+            install.config_path,
+        ]
         with switchback.connect("probe", config=install.config, spool_dir=folder / "spool") as node:
             node.wait_ready(60)
-            timed(install, node, "idle", "sleep", "10")
+            timed(install, node, "idle", "sleep", str(options.seconds / 30))
             timed(install, node, "audit", *command, "audit", "e", "--json")
             if options.export:
                 timed(install, node, "export", *command, "export", "e", folder / "out", "--json")
@@ -158,6 +173,7 @@ def main(options, folder):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=int, default=300, help="of load; at least 60")
+    parser.add_argument("--clusters", type=int, default=len(STREAMS), help="fewer leave out the busiest")
     parser.add_argument("--export", action="store_true")
     with tempfile.TemporaryDirectory() as scratch:
         main(parser.parse_args(), Path(scratch))

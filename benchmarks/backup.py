@@ -8,17 +8,19 @@ import json
 import os
 import resource
 import subprocess
-import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from main_job import COMMAND
+import msgspec
 
-RATE = 4e6
+from benchmarks import bulk
+from benchmarks.main_job import COMMAND
+from switchback.config import load_config
+
 MEGABYTES_PER_MILLION = 4.4
-BULK = [sys.executable, str(Path(__file__).with_name("bulk.py"))]
 
 
 def run(*arguments: object) -> str:
@@ -48,25 +50,16 @@ def measure(folder: Path, options: argparse.Namespace) -> None:
     os.environ["SWITCHBACK_CONFIG"] = str(folder / "old" / "client.toml")
     if options.retention:
         run("retention", options.retention, "--force")
-    subprocess.run([*BULK, "create", "--clusters", "40"], check=True, stdout=subprocess.DEVNULL)
-    name = json.loads(run("list", "--json"))[0]["name"]
-    seconds = options.megabytes / MEGABYTES_PER_MILLION * 1e6 / RATE
-    load = [
-        "--nodes",
-        400,
-        "--rate",
-        RATE,
-        "--seconds",
-        seconds + 15,
-        "--processes",
-        2,
-        "--out",
-        folder / "sent",
-    ]
-    with subprocess.Popen([*BULK, "send", *map(str, load)]) as sender:
-        time.sleep(10 + seconds)
+    seconds, name = options.megabytes / MEGABYTES_PER_MILLION * 1e6 / options.rate, "eviction"
+    start_s = int(time.time()) + 4
+    load = bulk.Load(nodes=400, rate=options.rate, block=options.block, start=start_s, ramp=2)
+    load = msgspec.structs.replace(load, seconds=seconds + 1.5 * options.block)
+    bulk.create(load, start_s)
+    with ThreadPoolExecutor() as pool:
+        sending = pool.submit(bulk.send, load_config(), load, 2)
+        time.sleep(start_s + seconds - time.time())
         timed("first backup, under load", "backup", folder / "backup")
-    assert sender.returncode == 0
+    assert not (problems := sending.result().problems()), problems
     sealed = digests(name)
     timed("repeat", "backup", folder / "backup")
     timed("repeat at once", "backup", folder / "backup")
@@ -84,6 +77,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--megabytes", type=float, default=1000)
+    parser.add_argument("--rate", type=float, default=4e6)
+    parser.add_argument("--block", type=int, default=10, help="seconds")
     parser.add_argument("--s3", metavar="URL")
     parser.add_argument("--retention")
     options = parser.parse_args()

@@ -28,7 +28,7 @@ from switchback.schedule.experiment import Experiment, Metric
 
 NAME = "eviction"
 CONTROL = {"policy": "lru", "query_cost": 1.0, "fail_share": 0.0, "crashes_per_hour": 0.0}
-TREATMENTS = {
+TREATMENTS: dict[str, dict[str, Any]] = {
     "lfu": {"policy": "lfu"},
     "kills-nodes": {"policy": "lfu", "crashes_per_hour": 30.0},
     "shared-database": {"policy": "lfu", "query_cost": 1.3},
@@ -102,7 +102,7 @@ def run(options: argparse.Namespace, client: Client, sample: Callable[[], None])
     with ProcessPoolExecutor(2) as pool:
         control, treatment = pool.map(partial(full_launch, spec), (experiment.control, experiment.treatment))
     halted_after_s = halted_us and (halted_us - experiment.start_us) / SECOND_US
-    figures = summarize(report, rows(fleet.tally), seals, results) | {
+    figures: dict[str, Any] = summarize(report, rows(fleet.tally), seals, results) | {
         "seed": spec.seed,
         "truth": treatment["latency_ms"] - control["latency_ms"],
         "halted_after_s": halted_after_s,

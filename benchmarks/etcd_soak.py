@@ -22,8 +22,8 @@ from contextlib import suppress
 
 from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
-from tests.deploy.etcd_tools import call, encoded, read, swap, vacant, write
-from tests.waiting import until
+from verification.harness.etcd import call, encoded, read, swap, vacant, write
+from verification.harness.waiting import until
 
 NAMES = ["s1", "s2", "s3"]
 
@@ -89,11 +89,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--one-dead", action="store_true")
     options = parser.parse_args()
-    rng, acknowledged, done = random.Random(options.seed), [], threading.Event()
+    rng, acknowledged, done = random.Random(options.seed), list[str](), threading.Event()
     install = Install(tempfile.mkdtemp())  # Kept, with its logs, if the run fails.
     install.up(3)
     writers = [threading.Thread(target=keep_writing, args=(install, n, acknowledged, done)) for n in NAMES]
-    harms, waits_s, resumed_s = Counter(), [], []
+    harms, waits_s, resumed_s = Counter[str](), [], []
     try:
         for writer in writers:
             writer.start()

@@ -14,20 +14,21 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from contextlib import suppress
+from typing import Any
 
 import psutil
 
 from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
 from switchback.metadata.etcd import EtcdMeta
-from tests.deploy.etcd_tools import BareEtcd, call, encoded, write
+from verification.harness.etcd import BareEtcd, call, encoded, write
 
 NAMES = ("s1", "s2", "s3")
-SECONDS = 15
 
 
-def cpu_share(bare: BareEtcd, work) -> float:
+def cpu_share(bare: BareEtcd, work: Callable[[], object]) -> float:
     def used_s() -> float:
         return sum(sum(psutil.Process(p.pid).cpu_times()[:2]) for p in bare.processes.values())
 
@@ -36,16 +37,16 @@ def cpu_share(bare: BareEtcd, work) -> float:
     return (used_s() - before_s) / (time.monotonic() - began_s)
 
 
-def use(install: Install) -> None:
+def use(install: Install, seconds: int) -> None:
     async def server(name: str) -> None:
         meta = EtcdMeta([install.manifest().server(name).etcd_url], install.bundle(name).tls())
         heads = {f"shards/{name}-{number}": os.urandom(150) for number in range(13)}
-        requests = [
+        requests: list[dict[str, Any]] = [
             {"put": heads},
             {"put": {f"servers/{name}": bytes(500)}, "read": ["servers/"]},
             {"read": ["x"]},
         ]
-        for _ in range(SECONDS * 4):
+        for _ in range(seconds * 4):
             pause = asyncio.create_task(asyncio.sleep(0.25))
             for request in requests:
                 with suppress(UnavailableError):
@@ -76,7 +77,7 @@ def stall_s(install: Install, bare: BareEtcd) -> float:
     return took_s
 
 
-def elections(install: Install, bare: BareEtcd, loops: int) -> int:
+def elections(install: Install, bare: BareEtcd, loops: int, seconds: int) -> int:
     cores = sorted(os.sched_getaffinity(0))[-2:]
     busy = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(loops)]
     try:
@@ -84,8 +85,7 @@ def elections(install: Install, bare: BareEtcd, loops: int) -> int:
             for thread in psutil.Process(process.pid).threads():
                 os.sched_setaffinity(thread.id, cores)
         before = int(call(install, "s1", "maintenance/status", timeout_s=30)["raftTerm"])
-        use(install)
-        use(install)
+        use(install, 2 * seconds)
         return int(call(install, "s1", "maintenance/status", timeout_s=30)["raftTerm"]) - before
     finally:
         for process in busy:
@@ -96,6 +96,7 @@ def elections(install: Install, bare: BareEtcd, loops: int) -> int:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--kills", type=int, default=10)
+    parser.add_argument("--seconds", type=int, default=15)
     parser.add_argument("--starve", type=int, default=0)
     parser.add_argument("--env", action="append", default=[])
     options, flags = parser.parse_known_args()
@@ -106,12 +107,14 @@ def main() -> None:
         try:
             for name in NAMES:
                 write(install, name, ["ready"])
-            print(f"idle: {cpu_share(bare, lambda: time.sleep(SECONDS)):.1%} of a core")
-            print(f"in use: {cpu_share(bare, lambda: use(install)):.1%} of a core")
+            print(f"idle: {cpu_share(bare, lambda: time.sleep(options.seconds)):.1%} of a core")
+            print(f"in use: {cpu_share(bare, lambda: use(install, options.seconds)):.1%} of a core")
             if stalls := sorted(stall_s(install, bare) for _ in range(options.kills)):
                 print(f"dead leader: {statistics.median(stalls):.2f} s ({stalls[0]:.2f} to {stalls[-1]:.2f})")
             if options.starve:
-                print(f"starved for {2 * SECONDS} s: {elections(install, bare, options.starve)} elections")
+                print(
+                    f"starved for {2 * options.seconds} s: {elections(install, bare, options.starve, options.seconds)} elections"
+                )
         finally:
             bare.kill(*bare.processes)
 

@@ -6,6 +6,7 @@ First treatment begins to fail in the middle of a block that has a limit. Then a
 the servers killed, and again with two of them paused.
 """
 
+import argparse
 import json
 import os
 import signal
@@ -20,7 +21,6 @@ from pathlib import Path
 import switchback
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
-from switchback.server.placement.workers import LEAST_VARIABLE
 from switchback.wire.stamp import Status
 
 CLUSTERS = [f"cache-{number}" for number in range(8)]
@@ -37,7 +37,7 @@ metrics.{name} = {{ better = "lower", halt_above = 0.05 }}
 """
 
 
-def measure(install: Install, spool: Path) -> None:
+def measure(install: Install, spool: Path, calm_s: float) -> None:
     for name in "limit", "killed", "paused":
         start = (datetime.now(UTC) + timedelta(seconds=5)).isoformat()
         text = FILE.format(name=name, clusters=json.dumps(CLUSTERS), start=start)
@@ -65,7 +65,7 @@ def measure(install: Install, spool: Path) -> None:
 
     try:
         serve_until(everywhere("paused", Status.CONFIRMED))
-        calm_until_s = time.monotonic() + 30
+        calm_until_s = time.monotonic() + calm_s
         serve_until(lambda: time.monotonic() > calm_until_s)
         print(f"a limit: {serve_until(everywhere('limit', Status.HALTED), failing=True):.1f} s")
         install.send(signal.SIGSTOP, "s1", "s2")
@@ -80,12 +80,15 @@ def measure(install: Install, spool: Path) -> None:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--calm", type=float, default=30, help="seconds before treatment fails")
+    calm_s = parser.parse_args().calm
     with tempfile.TemporaryDirectory() as folder:
         install = Install(Path(folder) / "install")
-        os.environ.update({CONFIG_VARIABLE: str(install.config_path), LEAST_VARIABLE: "1"})
+        os.environ.update({CONFIG_VARIABLE: str(install.config_path), "SWITCHBACK_PROCESSES": "2"})
         install.up(3)
         try:
-            measure(install, Path(folder) / "spool")
+            measure(install, Path(folder) / "spool", calm_s)
         finally:
             install.kill("s1", "s2", "s3")
 

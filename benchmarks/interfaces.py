@@ -21,6 +21,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -36,6 +37,7 @@ from switchback.config import TLS_NAME, load_config
 RUNS = 3
 LONG_S = 15
 """What takes longer is run only once."""
+Sizes = dict[str, tuple[int, int]]
 SIZES = {"small": (2, 12), "large": (400, 100)}
 """Clusters, and one-second blocks."""
 SHAPES = {"small": (4, 48, 4), "large": (400, 1008, 12)}
@@ -43,14 +45,14 @@ SHAPES = {"small": (4, 48, 4), "large": (400, 1008, 12)}
 FAR_S = 24 * 3600
 
 
-def switchback(*arguments):
+def switchback(*arguments: object) -> bytes:
     command = [sys.executable, "-m", "switchback", *map(str, arguments)]
     done = subprocess.run(command, capture_output=True)
     assert done.returncode == 0, done.stderr.decode()
     return done.stdout
 
 
-def experiment_file(name, clusters, start_s, block_s, blocks):
+def experiment_file(name: str, clusters: int, start_s: float, block_s: int, blocks: int) -> Path:
     file = Path(f"{name}.toml")
     file.write_text(
         f'name = "{name}"\nclusters = {json.dumps([f"cache-{n + 1:02}" for n in range(clusters)])}\n'
@@ -63,7 +65,7 @@ def experiment_file(name, clusters, start_s, block_s, blocks):
     return file
 
 
-def write_tables(size):
+def write_tables(size: str) -> None:
     rng, shape = np.random.default_rng(), SHAPES[size]
     cluster, block, part = (index.ravel() for index in np.indices(shape))
     treated = rng.integers(2, size=(shape[0], shape[1] // 2))[cluster, block // 2] != block % 2
@@ -80,23 +82,21 @@ def write_tables(size):
     pyarrow.parquet.write_table(pa.table(columns), f"{size}.parquet")
 
 
-def fill():
-    start_s = time.time() + 20
-    for size, (clusters, blocks) in SIZES.items():
+def fill(sizes: Sizes) -> None:
+    start_s = time.time() + (lead_s := 20 if "large" in sizes else 4)
+    for size, (clusters, blocks) in sizes.items():
         switchback("create", experiment_file(size, clusters, start_s, 1, blocks))
-    clusters, blocks = SIZES["large"]
-    load = (
-        f"--clusters {clusters} --nodes {2 * clusters} --rate 100000 --processes 3 --duration {blocks + 22}s"
-    )
-    switchback("fleet", *load.split(), "--autoscale", "0")
-    for size in SHAPES:
+    clusters, blocks = max(sizes.values())
+    load = f"--clusters {clusters} --nodes {2 * clusters} --rate 100000 --processes 3"
+    switchback("fleet", *load.split(), f"--duration={blocks + lead_s + 2}s", "--autoscale", "0")
+    for size in sizes:
         write_tables(size)
 
 
-def get(path):
+def get(path: str) -> bytes:
     config = load_config()
     url = urlsplit(config.api[0])
-    with contextlib.closing(http.client.HTTPConnection(url.hostname, url.port)) as connection:
+    with contextlib.closing(http.client.HTTPConnection(url.netloc)) as connection:
         connection.connect()
         connection.sock = config.tls().wrap_socket(connection.sock, server_hostname=TLS_NAME)
         connection.request("GET", path, headers={"Authorization": f"Bearer {config.reader_token}"})
@@ -105,7 +105,7 @@ def get(path):
         return response.read()
 
 
-def cases(size):
+def cases(size: str) -> dict[str, Callable[[], bytes]]:
     """By name, what makes one run."""
     clusters, blocks, slices = SHAPES[size]
     start_s = time.time() + FAR_S
@@ -113,10 +113,10 @@ def cases(size):
     created, edited, halted = (itertools.cycle(names) for _ in range(3))
     washout = f"--washout-slices {slices // 4}"
 
-    def command(line):
+    def command(line: str) -> Callable[[], bytes]:
         return lambda: switchback(*line.split())
 
-    def export():
+    def export() -> bytes:
         shutil.rmtree("exported", ignore_errors=True)
         return switchback("export", size, "exported")
 
@@ -150,12 +150,12 @@ def cases(size):
     }
 
 
-def measure(work, servers):
+def measure(work: Callable[[], bytes], servers: list[psutil.Process]) -> str:
     """The servers' CPU includes what they spend anyway, on 400 idle shards."""
 
-    def clocks():
+    def clocks() -> np.ndarray:
         mine = resource.getrusage(resource.RUSAGE_CHILDREN)
-        theirs = 0
+        theirs = 0.0
         for process in (each for server in servers for each in (server, *server.children())):
             with contextlib.suppress(psutil.NoSuchProcess):
                 theirs += sum(process.cpu_times()[:4])
@@ -175,18 +175,18 @@ def measure(work, servers):
     )
 
 
-def run(words):
+def run(words: list[str], sizes: Sizes) -> None:
     os.environ["SWITCHBACK_CONFIG"] = str(Path("install/client.toml").absolute())
     switchback("up", "install", "--servers", 3)
     try:
-        if not Path("large.parquet").exists():
-            fill()
+        if not Path(f"{[*sizes][-1]}.parquet").exists():
+            fill(sizes)
         pids = [
             pid for server in json.loads(switchback("status", "--json"))["servers"] for pid in server["pids"]
         ]
         servers = [each for each in map(psutil.Process, pids) if each.ppid() not in pids]
-        by_size = {size: cases(size) for size in SIZES}
-        for name, size in itertools.product(by_size["small"], SIZES):
+        by_size = {size: cases(size) for size in sizes}
+        for name, size in itertools.product(by_size["small"], sizes):
             if any(word in f"{name}, {size}" for word in words):
                 print(f"{name:24}{size:6}{measure(by_size[size][name], servers)}", flush=True)
         print(f"load average {os.getloadavg()[1]:.0f} on {os.cpu_count()} cores")
@@ -194,16 +194,17 @@ def run(words):
         switchback("down", "install")
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--keep", type=Path)
+    parser.add_argument("--small", action="store_true", help="leave out the large inputs")
     parser.add_argument("words", nargs="*", default=[""])
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.keep or Path(scratch)
         folder.mkdir(exist_ok=True)
         with contextlib.chdir(folder):
-            run(options.words)
+            run(options.words, {"small": SIZES["small"]} if options.small else SIZES)
 
 
 if __name__ == "__main__":

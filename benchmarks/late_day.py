@@ -22,7 +22,7 @@ from switchback.backup.snapshots import heads_of
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.clock import SECOND_US
-from switchback.config import TLS_NAME
+from switchback.config import TLS_NAME, ClientConfig
 from switchback.deploy.install import Install
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.wire import messages as wire
@@ -30,17 +30,19 @@ from switchback.wire.addresses import host_and_port
 from switchback.wire.batch import Rows, decode_batch, encode_batch
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 
-CLUSTER, BLOCKS, ROWS, WINDOW = "cache-01", 72, 3, 300
+CLUSTER, ROWS, WINDOW = "cache-01", 3, 300
 RETRIED = 1000
 
 
-async def deliver(config, stream, start_us, from_seq, batches):
+async def deliver(
+    config: ClientConfig, stream: str, start_us: int, span_us: int, from_seq: int, batches: int
+) -> int:
     """Return how many late answers it got. Each must be the next one, and right."""
     rows = Rows((), [start_us] * ROWS, {"latency_ms": array("f", range(ROWS))})
     template = decode_batch(encode_batch(stream, 0, start_us, [rows]))
 
-    def send(seq):
-        at_us = start_us + seq * BLOCKS * SECOND_US // batches
+    def send(seq: int) -> bytes:
+        at_us = start_us + seq * span_us // batches
         groups = (msgspec.structs.replace(template.groups[0], first_us=at_us, last_us=at_us),)
         batch = msgspec.structs.replace(template, seq=seq, watermark_us=at_us, groups=groups)
         return encode_frame(wire.Send(msgspec.msgpack.encode(batch)))
@@ -67,28 +69,30 @@ async def deliver(config, stream, start_us, from_seq, batches):
     return answered - from_seq
 
 
-def deliver_all(folder, streams, *arguments):
-    async def main():
+def deliver_all(folder: Path, streams: list[str], *arguments: int) -> int:
+    async def main() -> int:
         config = Install(folder).config
         return sum(await asyncio.gather(*(deliver(config, stream, *arguments) for stream in streams)))
 
     return asyncio.run(main())
 
 
-def footprint(install):
+def footprint(install: Install) -> str:
     """The largest server process's memory, and the size of the checkpoint."""
     processes = [psutil.Process(pid) for server in install.servers() for pid in server.pids]
     memory = max(p.memory_info().rss for p in processes if "etcd" not in p.name())
     checkpoint = heads_of(Client(install.config).get("/v1/backup/snapshot", type=Snapshot))[
         CLUSTER
     ].checkpoint
-    return f"{memory / 1e6:,.0f} MB of memory, a checkpoint of {checkpoint.state.size / 1e3:,.0f} kB"
+    size_bytes = checkpoint.state.size if checkpoint else 0
+    return f"{memory / 1e6:,.0f} MB of memory, a checkpoint of {size_bytes / 1e3:,.0f} kB"
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--streams", type=int, default=750)
     parser.add_argument("--batches", type=int, default=86_400, help="For each stream.")
+    parser.add_argument("--blocks", type=int, default=72)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--senders", type=int, default=2, help="Processes.")
     parser.add_argument("--every", type=float, default=120, help="Seconds between readings.")
@@ -104,20 +108,20 @@ def main():
                 start_us=start_us,
                 block_us=SECOND_US,
                 washout_us=0,
-                blocks=BLOCKS,
+                blocks=options.blocks,
                 seed=1,
                 primary="latency_ms",
                 metrics={"latency_ms": Metric("lower")},
             )
             client.post("/v1/experiments", {"experiment": experiment})
-            while len(before := list(sealed_blocks(client, "day"))) < BLOCKS:
+            while len(before := list(sealed_blocks(client, "day"))) < options.blocks:
                 time.sleep(1)
             print(f"Before: {footprint(install)}", flush=True)
             streams = [os.urandom(16).hex() for _ in range(options.streams)]
             shares = [streams[first :: options.senders] for first in range(options.senders)]
             for from_seq in 0, max(0, options.batches - RETRIED):
                 began_s = time.monotonic()
-                arguments = start_us, from_seq, options.batches
+                arguments = start_us, options.blocks * SECOND_US, from_seq, options.batches
                 work = [pool.submit(deliver_all, install.folder, share, *arguments) for share in shares]
                 while wait(work, options.every).not_done:
                     late = sum(block.late for block in sealed_blocks(client, "day")) // ROWS

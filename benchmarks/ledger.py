@@ -37,7 +37,7 @@ def traffic(args: argparse.Namespace) -> list[Record]:
     nodes, seconds, block_us = args.nodes, SECONDS, args.block_s * SECOND
     first_s = args.block_s // 2 if args.block_s > 2 * seconds else 0
     names = [f"experiment-{n}" for n in range(args.experiments)]
-    records = [Join(f"{node:032x}", "node", "app", START) for node in range(nodes)]
+    records: list[Record] = [Join(f"{node:032x}", "node", "app", START) for node in range(nodes)]
     for second in range(first_s, first_s + seconds):
         block, at_us = second // args.block_s, START + second * SECOND
         if second == first_s or second % args.block_s == 0:

@@ -21,7 +21,7 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
-from typing import get_args
+from typing import Any, get_args
 
 import psutil
 
@@ -92,7 +92,7 @@ class Reader(threading.Thread):
     ) -> None:
         super().__init__(daemon=True)
         self._only = list(only)
-        self.blocks: dict[tuple[str, int], dict] = {}
+        self.blocks: dict[tuple[str, int], dict[str, Any]] = {}
         self.until_s = float("inf")
         self._client, self._start_s, self._block_s, self._clusters = client, start_s, block_s, clusters
 
@@ -120,7 +120,7 @@ def spread(values: list[float]) -> dict[str, float]:
     return {"median": statistics.median(values), "p99": p99, "max": max(values)}
 
 
-def run(options: argparse.Namespace, install: Install) -> dict:
+def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
     seed = options.seed
     start_s = int(time.time()) + 3
     file = install.folder / "eviction.toml"
@@ -191,14 +191,14 @@ def run(options: argparse.Namespace, install: Install) -> dict:
     }
 
 
-def run_changing(options: argparse.Namespace, install: Install) -> dict:
+def run_changing(options: argparse.Namespace, install: Install) -> dict[str, Any]:
     meter = Meter(install)
     figures = changing_job.run(options, Client(install.config), meter.sample)
     cpu_s = meter.cpu_s("etcd") + meter.cpu_s("server")
     return figures | {"cpu_s_per_million": cpu_s / figures["recorded"] * 1e6}
 
 
-def show(figures: dict) -> None:
+def show(figures: dict[str, Any]) -> None:
     def seconds(delays: dict[str, float] | None) -> str:
         return ", ".join(f"{name} {value:.2f} s" for name, value in delays.items()) if delays else "none"
 
@@ -221,9 +221,9 @@ Server cost   {cpu_s_per_million:.3f} CPU-seconds per million ({etcd_cpu_s_per_m
     )
 
 
-def sdk_cost_us() -> float:
+def sdk_cost_us(seconds: float) -> float:
     """Many nodes in one process at Farepath's rate for each, with nothing else in that process."""
-    command = [sys.executable, Path(__file__).with_name("sdk.py"), "--seconds=4", "200 nodes"]
+    command = [sys.executable, "-m", "benchmarks.sdk", f"--seconds={seconds}", "200 nodes"]
     last_line = subprocess.run(command, check=True, capture_output=True, text=True).stdout.splitlines()[-1]
     return float(last_line.partition(" us a request")[0].split()[-1])
 
@@ -251,7 +251,7 @@ def main() -> None:
     options = parser.parse_args()
     if options.treatment != "lfu" and not options.changing:
         parser.error("--treatment needs --changing")
-    sdk_us = None if options.changing else sdk_cost_us()
+    sdk_us = None if options.changing else sdk_cost_us(min(10, options.seconds / 10))
     with tempfile.TemporaryDirectory() as folder:
         install = Install(options.keep or folder)
         os.environ[CONFIG_VARIABLE] = str(install.config_path)

@@ -18,7 +18,10 @@ import socket
 import tempfile
 import time
 import unittest.mock
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from pathlib import Path
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -29,7 +32,7 @@ from switchback.analysis.results import results
 from switchback.deploy.certificates import issue, new_authority
 from switchback.ledger.columns import Run
 from switchback.ledger.fold import Fold
-from switchback.ledger.seal import Member, Seal
+from switchback.ledger.seal import Member, MetricSummary, Report, Seal
 from switchback.ledger.tally import MetricTally
 from switchback.log.chain import HEADS, Head, Reports
 from switchback.metadata.sqlite import SqliteMeta
@@ -40,7 +43,7 @@ from switchback.schedule.versions import History
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.https import HttpsTransport
-from switchback.segments.store import Peer, Ref
+from switchback.segments.store import Peer, Ref, SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.http import base, peer
 from switchback.server.results import follower as follower_module
@@ -56,8 +59,8 @@ STREAMS = 75
 VARIANTS = 61
 
 
-def summaries(rng):
-    columns = {
+def summaries(rng: np.random.Generator) -> dict[str, MetricSummary]:
+    columns: dict[str, np.ndarray] = {
         "latency_ms": rng.lognormal(2.5, 0.8, (SLICES, 50_000)).astype(np.float32),
         "hit": (rng.random((SLICES, 50_000)) < 0.8).astype(np.uint8),
         "error": (rng.random((SLICES, 50_000)) < 0.01).astype(np.uint8),
@@ -75,7 +78,7 @@ def summaries(rng):
     return {name: tally.finish() for name, tally in tallies.items()}
 
 
-def histories_of(options):
+def histories_of(options: argparse.Namespace) -> list[History]:
     metrics = {"latency_ms": Metric("lower", (0.5, 0.99)), "hit": Metric("higher"), "error": Metric("lower")}
     experiments = [
         Experiment(
@@ -97,25 +100,25 @@ def histories_of(options):
 class Logs:
     """A store with one link for each cluster and block, which has a seal for each experiment."""
 
-    def __init__(self, histories, disks, meta):
+    def __init__(self, histories: list[History], disks: DiskSegments, meta: SqliteMeta) -> None:
         rng = np.random.default_rng(1)
         self.schedules = [Schedule(history) for history in histories]
         self.metrics = [summaries(rng) for _ in range(VARIANTS)]
         self.roster = tuple(Member(rng.bytes(16).hex(), f"app-{i:05}", "app") for i in range(STREAMS))
         self.disks, self.meta, self.put = disks, meta, disks.put
-        self.heads = dict.fromkeys(sorted(histories[0].clusters()))
+        self.heads: dict[str, Ref | None] = dict.fromkeys(sorted(histories[0].clusters()))
         self.spent_s = 0.0
 
-    def link(self, cluster, block, previous):
+    def link(self, cluster: str, block: int, previous: Ref | None) -> bytes:
         """No two seals have the same numbers by slice, so that nothing compresses better than it would."""
-        seals, rng = [], np.random.default_rng([int(cluster[6:]), block])
+        seals, rng = list[Report](), np.random.default_rng([int(cluster[6:]), block])
         for schedule in self.schedules:
-            (plan,) = schedule.plans(cluster, block, block * 20 * MINUTE_US)
+            (plan,) = schedule.plans(cluster, block, block * 20 * MINUTE_US) or []
             counts = rng.integers(2_000_000, 6_000_000, SLICES)
             confirmed, metrics = tuple(counts.tolist()), {}
             for name, like in self.metrics[rng.integers(VARIANTS)].items():
-                sums = counts * rng.normal(1, 0.01, SLICES) * like.sum / like.count
-                sums = tuple((sums if name == "latency_ms" else sums.round()).tolist())
+                drawn = counts * rng.normal(1, 0.01, SLICES) * like.sum / like.count
+                sums = tuple((drawn if name == "latency_ms" else drawn.round()).tolist())
                 metrics[name] = msgspec.structs.replace(
                     like,
                     count=sum(confirmed[KEPT]),
@@ -126,7 +129,7 @@ class Logs:
             seals.append(Seal(cluster, plan, plan.end_us, (1,), self.roster, (), confirmed, {}, metrics))
         return msgspec.msgpack.encode(Reports(1, previous, seals))
 
-    async def get(self, ref):
+    async def get(self, ref: Ref) -> bytes:
         if ref.size:
             return await self.disks.get(ref)
         began, cluster, block = time.thread_time(), ref.pack.strip(), ref.offset
@@ -134,7 +137,7 @@ class Logs:
         self.spent_s += time.thread_time() - began
         return data
 
-    async def seal(self, block, stored):
+    async def seal(self, block: int, stored: bool) -> None:
         wall = time.perf_counter()
         for cluster, previous in self.heads.items():
             self.heads[cluster] = made_up(cluster, block)
@@ -148,15 +151,15 @@ class Logs:
         self.spent_s += 0 if stored else time.perf_counter() - wall
 
 
-def made_up(cluster, block):
+def made_up(cluster: str, block: int) -> Ref | None:
     return Ref(cluster.ljust(37), block, 0, bytes(32)) if block >= 0 else None
 
 
 @contextlib.asynccontextmanager
-async def timed(what, logs):
+async def timed(what: str, logs: Logs) -> AsyncIterator[None]:
     delays_s = [0.0]
 
-    async def tick():
+    async def tick() -> None:
         while True:
             began = time.perf_counter()
             await asyncio.sleep(0.01)
@@ -176,8 +179,10 @@ async def timed(what, logs):
 
 
 @contextlib.asynccontextmanager
-async def server(options, folder, name, peers):
-    files = {f"{it}_file": str(folder / it) for it in ("authority", "certificate", "key")}
+async def server(
+    options: argparse.Namespace, folder: Path, name: str, peers: list[Peer]
+) -> AsyncIterator[tuple[ServerSettings, Logs]]:
+    files: dict[str, Any] = {f"{it}_file": str(folder / it) for it in ("authority", "certificate", "key")}
     settings = ServerSettings(name=name, data_dir="", ingest_port=0, api_port=0, server_token="t", **files)
     transport, meta = HttpsTransport(settings.calling_tls(), "t"), SqliteMeta(folder / "meta")
     disks = DiskSegments(name, FolderDisk(folder / name), lambda: peers, 1, transport)
@@ -186,17 +191,19 @@ async def server(options, folder, name, peers):
     await meta.close()
 
 
-async def publish(options, folder, listener):
+async def publish(options: argparse.Namespace, folder: Path, listener: socket.socket) -> None:
     async with server(options, folder, "full", []) as (settings, logs):
         routes = peer.routes(logs.disks.local)
-        runner = web.AppRunner(base.application(Catalog(None, lambda: None), "t", routes), access_log=None)
+        runner = web.AppRunner(
+            base.application(Catalog(logs.meta, lambda: None), "t", routes), access_log=None
+        )
         await runner.setup()
         await web.SockSite(runner, listener, ssl_context=settings.serving_tls()).start()
 
         each_block = options.clusters * options.experiments
         due = max(PUBLISH_REPORTS, PUBLISH_REPORTS_PER_SHARD * options.clusters)
         summarized = max(options.blocks - -(-due // each_block), 1)
-        follower = Reader(logs.meta, logs).follower
+        follower = Reader(logs.meta, cast(SegmentStore, logs)).follower
         print(f"{each_block * options.blocks:,} seals")
         async with timed("rebuild" if options.rebuild else "follow and publish every block", logs):
             for block in range(max(summarized - 2, 0) if options.rebuild else 0, summarized - 1):
@@ -219,27 +226,28 @@ async def publish(options, folder, listener):
         await runner.cleanup()
 
 
-async def read(options, folder, peers, everything):
+async def read(options: argparse.Namespace, folder: Path, peers: list[Peer], everything: bool) -> None:
     async with server(options, folder, "empty", peers) as (_, logs):
-        reader, histories = Reader(logs.meta, logs), histories_of(options)
+        reader, histories = Reader(logs.meta, cast(SegmentStore, logs)), histories_of(options)
         clusters, blocks = sorted(histories[0].clusters()), range(options.blocks)
         async with timed("results on an empty disk", logs):
             found = await reader.analyze(histories[0], results)
-        assert found.seals.count == options.clusters * options.blocks
-        for what, work in [
+        assert found.seals and found.seals.count == options.clusters * options.blocks
+        works: list[tuple[str, Callable[[], Awaitable[object]]]] = [
             ("results again", lambda: reader.analyze(histories[0], results)),
             ("a poll with nothing new", reader.follower.snapshot),
             ("one block's story", lambda: sealed_story(reader, "e0", clusters[0], 1)),
-            ("the fleet page's seals", lambda: latest_seals(reader, histories, 0)),
+            ("the fleet page's seals", lambda: latest_seals(reader, histories[0])),
             ("a first page of 1,000 blocks", lambda: block_page(reader, "e0", clusters, blocks, None)),
             ("a later page", lambda: block_page(reader, "e0", clusters, blocks, (clusters[-2], 0))),
-            *((f"results of {h.name}", lambda h=h: reader.analyze(h, results)) for h in histories[1:]),
-        ] * everything:
+            *((f"results of {h.name}", partial(reader.analyze, h, results)) for h in histories[1:]),
+        ]
+        for what, work in works * everything:
             async with timed(what, logs):
                 await work()
 
 
-def run_reader(*arguments):
+def run_reader(*arguments: Any) -> None:
     uvloop.run(read(*arguments))
 
 

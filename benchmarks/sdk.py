@@ -21,7 +21,7 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import switchback
 
@@ -40,7 +40,6 @@ metrics = {{ latency_ms = {{ better = "lower" }}, hit = {{ better = "higher" }} 
 TEN = [f"bench-{number}" for number in range(10)]
 METRICS = [f"metric_{number}" for number in range(100)]
 TICK_S = 0.05
-WARM_UP_S = 10
 START_UP = """
 import time
 began = time.perf_counter()
@@ -54,14 +53,14 @@ print(imported - began, connected - imported, time.perf_counter() - connected)
 """
 
 
-def serve(node: switchback.Node, requests: list) -> None:
+def serve(node: switchback.Node, requests: list[Any]) -> None:
     for latency, hit, error in requests:
         request = node.begin()
         request.arm("bench")
         request.record(latency_ms=latency, hit=hit, error=error)
 
 
-def serve_and_merge(node: switchback.Node, requests: list) -> None:
+def serve_and_merge(node: switchback.Node, requests: list[Any]) -> None:
     token = bytes(bytearray(node.begin().token))
     for latency, hit, error in requests:
         request = node.begin()
@@ -70,7 +69,7 @@ def serve_and_merge(node: switchback.Node, requests: list) -> None:
         request.record(latency_ms=latency, hit=hit, error=error)
 
 
-def serve_ten(node: switchback.Node, requests: list) -> None:
+def serve_ten(node: switchback.Node, requests: list[Any]) -> None:
     for latency, hit, error in requests:
         request = node.begin()
         for name in TEN:
@@ -78,22 +77,22 @@ def serve_ten(node: switchback.Node, requests: list) -> None:
         request.record(latency_ms=latency, hit=hit, error=error)
 
 
-def serve_named(node: switchback.Node, requests: list) -> None:
+def serve_named(node: switchback.Node, requests: list[Any]) -> None:
     for values in requests:
         request = node.begin()
         request.arm("bench")
         request.record(**values)
 
 
-def three_values() -> tuple:
+def three_values() -> tuple[float, int, int]:
     return random.lognormvariate(2, 1), int(random.random() < 0.8), int(random.random() < 0.002)
 
 
-def hundred_values() -> dict:
+def hundred_values() -> dict[str, float]:
     return {name: random.random() for name in METRICS}
 
 
-def sparse_values() -> dict:
+def sparse_values() -> dict[str, float]:
     return {"latency_ms": random.random()} | {name: 1 for name in METRICS[:6] if random.random() < 0.3}
 
 
@@ -102,9 +101,9 @@ class Case(NamedTuple):
     nodes: int
     rate: int
     """Requests a second, on each node."""
-    work: Callable | str = serve
+    work: Callable[..., None] | str = serve
     """Or the call with which the peer decides."""
-    draw: Callable = three_values
+    draw: Callable[[], object] = three_values
     cluster: str = "one"
 
 
@@ -124,7 +123,9 @@ CASES = [
 ]
 
 
-def pace(work: Callable, fleet: list, requests: list, per_tick: int, seconds: float) -> tuple[float, float]:
+def pace(
+    work: Callable[..., None], fleet: list[Any], requests: list[Any], per_tick: int, seconds: float
+) -> tuple[float, float]:
     """CPU seconds inside `work`, and on all other threads."""
     started, work_s, others_s = time.monotonic(), 0.0, time.process_time() - time.thread_time()
     for tick in range(round(seconds / TICK_S)):
@@ -140,22 +141,23 @@ def pace(work: Callable, fleet: list, requests: list, per_tick: int, seconds: fl
 
 def measure(case: Case, seconds: float) -> str:
     """With whole intervals, as many rows are uncut at the start as at the end."""
+    warm_up_s = min(10, seconds)
     per_tick = round(case.rate * TICK_S)
     requests = [case.draw() for _ in range(max(20_011, 21 * per_tick))]
     work, fleet, join_s = case.work, [], time.process_time()
     if isinstance(work, str):
-        import sdk_peer
+        from benchmarks import sdk_peer
 
         work = sdk_peer.start(work)
     else:
         fleet = [switchback.connect(case.cluster) for _ in range(case.nodes)]
         assert all(node.wait_ready(30) and node.begin().stamps for node in fleet)
     join_s = time.process_time() - join_s
-    pace(work, fleet or [None], requests, per_tick, WARM_UP_S)
+    pace(work, fleet or [None], requests, per_tick, warm_up_s)
     work_s, others_s = pace(work, fleet or [None], requests, per_tick, seconds)
     assert all(asyncio.run(close_all(fleet)))
     each = per_tick * round(seconds / TICK_S)
-    assert all(node.stats().acknowledged == each + per_tick * round(WARM_UP_S / TICK_S) for node in fleet)
+    assert all(node.stats().acknowledged == each + per_tick * round(warm_up_s / TICK_S) for node in fleet)
     if not each:
         idle_us, join_ms = others_s / case.nodes / seconds * 1e6, join_s / case.nodes * 1e3
         return f"{idle_us:6.0f} us a node a second, and {join_ms:.1f} ms to join"
@@ -163,8 +165,8 @@ def measure(case: Case, seconds: float) -> str:
     return f"{work_us + others_us:6.2f} us a request, {work_us:.2f} of it on the request's thread"
 
 
-async def close_all(fleet: list) -> list[bool]:
-    return await asyncio.gather(*(node.close_async(30) for node in fleet))
+async def close_all(fleet: list[Any]) -> list[bool]:
+    return list(await asyncio.gather(*(node.close_async(30) for node in fleet)))
 
 
 def start_up(folder: str) -> str:
@@ -178,8 +180,10 @@ def start_up(folder: str) -> str:
     return f"{import_ms:6.1f} ms to import, {connect_ms:.1f} to connect, {ready_ms:.0f} more until ready"
 
 
-def create_experiments(folder: Path) -> None:
+def create_experiments(folder: Path, cases: list[Case]) -> None:
     for name, cluster in [("bench", "one"), *((name, "ten") for name in TEN)]:
+        if cluster not in {"one", *(case.cluster for case in cases)}:
+            continue
         start = datetime.datetime.now(datetime.UTC).replace(microsecond=0) + datetime.timedelta(seconds=3)
         file = folder / "experiment.toml"
         file.write_text(EXPERIMENT.format(name=name, cluster=cluster, start=start.isoformat()))
@@ -201,15 +205,11 @@ def main() -> None:
         install.up(1)
         os.environ |= {"SWITCHBACK_CONFIG": str(install.config_path), "SWITCHBACK_SPOOL": folder}
         try:
-            create_experiments(Path(folder))
-            for case in CASES:
-                if any(word in case.name for word in options.words):
-                    with ProcessPoolExecutor(1, get_context("spawn")) as pool:
-                        print(
-                            f"{case.name:38}",
-                            pool.submit(measure, case, options.seconds).result(),
-                            flush=True,
-                        )
+            cases = [case for case in CASES if any(word in case.name for word in options.words)]
+            create_experiments(Path(folder), cases)
+            for case in cases:
+                with ProcessPoolExecutor(1, get_context("spawn")) as pool:
+                    print(f"{case.name:38}", pool.submit(measure, case, options.seconds).result(), flush=True)
             if any(word in "start-up" for word in options.words):
                 print(f"{'start-up':38}", start_up(folder))
         finally:

@@ -6,6 +6,7 @@ Its network is off, and its rules come from memory.
 
 import json
 from collections.abc import Callable
+from typing import Any
 
 from ddsketch import DDSketch
 from statsig_python_core import DataStore, DataStoreResponse, Statsig, StatsigOptions, StatsigUser
@@ -13,8 +14,14 @@ from statsig_python_core import DataStore, DataStoreResponse, Statsig, StatsigOp
 UNIT = "cache-01"
 
 
-def _spec(kind: str, entity: str, default: object, value: object) -> dict:
-    rule = {"name": "r", "id": "r", "salt": "r", "idType": "userID", "conditions": ["everyone"]}
+def _spec(kind: str, entity: str, default: object, value: object) -> dict[str, object]:
+    rule: dict[str, object] = {
+        "name": "r",
+        "id": "r",
+        "salt": "r",
+        "idType": "userID",
+        "conditions": ["everyone"],
+    }
     rule |= {"passPercentage": 100, "returnValue": value, "groupName": "treatment"}
     spec = {"type": kind, "entity": entity, "salt": "s", "idType": "userID", "enabled": True}
     return {"bench": spec | {"defaultValue": default, "rules": [rule]}}
@@ -31,12 +38,12 @@ RULES = {
 }
 
 
-class _Rules(DataStore):
+class _Rules(DataStore):  # type: ignore[misc]
     def get(self, key: str) -> DataStoreResponse:
         return DataStoreResponse(json.dumps(RULES), 1)
 
 
-def start(call: str) -> Callable[[object, list], None]:
+def start(call: str) -> Callable[[object, list[Any]], None]:
     """A function that serves requests. `call` is `get_experiment`, or the cheaper `check_gate`."""
     options = StatsigOptions(
         data_store=_Rules(),
@@ -52,14 +59,14 @@ def start(call: str) -> Callable[[object, list], None]:
     assert statsig.get_experiment(user, "bench").group_name == "treatment"
     sketches = {arm: (DDSketch(), DDSketch(), DDSketch()) for arm in (True, False, "treatment", "control")}
 
-    def by_experiment(_: object, requests: list) -> None:
+    def by_experiment(_: object, requests: list[Any]) -> None:
         for latency, hit, error in requests:
             latencies, hits, errors = sketches[statsig.get_experiment(user, "bench").group_name]
             latencies.add(latency)
             hits.add(hit)
             errors.add(error)
 
-    def by_gate(_: object, requests: list) -> None:
+    def by_gate(_: object, requests: list[Any]) -> None:
         for latency, hit, error in requests:
             latencies, hits, errors = sketches[statsig.check_gate(user, "bench")]
             latencies.add(latency)

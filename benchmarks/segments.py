@@ -15,12 +15,15 @@ import socket
 import statistics
 import tempfile
 import time
+from multiprocessing.synchronize import Barrier
 from pathlib import Path
+from typing import Any
 
 import uvloop
 from aiohttp import web
 
 from switchback.deploy.certificates import issue, new_authority
+from switchback.metadata.sqlite import SqliteMeta
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.heap import keep_freed_buffers
@@ -34,12 +37,22 @@ PUTS_PER_S = 4
 SEGMENTS_PER_PUT = 13
 
 
-async def serve(options, folder, me, listener, peers, barrier, results):
-    files = {f"{it}_file": str(folder / it) for it in ("authority", "certificate", "key")}
+async def serve(
+    options: argparse.Namespace,
+    folder: Path,
+    me: str,
+    listener: socket.socket,
+    peers: list[Peer],
+    barrier: Barrier,
+    results: "multiprocessing.Queue[dict[str, Any]]",
+) -> None:
+    files: dict[str, Any] = {f"{it}_file": str(folder / it) for it in ("authority", "certificate", "key")}
     settings = ServerSettings(name=me, data_dir="", ingest_port=0, api_port=0, server_token="token", **files)
     transport = HttpsTransport(settings.calling_tls(), "token")
     store = DiskSegments(me, FolderDisk(folder / me), lambda: peers, 2, transport)
-    application = base.application(Catalog(None, lambda: None), "token", peer.routes(store.local))
+    application = base.application(
+        Catalog(SqliteMeta(folder / f"{me}.sqlite"), lambda: None), "token", peer.routes(store.local)
+    )
     runner = web.AppRunner(application, access_log=None)
     await runner.setup()
     await web.SockSite(runner, listener, ssl_context=settings.serving_tls()).start()
@@ -56,7 +69,7 @@ async def serve(options, folder, me, listener, peers, barrier, results):
         put_s.append(time.monotonic() - sent_s)
         await asyncio.sleep(max(0, began_s + turn / PUTS_PER_S - time.monotonic()))
     await asyncio.to_thread(barrier.wait)
-    result = {"cpu_s": time.process_time() - cpu_s, "bytes": size * len(refs), "put_s": put_s}
+    result: dict[str, Any] = {"cpu_s": time.process_time() - cpu_s, "bytes": size * len(refs), "put_s": put_s}
 
     if me == "a":
         began_s = time.monotonic()
@@ -81,12 +94,12 @@ async def serve(options, folder, me, listener, peers, barrier, results):
     await runner.cleanup()
 
 
-def run_server(*arguments):
+def run_server(*arguments: Any) -> None:
     keep_freed_buffers()
     uvloop.run(serve(*arguments))
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--megabytes-per-s", type=float, default=11)
     parser.add_argument("--seconds", type=int, default=20)
@@ -102,7 +115,8 @@ def main():
         peers = [
             Peer(name, f"https://127.0.0.1:{it.getsockname()[1]}", True) for name, it in listeners.items()
         ]
-        barrier, queue = multiprocessing.Barrier(len(peers)), multiprocessing.Queue()
+        barrier = multiprocessing.Barrier(len(peers))
+        queue: multiprocessing.Queue[dict[str, Any]] = multiprocessing.Queue()
         for name, listener in listeners.items():
             arguments = (options, folder, name, listener, peers, barrier, queue)
             multiprocessing.Process(target=run_server, args=arguments, daemon=True).start()

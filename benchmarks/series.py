@@ -11,10 +11,11 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from functools import lru_cache
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import aiohttp
 import psutil
@@ -62,7 +63,7 @@ CASES = [
 ]
 
 
-def histograms(case: Case):
+def histograms(case: Case) -> Iterator[tuple[str, dict[str, str]]]:
     for index in range(case.series // LINES):
         name = "took" if index < case.wanted // LINES else f"other_{index % 40}"
         yield (
@@ -103,7 +104,7 @@ def export(case: Case, step: int, started_s: float) -> bytes:
 
 
 async def switchback(*arguments: object) -> bytes:
-    return await asyncio.to_thread(subprocess.check_output, [SWITCHBACK, *map(str, arguments)])
+    return await asyncio.to_thread(subprocess.check_output, [str(SWITCHBACK), *map(str, arguments)])
 
 
 def cpu_s(*processes: psutil.Process) -> float:
@@ -137,7 +138,7 @@ async def measure(case: Case, name: str, folder: Path, seconds: int) -> str:
     if scraped:
         await web.TCPSite(runner, "127.0.0.1", port).start()
     options = [f"--scrape=http://127.0.0.1:{port}/{n}" for n in range(case.sources)]
-    command = [SWITCHBACK, "agent", "--cluster", name, *(options if scraped else [f"--otlp={port}"])]
+    command = [str(SWITCHBACK), "agent", "--cluster", name, *(options if scraped else [f"--otlp={port}"])]
     agent = psutil.Popen(command, stderr=subprocess.DEVNULL)
     servers = [
         psutil.Process(pid) for pid in json.loads(await switchback("status", "--json"))["servers"][0]["pids"]
@@ -159,7 +160,7 @@ async def measure(case: Case, name: str, folder: Path, seconds: int) -> str:
         agent.terminate()
         await asyncio.to_thread(agent.wait)
         await runner.cleanup()
-    ended_us, blocks = time.time() * 1e6, []
+    ended_us, blocks = time.time() * 1e6, list[dict[str, Any]]()
     while not (blocks and blocks[-1]["end_us"] > ended_us):
         await asyncio.sleep(1)
         blocks = json.loads(await switchback("blocks", name, "--json"))
@@ -176,7 +177,9 @@ async def measure(case: Case, name: str, folder: Path, seconds: int) -> str:
 
 async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--only", default="", help="the cases whose way has this text")
+    parser.add_argument(
+        "--only", default="", help="the cases that have this text, such as 'json' or 'scrape 1 x'"
+    )
     parser.add_argument("--seconds", type=int, default=30)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="series-") as name:
@@ -185,7 +188,7 @@ async def main() -> None:
         await switchback("up", folder / "install")
         try:
             for number, case in enumerate(CASES):
-                if options.only in case.way:
+                if options.only in f"{case.way} {case.sources} x":
                     print(await measure(case, f"case-{number}", folder, options.seconds), flush=True)
         finally:
             await switchback("down", folder / "install")

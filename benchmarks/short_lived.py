@@ -18,6 +18,7 @@ import time
 import urllib.request
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 BLOCK_S = 5
 EXPERIMENT = """
@@ -58,7 +59,7 @@ def run(*words: str) -> bytes:
     return subprocess.check_output([Path(sys.executable).with_name("switchback"), *words])
 
 
-def ask(*words: str):
+def ask(*words: str) -> Any:
     return json.loads(run(*words, "--json"))
 
 
@@ -98,8 +99,9 @@ def run_gunicorn(cluster: str, seconds: int, *options: str) -> int:
     return served
 
 
-def report(name: str, cluster: str, served: int) -> None:
-    time.sleep(BLOCK_S + 5)
+def report(name: str, cluster: str, served: int, ended_us: float) -> None:
+    while not any(block["end_us"] > ended_us for block in ask("blocks", "bench", "--cluster", cluster)):
+        time.sleep(0.5)
     counts = sum(
         (Counter(block["counts"]) for block in ask("blocks", "bench", "--cluster", cluster)), Counter()
     )
@@ -121,9 +123,13 @@ def main() -> None:
             run("create", "bench.toml")
             time.sleep(6)
             served, peak_bytes = run_jobs(seconds)
-            report(f"a child for each job (spools at most {peak_bytes / 1e6:.1f} MB)", "jobs", served)
-            report("gunicorn --preload", "preload", run_gunicorn("preload", seconds, "--preload"))
-            report("gunicorn", "plain", run_gunicorn("plain", seconds))
+            preloaded, plain = run_gunicorn("preload", seconds, "--preload"), run_gunicorn("plain", seconds)
+            ended_us = time.time() * 1e6
+            report(
+                f"a child for each job (spools at most {peak_bytes / 1e6:.1f} MB)", "jobs", served, ended_us
+            )
+            report("gunicorn --preload", "preload", preloaded, ended_us)
+            report("gunicorn", "plain", plain, ended_us)
         finally:
             run("down", "sb")
 

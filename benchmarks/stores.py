@@ -16,13 +16,14 @@ import time
 from argparse import Namespace
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import psutil
 
 from benchmarks import scale
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
-from tests.storage.seaweed import Seaweed, running
+from verification.harness.seaweed import Seaweed, running
 
 DAY_S = 86_400
 
@@ -39,7 +40,7 @@ def used(seaweed: Seaweed) -> Counter[str]:
     return totals
 
 
-def measure(options: Namespace, folder: Path, seaweed: Seaweed | None) -> dict:
+def measure(options: Namespace, folder: Path, seaweed: Seaweed | None) -> dict[str, Any]:
     install = Install(folder, scale.pinned(options.cores))
     os.environ[CONFIG_VARIABLE] = str(install.config_path)
     marks: dict[float, Counter[str]] = {}

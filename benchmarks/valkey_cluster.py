@@ -13,6 +13,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import psutil
 import redis
@@ -21,7 +22,6 @@ from switchback.deploy.install import Install
 from switchback.deploy.ports import free_ports
 from switchback.spans import union
 
-BLOCK_S = 10
 EXPERIMENT = """name = "e"\nclusters = ["a"]\nstart = {start}\nblock = "{block_s}s"\nwashout = "0"
 duration = "10m"\nseed = 1\nprimary = "hit"\nhold = "none"\nmetrics.hit.better = "higher"
 arms.control.policy = "allkeys-lru"\narms.treatment.policy = "allkeys-lfu"\n"""
@@ -46,6 +46,10 @@ def start(stack: ExitStack, folder: Path, *command: object) -> psutil.Process:
     return psutil.Process(process.pid)
 
 
+def cluster_command(client: Any, *words: object) -> Any:
+    return client.execute_command("CLUSTER", *words)
+
+
 def start_cluster(stack: ExitStack, folder: Path, count: int) -> dict[int, redis.Redis]:
     servers = {port: redis.Redis("127.0.0.1", port) for port in (free_ports(()) for _ in range(count))}
     first = next(iter(servers))
@@ -57,16 +61,14 @@ def start_cluster(stack: ExitStack, folder: Path, count: int) -> dict[int, redis
         )
         seconds_until(client.ping)
         slots = index * 16384 // count, (index + 1) * 16384 // count - 1
-        client.execute_command("CLUSTER", "SET-CONFIG-EPOCH", index + 1)
-        client.execute_command("CLUSTER", "ADDSLOTSRANGE", *slots)
-        client.execute_command("CLUSTER", "MEET", "127.0.0.1", first, first + 1)
-    seconds_until(
-        lambda: all(b"state:ok" in each.execute_command("CLUSTER", "INFO") for each in servers.values())
-    )
+        cluster_command(client, "SET-CONFIG-EPOCH", index + 1)
+        cluster_command(client, "ADDSLOTSRANGE", *slots)
+        cluster_command(client, "MEET", "127.0.0.1", first, first + 1)
+    seconds_until(lambda: all(b"state:ok" in cluster_command(each, "INFO") for each in servers.values()))
     return servers
 
 
-def measure(stack: ExitStack, folder: Path, count: int) -> dict[str, float]:
+def measure(stack: ExitStack, folder: Path, count: int, block_s: int) -> dict[str, float]:
     (install := Install(folder / "sb")).up(1)
     stack.callback(install.down)
     os.environ.update(SWITCHBACK_CONFIG=str(install.config_path), SWITCHBACK_SPOOL=str(folder))
@@ -76,7 +78,7 @@ def measure(stack: ExitStack, folder: Path, count: int) -> dict[str, float]:
 
     def create(start_s: float, *options: str) -> bool:
         file.write_text(
-            EXPERIMENT.format(start=datetime.fromtimestamp(start_s, UTC).isoformat(), block_s=BLOCK_S)
+            EXPERIMENT.format(start=datetime.fromtimestamp(start_s, UTC).isoformat(), block_s=block_s)
         )
         return not subprocess.run(["switchback", "create", *options, file], capture_output=True).returncode
 
@@ -87,13 +89,13 @@ def measure(stack: ExitStack, folder: Path, count: int) -> dict[str, float]:
     figures["check_s"] = seconds_until(lambda: create(time.time() + 60, "--check", "--caches"))
     if not create(start_s := time.time() + 5):
         raise SystemExit("The experiment was refused.")
-    time.sleep(start_s + BLOCK_S / 2 - time.time())
+    time.sleep(start_s + block_s / 2 - time.time())
     (before,), used_s = policies(), sum(agent.cpu_times()[:2])
-    time.sleep(start_s + BLOCK_S - time.time())
-    figures["cores"] = round((sum(agent.cpu_times()[:2]) - used_s) / (BLOCK_S / 2), 3)
+    time.sleep(start_s + block_s - time.time())
+    figures["cores"] = round((sum(agent.cpu_times()[:2]) - used_s) / (block_s / 2), 3)
     figures["flip_s"] = seconds_until(lambda: before not in policies())
     figures["mb"] = sum(each.memory_info().rss for each in (agent, *agent.children())) // 10**6
-    time.sleep(BLOCK_S + 8)
+    time.sleep(block_s + 8)
     counts = json.loads(
         subprocess.check_output(["switchback", "blocks", "e", "--cluster=a", "--block=1", "--json"])
     )
@@ -105,5 +107,7 @@ def measure(stack: ExitStack, folder: Path, count: int) -> dict[str, float]:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=6)
+    parser.add_argument("--block", type=int, default=10, help="seconds")
+    options = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary, ExitStack() as running:
-        print(json.dumps(measure(running, Path(temporary), parser.parse_args().servers)))
+        print(json.dumps(measure(running, Path(temporary), options.servers, options.block)))

@@ -15,6 +15,7 @@ import sys
 import tempfile
 import time
 from array import array
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -26,7 +27,7 @@ from switchback.deploy.bundle import read_toml
 from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Deliver, Join, Leave, Open, Sealed, Step
+from switchback.ledger.records import Deliver, Join, Leave, Open, Record, Sealed, Step
 from switchback.log.chain import LogWriter, read_heads
 from switchback.metadata.etcd import EtcdMeta
 from switchback.schedule.experiment import Experiment, Metric
@@ -34,7 +35,7 @@ from switchback.schedule.grants import Schedule
 from switchback.schedule.versions import History
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.replicated.remote import RemoteSegments
-from switchback.segments.store import Peer
+from switchback.segments.store import Peer, SegmentStore
 from switchback.server.settings import ServerSettings
 from switchback.wire.batch import Rows, encode_batch
 from switchback.wire.stamp import Stamp, Status
@@ -43,12 +44,13 @@ BLOCK_US = 20 * 60_000_000
 NODES = 75
 
 
-def steps(ledger, history, blocks, life_blocks):
+def steps(ledger: Ledger, history: History, blocks: int, life_blocks: int) -> Iterator[Step]:
     """One step a block."""
     plans = Schedule(history).plans(ledger.state.cluster, 0, history.experiment.start_of(blocks))
+    assert plans
     yield Step(plans[0].start_us, 0, [Open(plans[0])])
     for plan, following in itertools.pairwise(plans):
-        records, age = [Open(following)], plan.block % life_blocks
+        records, age = list[Record]([Open(following)]), plan.block % life_blocks
         if age == 0:
             streams = [os.urandom(16).hex() for _ in range(NODES)]
             records += [Join(stream, f"app-{stream[:8]}", "app", plan.start_us) for stream in streams]
@@ -60,7 +62,9 @@ def steps(ledger, history, blocks, life_blocks):
         yield Step(plan.end_us + 5_000_000, plan.end_us - plans[0].start_us, records)
 
 
-async def build_log(meta, store, cluster, history, blocks, life_blocks):
+async def build_log(
+    meta: EtcdMeta, store: SegmentStore, cluster: str, history: History, blocks: int, life_blocks: int
+) -> None:
     log, ledger = await LogWriter.claim(meta, cluster, "benchmark"), Ledger.empty(cluster)
     for number, step in enumerate(steps(ledger, history, blocks, life_blocks)):
         state_before = None
@@ -78,7 +82,7 @@ async def build_log(meta, store, cluster, history, blocks, life_blocks):
     await meta.transact(put={log.key: msgspec.msgpack.encode(log.head)})
 
 
-async def build(install, history, blocks, life_blocks):
+async def build(install: Install, history: History, blocks: int, life_blocks: int) -> tuple[int, int]:
     """Return the bytes of the metadata's values, and of the largest checkpoint."""
     settings = read_toml(install.bundle("s1").settings_file, ServerSettings)
     meta = EtcdMeta(settings.etcd, settings.calling_tls())
@@ -93,16 +97,18 @@ async def build(install, history, blocks, life_blocks):
     heads = await read_heads(meta)
     for each in (store, transport, meta):
         await each.close()
-    return sum(len(e.value) for e in entries.values()), max(h.checkpoint.state.size for h in heads.values())
+    return sum(len(e.value) for e in entries.values()), max(
+        h.checkpoint.state.size for h in heads.values() if h.checkpoint
+    )
 
 
-def timed(*arguments):
+def timed(*arguments: str) -> float:
     began = time.monotonic()
     subprocess.run([sys.executable, "-m", "switchback", *arguments], check=True, capture_output=True)
     return time.monotonic() - began
 
 
-def all_owned(client, clusters):
+def all_owned(client: Client, clusters: list[str]) -> float:
     """Seconds until every shard's owner has replayed it."""
     began = time.monotonic()
     for cluster in clusters:
@@ -115,7 +121,7 @@ def all_owned(client, clusters):
     return time.monotonic() - began
 
 
-def measure(install, days, clusters, life_blocks):
+def measure(install: Install, days: int, clusters: list[str], life_blocks: int) -> dict[str, float]:
     blocks = days * 72
     experiment = Experiment(
         name="wear",
@@ -153,7 +159,7 @@ def measure(install, days, clusters, life_blocks):
     return figures
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--days", type=int, nargs="+", default=[1, 14])
     parser.add_argument("--clusters", type=int, default=4)

@@ -1,6 +1,6 @@
 """An experiment's page at scale: python -m benchmarks.web [--clusters 400] [--blocks 1008] [--keep FILE]
 
-The seals are made up, and the last tenth of the blocks are still to come. It needs `make chromium`.
+The seals are made up, and the last tenth of the blocks are still to come. It needs `make browsers`.
 """
 
 import argparse
@@ -10,6 +10,7 @@ import statistics
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -40,11 +41,11 @@ DRAW = """() => {
 }"""
 
 
-def fill(history, blocks):
+def fill(history: History, blocks: int) -> Panel:
     rng, builder, schedule = np.random.default_rng(1), PartBuilder(), Schedule(history)
     counts, zeros, rise = (1000,) * SLICES, (0,) * SLICES, 1 - np.exp(-np.arange(1, SLICES + 1))
     for cluster in history.experiment.weights:
-        for plan in schedule.plans(cluster, 0, history.experiment.start_of(blocks - 1)):
+        for plan in schedule.plans(cluster, 0, history.experiment.start_of(blocks - 1)) or ():
             sums = tuple((1000 * (rng.normal(20, 1, SLICES) - 0.05 * plan.arm * rise)).tolist())
             metrics = dict.fromkeys(METRICS, MetricSummary(6000, 0, (), (), counts, sums, zeros))
             missing = (Missing("s", "n", plan.start_us, plan.end_us, "dropped", 5),) * (rng.random() < 0.001)
@@ -55,13 +56,13 @@ def fill(history, blocks):
 
 
 @contextlib.contextmanager
-def timed(what):
+def timed(what: str) -> Iterator[None]:
     wall, cpu = time.perf_counter(), time.process_time()
     yield
     print(f"{what:36}{time.perf_counter() - wall:7.3f} s{time.process_time() - cpu:7.2f} CPU-s")
 
 
-def browse(path):
+def browse(path: Path) -> None:
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(
             executable_path=Path(sys.executable).with_name("chromium"), args=QUIET.split()
@@ -79,7 +80,7 @@ def browse(path):
             zoom.click()
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--clusters", type=int, default=400)
     parser.add_argument("--blocks", type=int, default=1008)

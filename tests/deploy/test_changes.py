@@ -13,7 +13,7 @@ from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
 from switchback.metadata.etcd import EtcdMeta
 from switchback.server.placement.heartbeat import SERVERS
-from tests.deploy.etcd_tools import call, read, write
+from verification.harness.etcd import call, read, write
 
 Cli = Callable[..., subprocess.CompletedProcess[str]]
 

@@ -10,8 +10,8 @@ from switchback.deploy.install import Install
 from switchback.deploy.launcher import MAX_LOG_BYTES, trim_log
 from switchback.errors import UnavailableError
 from switchback.segments.replicated.folder import FolderDisk
-from tests.deploy.etcd_tools import waiting
 from tests.waiting import until
+from verification.harness.etcd import waiting
 
 
 @pytest.fixture

@@ -14,7 +14,8 @@ from switchback.deploy import processes
 from switchback.deploy.etcd.wal import read_disk
 from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
-from tests.deploy.etcd_tools import (
+from tests.waiting import until
+from verification.harness.etcd import (
     BareEtcd,
     call,
     encoded,
@@ -25,7 +26,6 @@ from tests.deploy.etcd_tools import (
     waiting,
     write,
 )
-from tests.waiting import until
 
 Cli = Callable[..., subprocess.CompletedProcess[str]]
 KEYS = [f"{number:03}" for number in range(100)]

@@ -18,8 +18,8 @@ from switchback.deploy.machines import make_bundles, parse_server
 from switchback.deploy.ports import free_ports
 from switchback.deploy.remote import fetch
 from switchback.errors import InputError, UnavailableError
-from tests.deploy.etcd_tools import read, write
 from tests.waiting import until
+from verification.harness.etcd import read, write
 
 Cli = Callable[..., subprocess.CompletedProcess[str]]
 

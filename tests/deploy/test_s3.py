@@ -16,7 +16,7 @@ from switchback.deploy.install import Install
 from switchback.server.placement import workers
 from tests.fleet.test_live import create, open_fleet
 from tests.server.test_workers import processes_of, serves_nodes, until
-from tests.storage.seaweed import SECRET, running
+from verification.harness.seaweed import SECRET, running
 
 
 @pytest.fixture(scope="module")

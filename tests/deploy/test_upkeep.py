@@ -10,8 +10,8 @@ from switchback.deploy.etcd.program import ETCD_VARIABLE, find_etcd
 from switchback.deploy.install import Install
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
-from tests.deploy.etcd_tools import BareEtcd, call, encoded, member_id, read, swap, write
 from tests.waiting import until
+from verification.harness.etcd import BareEtcd, call, encoded, member_id, read, swap, write
 
 QUOTA_BYTES = 8 << 20
 NAMES = ("s1", "s2", "s3")

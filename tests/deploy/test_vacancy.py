@@ -7,8 +7,8 @@ import pytest
 
 from switchback.deploy import processes
 from switchback.deploy.install import local_servers
-from tests.deploy.etcd_tools import member_id, read, signal_role, swap, vacant, waiting, write
 from tests.waiting import until
+from verification.harness.etcd import member_id, read, signal_role, swap, vacant, waiting, write
 
 KEYS = [f"{number:02}" for number in range(20)]
 

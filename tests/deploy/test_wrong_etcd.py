@@ -4,8 +4,8 @@ import pytest
 
 from switchback.deploy.etcd.program import Etcd, find_etcd
 from switchback.deploy.etcd.wal import read_disk
-from tests.deploy.etcd_tools import member_id, read, write
 from tests.waiting import until
+from verification.harness.etcd import member_id, read, write
 
 
 def failing_etcd(path, version):

@@ -16,9 +16,9 @@ from switchback.segments.bucket import parse_bucket
 from switchback.segments.expiry import Expiry
 from switchback.segments.s3 import S3Segments, check_bucket, key_of
 from switchback.segments.store import Lane, PackGroup
-from tests.storage.seaweed import SECRET, running
 from tests.storage.servers import Servers
 from tests.waiting import strike
+from verification.harness.seaweed import SECRET, running
 
 
 @pytest.fixture(scope="module")

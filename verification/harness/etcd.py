@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +17,7 @@ from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.ports import free_ports
 from switchback.deploy.remote import fetch, launcher_state
-from tests.waiting import until
+from verification.harness.waiting import until
 
 
 def encoded(text: str) -> str:
@@ -31,7 +32,7 @@ def call(install: Install, name: str, path: str, timeout_s: float = 3, **request
 def write(install: Install, name: str, keys: Sequence[str], value: str = "") -> None:
     for key in keys:
         request = {"key": encoded(f"test/{key}"), "value": encoded(value)}
-        until(lambda request=request: call(install, name, "kv/put", **request))
+        until(partial(call, install, name, "kv/put", 3, **request))
 
 
 def read(install: Install, name: str) -> dict[str, str]:
@@ -43,7 +44,7 @@ def read(install: Install, name: str) -> dict[str, str]:
 
 
 def member_id(install: Install, name: str) -> str:
-    return until(lambda: call(install, name, "maintenance/status"))["header"]["member_id"]
+    return str(until(lambda: call(install, name, "maintenance/status"))["header"]["member_id"])
 
 
 def waiting(install: Install, name: str) -> str:

@@ -29,7 +29,7 @@ class Seaweed:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self._program = shutil.which("weed", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}")
+        self._program = shutil.which("weed", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}") or ""
         assert self._program, "Run `make seaweedfs`."
         first = free_ports(())
         self._ports = {part: first + number for number, part in enumerate(_PARTS)}
