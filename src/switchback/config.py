@@ -2,6 +2,7 @@
 
 import os
 import ssl
+from collections.abc import Callable
 from functools import lru_cache
 from pathlib import Path
 
@@ -44,6 +45,19 @@ def _parse(text: str) -> ClientConfig:
     config = msgspec.toml.decode(text, type=ClientConfig)
     config.tls()
     return config
+
+
+def token_reader(path: str | os.PathLike[str] | None = None) -> Callable[[], str]:
+    """Gives the node token that the file has when it is called, or "" if the file cannot be used."""
+    path = os.path.abspath(path or os.environ.get(CONFIG_VARIABLE, ""))
+
+    def read() -> str:
+        try:
+            return load_config(path).node_token
+        except InputError:
+            return ""
+
+    return read
 
 
 def load_config(path: str | os.PathLike[str] | None = None) -> ClientConfig:

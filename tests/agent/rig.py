@@ -158,3 +158,11 @@ class Rig:
             return found and found[-1]["end_us"] > time_s * 1e6 and found
 
         return until(blocks)
+
+
+def pool_agent(rig, cluster, *options):
+    """It drives `pool_size`, which starts at 4 in pool.json."""
+    (rig.folder / "pool.json").write_text('{"pool_size": 4}')
+    commands = "--apply", "sh -c 'cat > pool.new; mv pool.new pool.json'", "--read", "cat pool.json"
+    own = "--name", "pool", "--setting", "pool_size", "--poll", "100ms"
+    return Agent(rig, "--cluster", cluster, *own, *commands, *options)

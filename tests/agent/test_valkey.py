@@ -80,11 +80,14 @@ def test_if_both_are_killed_the_next_agent_restores_control_without_a_server(rig
     until(lambda: cache.policy() == LRU)
 
 
-def test_a_restart_and_a_manual_change_are_put_right_until_a_halt(rig, cache):
+def test_a_restart_is_put_right_until_a_halt_and_a_manual_rollback_is_not(rig, cache):
     agent = treating(rig, cache)
     until(lambda: "The cache is on" in agent.said())
     cache.client.config_set("maxmemory-policy", LRU)
-    until(lambda: cache.policy() == LFU and "Someone else changed" in agent.said())
+    until(lambda: "put it back on control" in agent.said())
+    assert cache.policy() == LRU
+    cache.client.config_set("maxmemory-policy", LFU)
+    until(lambda: not rig.troubles())
     cache.kill()
     cache.start()
     until(lambda: cache.policy() == LFU and "has restarted" in agent.said())

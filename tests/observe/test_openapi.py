@@ -66,6 +66,7 @@ def test_the_server(one_server, tmp_path):
             status, _ = api.ask(method, path, token="", name="e", cluster="a", block=1, id="none")
             assert status == (200 if public else 401)
         api.ask("POST", "/v1/clusters/{cluster}/cache-check", {"control": {}, "treatment": {}}, cluster="a")
+        api.ask("POST", "/v1/clusters/{cluster}/check", {"control": {}, "treatment": {}}, cluster="a")
         api.ask("POST", "/v1/clusters/{cluster}/marks", {"streams": [a.stats().stream]}, cluster="a")
     head = base64.b64decode(api.ask("GET", "/v1/backup/snapshot")[1]["entries"][HEADS + "a"])
     wanted = msgspec.to_builtins({"segments": [decode_head(head).tail]})

@@ -22,12 +22,19 @@ FIRST_TOKENS = {role: token_hash(token) for role, token in TOKENS.items()}
 SERVER_TOKEN = "between-servers"
 
 
+@base.open_to_halt_role
+async def no_exposure(_: web.Request) -> web.Response:
+    """A `World` has no nodes or caches."""
+    return web.json_response([])
+
+
 def application(world: World, folder: Path, *more: web.RouteDef) -> web.Application:
     catalog = world.server(FIRST_TOKENS)
     halts = Halts(catalog)
     routes = [
         *experiments.routes(catalog, halts, HaltDisk(halts, folder)),
         *credentials.routes(catalog),
+        web.get("/v1/experiments/{name}/exposure", no_exposure),
         *more,
     ]
     return base.application(catalog, SERVER_TOKEN, routes)

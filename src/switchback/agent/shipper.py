@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import sqlite3
-from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
@@ -93,13 +92,16 @@ class Shipper:
         outcomes: list[Outcome] = []
         if now and self._stream.has_room:
             outcomes = await self._claim(calls, now.low_us)
-            merged: Table = defaultdict(list)
-            for call, outcome in zip(calls, outcomes, strict=False):
-                if outcome == "new":
-                    for shape, rows in call.table.items():
-                        merged[shape] += rows
+            new = [
+                (
+                    int.from_bytes(call.digest[:8]) >> 11,
+                    to_rows(call.table),
+                )  # The wire's numbers have 53 bits.
+                for call, outcome in zip(calls, outcomes, strict=False)
+                if outcome == "new"
+            ]
             seen, self._cut_us = self._observer.take() if self._observer else Observations(), now.low_us
-            self._stream.cut(to_rows(merged), seen, now.low_us if last else self._watermark_us(now.low_us))
+            self._stream.cut((), seen, now.low_us if last else self._watermark_us(now.low_us), new)
             if self._receipts and outcomes:
                 self._receipts.settle()
         for index, call in enumerate(calls):

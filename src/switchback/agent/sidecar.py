@@ -16,7 +16,7 @@ from aiohttp import web
 
 from switchback.agent.apps.port import Port
 from switchback.agent.apps.receipts import Receipts
-from switchback.agent.apps.signed_stamps import Signer
+from switchback.agent.apps.signed_stamps import Signer, signing_key
 from switchback.agent.cache.container import leave_first_process
 from switchback.agent.cache.follower import Follower
 from switchback.agent.cache.membership import Membership
@@ -42,7 +42,9 @@ from switchback.node.spool.orphans import adopt_orphans, boot_id, cluster_spools
 from switchback.service.listener import MAX_CONNECTIONS, bind, serving
 from switchback.service.logs import add_task_fields
 from switchback.wire.addresses import address_of
+from switchback.wire.limits import new_stream_id
 from switchback.wire.messages import Role
+from switchback.wire.node_report import NodeReport
 
 _CHECK_EVERY_S = 0.5
 _COMPLAIN_AFTER_S = 3.0
@@ -130,7 +132,7 @@ async def _serve(
     """
     link_config, target = link_config_of(options.config, options.cluster), options.target
     receipts = Receipts(state_dir.path / "receipts.sqlite", boot_id()) if options.listen else None
-    spools, stream_id = shared_spools or state_dir.path / "spools", os.urandom(16).hex()
+    spools, stream_id = shared_spools or state_dir.path / "spools", new_stream_id(first_shard=True)
     folder = new_folder(spools, stream_id)
     if not isinstance(folder, DiskFolder):
         raise InputError(f"The agent cannot write in {spools}. Make room, or give another --state-dir.")
@@ -162,10 +164,13 @@ async def _serve(
             actuator, observer, stream, state_dir, watch, membership, options.poll_us, link_config.clock
         )
     shipper = Shipper(stream, folder.path, observer, receipts)
+    signer = Signer(signing_key(options.cluster, options.config.node_token))
+    port = Port(stream, shipper, signer, link_config.clock)
+    drives = tuple(actuator.settings) if isinstance(driver, Reconciler) else ()
+    stream.describe = lambda: NodeReport(port.asked, drives, bool(options.listen), bool(readers))
 
     async with contextlib.AsyncExitStack() as listening:
         if options.listen or options.monitor or options.otlp:
-            port = Port(stream, shipper, Signer(state_dir.key()), link_config.clock)
             monitor = Monitor(stream, lambda: driver.observers if driver else [], sources.open)
             try:
                 await _listen(listening, options, port, monitor, receiver)

@@ -14,8 +14,6 @@ from switchback.durable import write_secret
 from switchback.errors import InputError
 from switchback.node.spool.folder import make_private
 
-_KEY_BYTES = 32
-
 
 class StateDir:
     def __init__(self, path: Path) -> None:
@@ -60,13 +58,6 @@ class StateDir:
 
     def owe(self, debt: Debt) -> None:
         write_secret(self.path / "control.json", msgspec.json.encode(debt))
-
-    def key(self) -> bytes:
-        """Signs stamps. It is kept so that they stay good across a restart."""
-        path = self.path / "key-1"
-        if not path.exists() or path.stat().st_size != _KEY_BYTES:
-            write_secret(path, os.urandom(_KEY_BYTES))
-        return path.read_bytes()
 
 
 def _try_lock(descriptor: int) -> bool:

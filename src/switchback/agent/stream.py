@@ -1,13 +1,15 @@
 """The agent's stream. It has the SDK's link and spool, but its rows come with their own times and stamps."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from random import Random
 
+from msgspec.structs import replace
+
 from switchback.agent.cache.observer import Observations
 from switchback.clock import Fix, SystemClock
-from switchback.config import ClientConfig
+from switchback.config import ClientConfig, token_reader
 from switchback.errors import InputError
 from switchback.node.grant_holder import GrantHolder
 from switchback.node.link import tls
@@ -18,7 +20,8 @@ from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
 from switchback.wire.batch import Rows
 from switchback.wire.messages import Grant, Role
-from switchback.wire.vouch import CacheQuestion, CacheState
+from switchback.wire.node_report import NodeReport
+from switchback.wire.vouch import CacheQuestion, CacheReport, CacheState
 
 CLOSE_TIMEOUT_S = 5.0
 ROOM_NEEDED_BYTES = 128 << 20
@@ -36,6 +39,7 @@ class AgentStream(GrantHolder):
         self.debt, self._debt_seq = b"", 0
         """The debt in the last report, and the first batch since which every report has had it."""
         self.question: CacheQuestion | None = None
+        self.describe: Callable[[], NodeReport | None] = lambda: None
         self._committed_seq = 0
 
     @property
@@ -45,9 +49,25 @@ class AgentStream(GrantHolder):
     def has_committed(self, debt: bytes) -> bool:
         return self.debt == debt and self._committed_seq > self._debt_seq
 
-    def cut(self, rows: Sequence[Rows], seen: Observations, watermark_us: int) -> None:
-        """A treatment waits until its debt is committed, so a new debt does not wait for the commit tick."""
-        self.spool.cut_rows([*rows, *seen.rows], watermark_us, True, seen.dropped, seen.report)
+    def cut(
+        self,
+        rows: Sequence[Rows],
+        seen: Observations,
+        watermark_us: int,
+        calls: Sequence[tuple[int, list[Rows]]] = (),
+    ) -> None:
+        """Each of the record `calls`, a digest and its rows, gets batches that hold no other rows.
+
+        A treatment waits until its debt is committed, so a new debt does not wait for the commit tick.
+        """
+        parts: list[tuple[int | None, list[Rows]]] = list(calls)
+        if rows or seen.rows or not calls:
+            parts.append((None, [*rows, *seen.rows]))
+        (call, last), node, batches = parts.pop(), self.describe(), []
+        for digest, its_rows in parts:
+            batches += self.spool.batches_of(its_rows, None, False, (), CacheReport(node=node, call=digest))
+        report = replace(seen.report or CacheReport(), node=node, call=call) if node else seen.report
+        self.spool.log(batches + self.spool.batches_of(last, watermark_us, True, seen.dropped, report))
         state = seen.report.state if seen.report else None
         if state and state.debt != self.debt:
             self.debt, self._debt_seq = state.debt, self.spool.progress.next_seq - 1
@@ -85,7 +105,9 @@ def link_config_of(config: ClientConfig, cluster: str) -> LinkConfig:
     if not config.ingest or not config.node_token:
         raise InputError("An agent needs `ingest` and `node_token` in its client configuration.")
     opener = partial(tls.open_tls, config.tls())
-    return LinkConfig(cluster, config.node_token, config.ingest, opener, SystemClock(), Random())
+    return LinkConfig(
+        cluster, config.node_token, config.ingest, opener, SystemClock(), Random(), token_reader()
+    )
 
 
 def open_stream(link_config: LinkConfig, folder: Folder, stream: str, name: str, role: Role) -> AgentStream:

@@ -100,7 +100,7 @@ def agent(
 ) -> None:
     """Drive a cache's settings, read the metrics that apps export, or serve apps in any language."""
     check_cluster_name(cluster)
-    for option, text in (("--name", name), ("--hits", hits)):
+    for option, text in (("--name", name), ("--hits", hits), *(("--setting", each) for each in settings)):
         if text is not None:
             check_label(option, text)
     if sum(map(bool, (url, seed, sentinel))) > 1:

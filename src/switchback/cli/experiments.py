@@ -1,5 +1,6 @@
 """`create`, `edit`, `halt`, `list` and `schedule`."""
 
+import os
 import secrets
 from typing import BinaryIO
 
@@ -7,11 +8,13 @@ import click
 import msgspec
 
 from switchback.analysis.report import MIN_PAIRS
-from switchback.cli.cache_check import check_caches
+from switchback.cli.after_halt import refuse_if_stuck, still_exposed
+from switchback.cli.check import Findings, check_fleet
 from switchback.cli.client import Client, NoServerError, decode_answer, segment
 from switchback.cli.options import clusters_option
-from switchback.cli.output import clean, json_option, note, print_json, print_table, say
-from switchback.errors import InputError, NotFoundError, UnavailableError
+from switchback.cli.output import clean, itemized, json_option, note, print_json, print_table, say
+from switchback.config import CONFIG_VARIABLE
+from switchback.errors import InputError, NotFoundError, SwitchbackError, UnavailableError
 from switchback.schedule import rules
 from switchback.schedule.changes import Change
 from switchback.schedule.durations import format_duration, format_instant, format_second
@@ -34,28 +37,26 @@ force_option = click.option("--force", is_flag=True, help="Go ahead even if the 
 
 @click.command()
 @file_argument
-@click.option("--check", is_flag=True, help="Only check the file. Needs no server.")
-@click.option("--caches", is_flag=True, help="With --check, ask the agents whether every cache can run it.")
+@click.option("--check", is_flag=True, help="Only check the file, its metrics and who would apply it.")
+@click.option("--caches", is_flag=True, help="With --check, insist that agents drive it in every cluster.")
+@click.option("--offline", is_flag=True, help="With --check, check the file alone, and ask no server.")
 @force_option
 @json_option
-def create(file: BinaryIO, check: bool, caches: bool, force: bool, as_json: bool) -> None:
+def create(file: BinaryIO, check: bool, caches: bool, offline: bool, force: bool, as_json: bool) -> None:
     """Create an experiment from a TOML file, or from standard input with -."""
     read = _read(file)
     experiment = read.experiment
-    if caches and not check:
-        raise InputError("--caches only checks, so it needs --check.")
+    if (caches or offline) and not check:
+        raise InputError(f"--{'caches' if caches else 'offline'} only checks, so it needs --check.")
+    if caches and offline:
+        raise InputError("--caches asks the agents, so it cannot go with --offline.")
     if check:
         try:
             rules.check_sealing_rate(experiment)
             experiment = rules.with_like_arms(experiment)
         except InputError as error:
             raise InputError(f"{file.name}: {error}") from error
-        found = check_caches(experiment) if caches else ""
-        if as_json:
-            print_json(experiment)
-        else:
-            say(f"{experiment.name} is valid: {_describe(experiment)} {found}".rstrip())
-        return
+        return _show_check(experiment, _findings(experiment, caches, offline), as_json)
     change = _submit("/v1/experiments", read, file, force)
     if as_json:
         print_json(change)
@@ -110,10 +111,15 @@ def halt(name: str, as_json: bool) -> None:
             + "\nIt is committed by itself when a quorum is back. Other nodes go on until then, "
             f"or until their `lease` ends. {_NODE_SWITCH}"
         ) from error
-    if as_json:
-        print_json(summary)
-    else:
+    if not as_json:
         say(f"{summary.name}: {_state(summary)}")
+    exposures = still_exposed(client, name, token)
+    if as_json:
+        print_json(msgspec.structs.asdict(summary) | {"exposures": exposures})
+    for each in exposures:
+        if each.kind == "nodes":
+            note(clean(each.text))
+    refuse_if_stuck(name, exposures)
 
 
 @click.command("list")
@@ -192,6 +198,35 @@ def _read(file: BinaryIO) -> ExperimentFile:
     for text in notes:
         note(clean(f"Note: {file.name}: {text}"))
     return read
+
+
+def _findings(experiment: Experiment, needs_caches: bool, offline: bool) -> Findings:
+    """A file can be checked where no server can be asked, and the answer then says so."""
+    if needs_caches:
+        return check_fleet(experiment, Client(), needs_caches=True)
+    why = "of --offline" if offline else f"{CONFIG_VARIABLE} is not set"
+    if os.environ.get(CONFIG_VARIABLE) and not offline:
+        try:
+            return check_fleet(experiment, Client(patience_s=2), needs_caches=False)
+        except SwitchbackError as error:
+            why = "the servers could not be asked: " + str(error).partition("\n")[0].rstrip(".")
+    return Findings(unchecked=[f"What its metrics read, and who would apply its settings, because {why}."])
+
+
+def _show_check(experiment: Experiment, found: Findings, as_json: bool) -> None:
+    if as_json:
+        print_json(msgspec.to_builtins(experiment) | {"check": found})
+    else:
+        say(f"{experiment.name} is valid: {_describe(experiment)}")
+        for title, lines in (
+            ("Its metrics read now:", [f"{each.name}: {each.text}" for each in found.metrics]),
+            ("Its settings:", [f"{each.name}: {each.text}" for each in found.settings]),
+            ("Not checked:", found.unchecked),
+        ):
+            if lines:
+                say("\n" + itemized(title, lines))
+    if found.problems:
+        raise SwitchbackError(itemized(f"{experiment.name} cannot run yet.", found.problems))
 
 
 def _submit(path: str, read: ExperimentFile, file: BinaryIO, force: bool) -> Change:

@@ -10,6 +10,7 @@ import msgspec
 from switchback.wording.format import UNSAFE_IN_JSON
 from switchback.wording.format import clean as clean
 
+_MOST_LINES = 40
 json_option = click.option("--json", "as_json", is_flag=True, help="Print only JSON.")
 
 
@@ -21,6 +22,11 @@ def say(text: str = "") -> None:
 def note(text: str) -> None:
     """To standard error, so it may be used with --json."""
     click.echo("\n".join(map(clean, text.split("\n"))), err=True)
+
+
+def itemized(first: str, lines: Sequence[str]) -> str:
+    more = [f"and {len(lines) - _MOST_LINES} more"] * (len(lines) > _MOST_LINES)
+    return "\n  ".join([first, *map(clean, lines[:_MOST_LINES]), *more])
 
 
 def print_json(value: Any) -> None:

@@ -92,6 +92,7 @@ class Nodes:
             spool_bytes=SPOOL_BYTES,
             metric_types={"latency_ms": "float32"},
             on_flip=on_flip,
+            shared=False,
             clock=skew if spec.clock_spread_s else None,
         )
         self._open[node] = name

@@ -14,6 +14,7 @@ from operator import attrgetter
 
 import msgspec
 
+from switchback.ledger.restores import SHARED_SETTING, Restores
 from switchback.ledger.seal import Doubt
 from switchback.schedule.plan import BlockPlan
 from switchback.spans import Span, union
@@ -60,6 +61,7 @@ class Caches(msgspec.Struct, array_like=True):
     longest_interval_us: dict[str, int] = {}
     """By open block. A source's measurements are timed at the end of the interval in which they finished, so
     a doubt lasts this much longer, and takes in every interval that touched it."""
+    restores: Restores = msgspec.field(default_factory=Restores)
 
     def note_interval(self, plan: BlockPlan, interval_us: int) -> None:
         if interval_us > self.longest_interval_us.get(_key(plan), 0):
@@ -130,6 +132,11 @@ class Caches(msgspec.Struct, array_like=True):
     def doubts(self, plan: BlockPlan) -> tuple[Doubt, ...]:
         """By cache, then in order of time."""
         doubts = tuple(self._doubts(plan)) if self.known else ()
+        if self.restores.nodes or self.restores.spans:
+            doubts += tuple(
+                Doubt(SHARED_SETTING, max(plan.start_us, from_us - from_us % self.tick_us), to_us)
+                for from_us, to_us in self.restores.in_doubt(plan.start_us, plan.end_us)
+            )
         if not (longer_us := self.longest_interval_us.get(_key(plan))):
             return doubts
         return tuple(

@@ -20,7 +20,7 @@ from typing import Literal
 
 import msgspec
 
-from switchback.ledger import sealing, sources
+from switchback.ledger import appliers, calls, sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import Fold, RunningTotals
@@ -62,6 +62,7 @@ from switchback.wire.frames import decode
 from switchback.wire.messages import LateAnswer
 from switchback.wire.rounding import TICK_US
 from switchback.wire.stamp import Stamp, Status
+from switchback.wire.vouch import CacheReport
 
 _state_decoder = msgspec.msgpack.Decoder(State)
 
@@ -70,6 +71,8 @@ class Ledger:
     def __init__(self, state: State) -> None:
         self.state = state
         self.late_bytes = sum(answer_bytes(answer) for answers in state.late.values() for answer in answers)
+        self.last_read: dict[str, set[str]] = {}
+        """For `status`: by experiment, the metrics that had a value in the last block that it closed."""
         self._folding: Fold | None = None
         """What the tallies do not hold yet. Made when it is needed, as its cuts change with each block."""
         self._drained: RunningTotals = {}
@@ -185,6 +188,9 @@ class Ledger:
                 stream.latest_us = run.last_us
             if folding.add(run):
                 self._fold()
+        stream.report = cache.node if cache else None
+        if cache:
+            self._take_report(batch.stream, stream, cache)
         if stream.latest_us > state.latest_us:
             state.latest_us = stream.latest_us
         if stream.ended_us is not None and stream.ended_us < stream.latest_us:
@@ -197,6 +203,11 @@ class Ledger:
 
     def is_open(self, plan: BlockPlan) -> bool:
         return any(tally.plan == plan for tally in self.state.tallies)
+
+    def tallies(self) -> list[Tally]:
+        """Every open block's, with every measurement so far."""
+        self._fold()
+        return self.state.tallies
 
     def tally(self, experiment: str, block: int) -> Tally:
         """An open block's, with every measurement so far."""
@@ -228,10 +239,13 @@ class Ledger:
         plan = tally.plan
         members, missing = state.roster.roll_call(plan)
         (gone, unlisted_gone), doubts = state.roster.gone_before(plan), state.caches.doubts(plan)
+        applied, self.last_read[experiment] = appliers.applied(state, tally), tally.read_metrics()
         state.caches.forget(plan)
         state.sealed.add(experiment, block, plan.end_us - plan.start_us, plan.start_us, plan.end_us)
         self._forget()
-        return SealPart(state.end, tally, members, missing, gone, doubts, {}, unlisted_gone).abridged()
+        return SealPart(
+            state.end, tally, members, missing, gone, doubts, {}, unlisted_gone, applied
+        ).abridged()
 
     def _drop(self, dropped: Dropped) -> None:
         state, name = self.state, (dropped.experiment, dropped.block)
@@ -263,7 +277,18 @@ class Ledger:
 
     def _forget(self) -> None:
         state = self.state
-        state.roster.forget_before(min((tally.plan.start_us for tally in state.tallies), default=state.at_us))
+        open_us = min((tally.plan.start_us for tally in state.tallies), default=state.at_us)
+        state.roster.forget_before(open_us)
+        state.caches.restores.forget_before(open_us, state.roster.streams)
+        calls.forget_old(state)
+
+    def _take_report(self, stream_id: str, stream: RosterEntry, report: CacheReport) -> None:
+        state = self.state
+        if report.call is not None:
+            calls.note(state, report.call, stream_id)
+        if report.node and report.node.flips and state.format > 2:
+            until_us = max(stream.watermark_us, stream.latest_us + 1)
+            state.caches.restores.take(stream_id, report.node.flips, stream.born_us, until_us, state.at_us)
 
     def _open(self, plan: BlockPlan) -> None:
         state = self.state
@@ -311,6 +336,7 @@ class Ledger:
         state.roster.add_gap(leave.stream, stream.watermark_us, lost_until_us, "lost")
         stream.ended_us = max(stream.watermark_us, stream.latest_us, lost_until_us)
         sources.release(state, leave.stream)
+        state.caches.restores.leave(leave.stream)
         state.progress[leave.stream].closed = True
         if not state.tallies:
             self._forget()

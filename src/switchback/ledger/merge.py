@@ -34,6 +34,7 @@ class SealPart(msgspec.Struct, frozen=True, array_like=True):
     left_out: dict[str, int] = {}
     """By role, how many streams that reported everything are not in `roster`."""
     unlisted_gone: int = 0
+    applied: tuple[str, ...] | None = None
 
     @property
     def plan(self) -> BlockPlan:
@@ -77,8 +78,14 @@ def merge(cluster: str, sealed_us: int, parts: Sequence[SealPart]) -> Seal:
         doubts=part.doubts,
         unlisted=seal.unlisted + left_out,
         unlisted_serving=serving,
+        applied=part.applied,
         unlisted_gone=part.unlisted_gone + len(part.gone) - len(gone) if seal.format > 2 else 0,
     )
+
+
+def all_applied(of_shards: Sequence[Sequence[str] | None]) -> tuple[str, ...] | None:
+    """As in `Seal.applied`, for a whole cluster."""
+    return None if None in of_shards else tuple(sorted({name for some in of_shards for name in some or ()}))
 
 
 def _joined(parts: Sequence[SealPart]) -> SealPart:
@@ -96,4 +103,5 @@ def _joined(parts: Sequence[SealPart]) -> SealPart:
         doubts=first.doubts,
         left_out=dict(left_out),
         unlisted_gone=sum(part.unlisted_gone for part in parts),
+        applied=all_applied([part.applied for part in parts]),
     )

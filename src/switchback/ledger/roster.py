@@ -8,6 +8,7 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import Format, Gone, Member, Missing, MissingReason
 from switchback.schedule.plan import BlockPlan
+from switchback.wire.node_report import NodeReport
 
 GONE_LISTED_US = 24 * 3600 * SECOND_US
 MAX_GONE = 2048
@@ -33,6 +34,12 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
     marked: bool = False
     ended_us: int | None = None
     gaps: tuple[Missing, ...] = ()
+    report: NodeReport | None = None
+    """From its latest batch."""
+
+    @property
+    def takes_questions(self) -> bool:
+        return self.role == "agent" or bool(self.report and self.report.reads_series)
 
     def owes(self, plan: BlockPlan) -> bool:
         return self.ended_us is None and self.watermark_us < plan.end_us

@@ -44,7 +44,7 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
     role: str
 
 
-MissingReason = Literal["silent", "operator", "dropped", "lost", "unscheduled", "unread"]
+MissingReason = Literal["silent", "operator", "dropped", "lost", "unscheduled", "unread", "uncertain"]
 
 
 class Missing(msgspec.Struct, frozen=True, array_like=True):
@@ -57,7 +57,8 @@ class Missing(msgspec.Struct, frozen=True, array_like=True):
     reason: MissingReason
     """silent: past `missing_after`. operator: marked by one. dropped: declared by the node. lost: in the
     node's crash. unscheduled: the block reached the log only after this span (no stream is named).
-    unread: an agent could not tell all that a source counted."""
+    unread: an agent could not tell all that a source counted. uncertain: a source lived, or left in order,
+    but part of what it counted cannot be placed in time."""
     count: int | None = None
     """How many measurements a node dropped. They may include some from the blocks on either side."""
 
@@ -114,6 +115,8 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     """By `label_key`, for the values that a confirmed measurement had. Digested if the plan has labels."""
     unlisted_gone: int = 0
     """How many more streams were gone, for which `gone` had no room. Format 2 did not count them."""
+    applied: tuple[str, ...] | None = None
+    """The only settings that anything applied, or None if it may be any. No part of the digest."""
 
     @property
     def gone_count(self) -> int:

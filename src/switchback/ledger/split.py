@@ -21,5 +21,6 @@ def upper_half(ledger: Ledger, at: str) -> Ledger:
         state.opened[tally.plan.experiment] = tally.plan.block - 1
     state.tallies, state.parts, state.caches, state.latest_us = [], [], Caches(), 0
     state.totals, state.roster.unlisted_gone = {}, {}
+    state.calls = {}
     upper.apply(Split(at, state.end))
     return upper

@@ -53,6 +53,9 @@ class State(msgspec.Struct, array_like=True):
     """Of the blocks that this shard has closed, and the cluster's first shard has yet to seal."""
     totals: Minutes = {}
     """Of measurements outside every block. Only those that are not in the reports yet."""
+    calls: dict[int, int] = {}
+    """The stream that delivered each recent record call, oldest first; see `ledger.calls`."""
+    last_call_us: int = 0
 
     @property
     def is_split(self) -> bool:

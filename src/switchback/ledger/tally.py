@@ -104,6 +104,11 @@ class Tally(msgspec.Struct, array_like=True):
     def excluded_metric(self, name: str) -> ExcludedTally:
         return self.excluded_metrics.get(name) or self.excluded_metrics.setdefault(name, ExcludedTally())
 
+    def read_metrics(self) -> set[str]:
+        """Those that have a valid value, excluded or not."""
+        either = self.metrics.items(), self.excluded_metrics.items()
+        return {name for some in either for name, tally in some if any(tally.counts)}
+
     def count(self, slice_index: int, stamp: Stamp | None, measurements: int) -> bool:
         """Put measurements in exactly one tally. Return whether they are confirmed."""
         if stamp is not None and stamp.version <= self.plan.version + _VERSIONS_AHEAD:

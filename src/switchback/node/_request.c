@@ -74,14 +74,16 @@ static PyObject *call_after_fork(PyObject *Py_UNUSED(module), PyObject *callback
 typedef struct {
     PyObject_HEAD
     PyObject *arms;
+    PyObject *asked;
     PyObject *token;
     PyObject *writers;
     PyObject *clock;
 } StampSet;
 
 static int pin_init(StampSet *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
-    PyObject *arms, *token, *writers, *clock;
-    if (!PyArg_ParseTuple(args, "O!SO!O", &PyDict_Type, &arms, &token, &PyDict_Type, &writers, &clock)) {
+    PyObject *arms, *asked, *token, *writers, *clock;
+    PyTypeObject *dict = &PyDict_Type;
+    if (!PyArg_ParseTuple(args, "O!O!SO!O", dict, &arms, dict, &asked, &token, dict, &writers, &clock)) {
         return -1;
     }
     if (self->arms) {
@@ -89,6 +91,7 @@ static int pin_init(StampSet *self, PyObject *args, PyObject *Py_UNUSED(keywords
         return -1;
     }
     self->arms = Py_NewRef(arms);
+    self->asked = Py_NewRef(asked);
     self->token = Py_NewRef(token);
     self->writers = Py_NewRef(writers);
     self->clock = Py_NewRef(clock);
@@ -98,6 +101,7 @@ static int pin_init(StampSet *self, PyObject *args, PyObject *Py_UNUSED(keywords
 static int pin_traverse(StampSet *self, visitproc visit, void *arg) {
     Py_VISIT(Py_TYPE((PyObject *)self));
     Py_VISIT(self->arms);
+    Py_VISIT(self->asked);
     Py_VISIT(self->token);
     Py_VISIT(self->writers);
     Py_VISIT(self->clock);
@@ -107,6 +111,7 @@ static int pin_traverse(StampSet *self, visitproc visit, void *arg) {
 static void pin_dealloc(StampSet *self) {
     PyObject_GC_UnTrack(self);
     Py_XDECREF(self->arms);
+    Py_XDECREF(self->asked);
     Py_XDECREF(self->token);
     Py_XDECREF(self->writers);
     Py_XDECREF(self->clock);
@@ -183,13 +188,20 @@ static PyObject *pinned_arm(Request *self, PyObject *const *args, Py_ssize_t pos
     if (!check_argument("experiment", positional, names)) {
         return NULL;
     }
-    PyObject *arms = Py_NewRef(self->pin->arms);
-    PyObject *arm = PyUnicode_Check(args[0]) ? Py_XNewRef(PyDict_GetItemWithError(arms, args[0])) : NULL;
-    /* An unknown name is kept, for the background thread to warn of. */
-    if (!arm && !PyErr_Occurred() && PyUnicode_CheckExact(args[0]) && PyDict_Size(arms) < MAX_ARMS) {
-        PyDict_SetItem(arms, args[0], control);
+    if (!PyUnicode_Check(args[0])) {
+        return Py_NewRef(control);
     }
-    Py_DECREF(arms);
+    StampSet *pin = (StampSet *)Py_NewRef((PyObject *)self->pin);
+    PyObject *arm = Py_XNewRef(PyDict_GetItemWithError(pin->asked, args[0]));
+    /* A name is kept when it is first asked for, so that the background thread can report it or warn of it. */
+    if (!arm && !PyErr_Occurred()) {
+        arm = Py_XNewRef(PyDict_GetItemWithError(pin->arms, args[0]));
+        bool kept = arm || (!PyErr_Occurred() && PyUnicode_CheckExact(args[0]) && PyDict_Size(pin->asked) < MAX_ARMS);
+        if (kept && PyDict_SetItem(pin->asked, args[0], arm ? arm : control) < 0) {
+            Py_CLEAR(arm);
+        }
+    }
+    Py_DECREF((PyObject *)pin);
     return arm || PyErr_Occurred() ? arm : Py_NewRef(control);
 }
 
@@ -342,7 +354,9 @@ static PyObject *request_record(Request *self, PyObject *const *args, Py_ssize_t
 
 static PyObject *request_stamps(Request *self, void *Py_UNUSED(closure)) {
     PyObject *pin = Py_NewRef((PyObject *)self->pin);
-    PyObject *stamps = PyObject_GetAttr(pin, stamps_name);
+    /* The stamps give away every arm. */
+    bool noted = PyDict_Merge(((StampSet *)pin)->asked, ((StampSet *)pin)->arms, 0) == 0;
+    PyObject *stamps = noted ? PyObject_GetAttr(pin, stamps_name) : NULL;
     Py_DECREF(pin);
     return stamps;
 }

@@ -34,6 +34,7 @@ class StampSetBase:
     def __init__(
         self,
         arms: dict[str, str],
+        asked: dict[str, str],
         token: bytes,
         writers: dict[tuple[str, ...], tuple[Appender, bytes]],
         clock: _Clock,

@@ -91,6 +91,8 @@ class Child:
 
     def _store(self, shape: Shape, row: bytes) -> bool:
         board, unanswered = self.board, self._unanswered
+        if self._pin.asked:
+            board.asked = 1
         earliest = board.next_cut - 1
         greedy = unanswered and unanswered[-1][0] == earliest and unanswered[-1][2] >= MAX_ROWS_A_CUT
         if greedy or self._clock.monotonic_us() >= board.trusted_until_us:

@@ -9,13 +9,16 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Mapping
 
-from switchback.clock import SECOND_US, Clock
+from switchback.clock import SECOND_US, Clock, Fix, drift_us
 from switchback.node.restores import LOCK_RETRY_US, RestoreNotices
 from switchback.node.stamper import Choice, GrantState, Settings, due
+from switchback.wire.node_report import Flips
 from switchback.wire.stamp import Arm, Status
 
 FIRST_RETRY_US = 50_000
 MAX_RETRY_US = SECOND_US
+APPLY_ALLOWANCE_US = 5 * SECOND_US
+"""How long the callback of a node that nobody can hear from is taken to need."""
 
 Apply = Callable[[str, str, Settings], Awaitable[None]]
 
@@ -41,9 +44,20 @@ class Flipper:
     ) -> None:
         self.mark = b""
         """The treatments that are applied hold only while `notices` has this mark."""
+        self.restores = 0
+        """Goes up whenever it may have put control back by itself."""
+        self.restored_us: int | None = None
+        """On the monotonic clock, when the first of those began that its stream has not reported."""
+        self.obeyed = 0, 0
+        """The last notice of another machine's restore that it has acted on, and when it had."""
+        self.has_news = False
+        """That is in no report yet."""
+        self._notice_us = self._seen_notice_us = 0
         self._notices = notices
         self._alone: set[str] = set()
         """Experiments whose lease has ended here, and perhaps nowhere else."""
+        self._stopped: set[str] = set()
+        """Those, and the halted: a halt file, too, stops only this machine."""
         self._apply = apply
         self._grant_state = grant_state
         self._publish = publish
@@ -59,6 +73,27 @@ class Flipper:
     def poke(self) -> None:
         self._changed.set()
 
+    def hear_of_restore(self, notice_us: int) -> None:
+        self._notice_us = max(self._notice_us, notice_us)
+
+    def note_restore(self, from_us: int) -> None:
+        self.restores, self.restored_us = self.restores + 1, min(from_us, self.restored_us or from_us)
+
+    def report(self, machine: int, fix: Fix, interval_us: int) -> Flips:
+        """For a batch. Its lease may yet be renewed before the next batch is due, and so last longer."""
+        grant_state, (notice_us, applied_us), lapse_us = self._grant_state(), self.obeyed, None
+        restored_us, self.restored_us = fix.at(self.restored_us).low_us if self.restored_us else 0, None
+        if live := [grant for grant in grant_state.experiments if not grant.halted]:
+            granted_us, now = fix.at(grant_state.granted_us).low_us, fix.at(self._clock.monotonic_us())
+            first_us = min(min(grant.expires_us, granted_us + grant.lease_us) for grant in live)
+            lease_us = max(grant.lease_us for grant in live)
+            lapse_us = (
+                max(now.low_us, first_us - drift_us(2 * lease_us) - (now.high_us - now.low_us)),
+                now.high_us + interval_us + lease_us + APPLY_ALLOWANCE_US,
+            )
+        applied_us, self.has_news = fix.at(applied_us).high_us if notice_us else 0, False
+        return Flips(machine, self.restores, restored_us, notice_us, applied_us, lapse_us)
+
     def end(self) -> None:
         """Make `run` return once every experiment has been left."""
         self._ending = True
@@ -70,7 +105,13 @@ class Flipper:
             now_us = self._clock.monotonic_us()
             if self._notices:
                 self._see_mark(self._notices.mark)
+            if self._seen_notice_us != self._notice_us:
+                self._seen_notice_us, self._applied = self._notice_us, without_treatments(self._applied)
+                self._publish(dict(self._applied))
             wanted, wake_us = self._wanted(now_us)
+            if self.obeyed[0] != self._seen_notice_us and not wanted:
+                self.obeyed, self.has_news = (self._seen_notice_us, now_us), True
+                self._publish(dict(self._applied))
             if self._ending and not wanted:
                 return
             for name, choice in wanted.items():
@@ -108,6 +149,8 @@ class Flipper:
         self._alone = {
             name for name, (stamp, _, _) in running.items() if stamp and stamp.status is Status.EXPIRED
         }
+        halted = (name for name, (stamp, _, _) in running.items() if stamp and stamp.status is Status.HALTED)
+        self._stopped = self._alone.union(halted)
         wanted = {}
         for name, control in list(self._controls.items()):
             if name in running:
@@ -129,6 +172,7 @@ class Flipper:
         if name not in self._retries:
             self._set(name, Status.APPLYING)
         notices = self._notices if self._ending or name in self._alone else None
+        began_us, alone = self._clock.monotonic_us(), name in self._stopped
         try:
             async with notices.announce() if notices else contextlib.nullcontext():
                 await self._apply(name, choice.arm.label, choice.settings)
@@ -142,6 +186,8 @@ class Flipper:
         else:
             self._retries.pop(name, None)
             self._set(name, choice)
+        if alone:
+            self.note_restore(began_us)
 
     def _set(self, name: str, state: Choice | Status) -> None:
         self._applied[name] = state

@@ -58,6 +58,8 @@ class Board:
     """Rows of this cut or earlier ones may have been late or dropped."""
     awaited_cut = _Word(4)
     """Set by a child that is flushing."""
+    asked = _Word(5)
+    """Set by a child that has asked for some arm."""
 
     def __init__(self) -> None:
         self._memory = mmap.mmap(-1, BOARD_BYTES)

@@ -21,7 +21,7 @@ from switchback.node.spool.recorder import RowSink
 from switchback.node.stamper import Decision, Settings
 from switchback.wire.frames import decode
 from switchback.wire.labels import Columns, LabelLimit, is_value
-from switchback.wire.stamp import Stamp, Status, mixed_unless, stamp_for
+from switchback.wire.stamp import Stamp, mixed_unless, stamp_for
 
 __all__ = ["Request", "RequestSource", "StampSet"]
 
@@ -35,6 +35,7 @@ _token_decoder = msgspec.msgpack.Decoder(tuple[Stamp, ...])
 class StampSet(StampSetBase):
     __slots__ = (
         "arms",
+        "asked",
         "labels",
         "limit",
         "merges",
@@ -61,8 +62,9 @@ class StampSet(StampSetBase):
         self.arms: dict[str, str] = (
             like.arms if like else {stamp.experiment: sys.intern(stamp.arm.label) for stamp in stamps}
         )
-        """`Request.arm` and `settings` add the other names that they are asked for, as control."""
-        super().__init__(self.arms, msgspec.msgpack.encode(stamps), {}, clock)
+        self.asked: dict[str, str] = like.asked if like else {}
+        """Requests add each name that they are asked for, with its arm. An unknown one has control."""
+        super().__init__(self.arms, self.asked, msgspec.msgpack.encode(stamps), {}, clock)
         self.stamps = stamps
         self.settings = settings
         self.nested = any(
@@ -99,7 +101,7 @@ class StampSet(StampSetBase):
             return None
         request = self.source.begin()
         stamp = stamp_for(experiment, request.stamps)
-        return request if not stamp or stamp.status in (Status.HALTED, Status.EXPIRED) else None
+        return request if not stamp or stamp.status.is_stopped else None
 
     def note_non_number(self, metric: str) -> None:
         if len(self.recorder.non_numbers) < MAX_CACHED:

@@ -1,6 +1,8 @@
 """A node's stream, given this process's thread, sockets and disk."""
 
 import asyncio
+import contextlib
+import hashlib
 import logging
 import os
 import socket
@@ -23,6 +25,7 @@ from switchback.node.spool.orphans import boot_id, finish_orphans, new_folder
 from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
 from switchback.node.stream import Stream
+from switchback.wire.limits import new_stream_id
 
 _log = logging.getLogger("switchback")
 
@@ -37,27 +40,43 @@ class NodeOptions(NamedTuple):
     float32: tuple[str, ...]
     on_flip: OnFlip | None
     clock: Clock
+    shared: bool = True
+    read_token: Callable[[], str] | None = None
+
+
+def _machine(spools: Path | None) -> int:
+    """The same for the nodes that see one folder, in which they tell each other of their restores."""
+    name = os.urandom(16)
+    with contextlib.suppress(OSError):
+        if spools and (boot := boot_id()):
+            found = spools.parent.stat()
+            name = f"{boot} {found.st_dev} {found.st_ino}".encode()
+    return int.from_bytes(hashlib.sha256(name).digest()[:6])
 
 
 class RunningStream:
     """A node's stream in one process. It takes measurements at once, and sends them once it has a thread."""
 
     def __init__(self, options: NodeOptions, source: RequestSource) -> None:
-        cluster, config, name, role, self._spools, spool_bytes, float32, on_flip, clock = options
+        cluster, config, name, role, self._spools, spool_bytes, float32, on_flip, clock, *_ = options
+        shared = bool(on_flip and options.shared)
         self.runtime: Runtime | None = None
         self.problem = ""
         """Why it has no thread."""
         self.open = True
-        stream, now_us = os.urandom(16).hex(), clock.monotonic_us()
+        stream, now_us = new_stream_id(first_shard=shared), clock.monotonic_us()
         name = name or f"{socket.gethostname()[:100]}:{os.getpid()}"
         origin = Origin(stream, name, role, boot_id(), now_us, clock.wall_us() - now_us, float32)
         opener = partial(self._open_connection, config)
-        self._link_config = LinkConfig(cluster, config.node_token, config.ingest, opener, clock, Random())
+        self._link_config = LinkConfig(
+            cluster, config.node_token, config.ingest, opener, clock, Random(), options.read_token
+        )
         spool = Spool(new_folder(self._spools, stream), origin, spool_bytes)
         self._callbacks = CallbackThread(on_flip) if on_flip else None
         apply = self._callbacks.apply if self._callbacks else None
         notices = RestoreNotices(self._spools) if on_flip and isinstance(spool.folder, DiskFolder) else None
-        self.stream = Stream(self._link_config, spool, source, self._call_soon, apply, notices)
+        machine = _machine(self._spools if notices else None) if shared else None
+        self.stream = Stream(self._link_config, spool, source, self._call_soon, apply, notices, machine)
 
     def start(self) -> None:
         try:

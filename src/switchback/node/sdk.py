@@ -11,7 +11,7 @@ from typing import Any, Literal, cast
 import msgspec
 
 from switchback.clock import SECOND_US, Clock, Interval, SystemClock
-from switchback.config import ClientConfig, load_config
+from switchback.config import ClientConfig, load_config, token_reader
 from switchback.errors import InputError
 from switchback.node._request import StampSetBase
 from switchback.node.child import Child
@@ -45,6 +45,7 @@ def connect(
     metric_types: Mapping[str, str] | None = None,
     labels: Mapping[str, str] | None = None,
     on_flip: OnFlip | None = None,
+    shared: bool = True,
     clock: Clock | None = None,
 ) -> "Node":
     """Start a node of `cluster`. It needs no server to be up. See docs/sdk.md."""
@@ -62,17 +63,17 @@ def connect(
     check_labels(labels := dict(labels or {}))
     if on_flip is not None and (not callable(on_flip) or inspect.iscoroutinefunction(on_flip)):
         raise InputError("on_flip must be a plain function, not async. It runs on a thread of its own.")
+    read_token = None
     if not isinstance(config, ClientConfig):
-        config = load_config(config)
+        read_token, config = token_reader(config), load_config(config)
     if not config.ingest or not config.node_token:
         raise InputError("A node needs `ingest` and `node_token` in its client configuration.")
     float32 = tuple(metric for metric, kind in metric_types.items() if kind == "float32")
     spools = cluster_spools_path(spool_dir, config.authority, cluster)
     clock = clock or SystemClock()
     first = not process.has_runtime
-    node = Node(
-        NodeOptions(cluster, config, name, role, spools, spool_bytes, float32, on_flip, clock), labels
-    )
+    options = NodeOptions(cluster, config, name, role, spools, spool_bytes, float32, on_flip, clock)
+    node = Node(options._replace(shared=shared, read_token=read_token), labels)
     if first and is_forked_worker():  # It may serve only a few requests, and has no parent's node to ask.
         node._run(lambda running: running.stream.wait_first_answer(FIRST_GRANT_WAIT_S), FIRST_GRANT_WAIT_S)
     return node

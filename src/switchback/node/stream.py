@@ -13,6 +13,7 @@ from functools import partial
 import msgspec
 
 from switchback.clock import SECOND_US, Fix
+from switchback.node.asks import Asks
 from switchback.node.flipper import Apply, Flipper, without_treatments
 from switchback.node.grant_holder import GrantHolder
 from switchback.node.link.config import LinkConfig
@@ -27,6 +28,7 @@ from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, Choice, GrantState, decide
 from switchback.node.warnings import Warnings
 from switchback.wire.batch import Dropped
+from switchback.wire.node_report import NodeReport
 from switchback.wire.stamp import Status
 
 PAGE_LASTS_US = 8 * SECOND_US
@@ -62,8 +64,12 @@ class Stream(GrantHolder):
         call_soon: Callable[[Callable[[], None]], object],
         apply: Apply | None = None,
         notices: RestoreNotices | None = None,
+        machine: int | None = None,
     ) -> None:
-        """Requests can begin at `source` from now on. `call_soon` reaches the loop from their threads."""
+        """Requests can begin at `source` from now on. `call_soon` reaches the loop from their threads.
+
+        Give `machine` if other machines may drive what `apply` does.
+        """
         clock = link_config.clock
         super().__init__(link_config, spool)
         self.recorder = Recorder(spool.new_page(0), lambda: call_soon(self.cut))
@@ -72,6 +78,8 @@ class Stream(GrantHolder):
         self._call_soon = call_soon
         self._notices = notices
         self._pin = StampSet((), {}, self.recorder, source._clock, source)
+        self._asks = Asks()
+        self._machine = machine
         self._pacer = Pacer(self.link, clock, self._tick)
         self._owes_heartbeat = False
         self._warnings = Warnings(self.link)
@@ -130,6 +138,8 @@ class Stream(GrantHolder):
 
     def _learn_grant(self) -> None:
         if not self._closing:
+            if self._flipper and self._machine is not None and self.link.grant:
+                self._flipper.hear_of_restore(self.link.grant.restored_us or 0)
             super()._learn_grant()
             self._pacer.review()
 
@@ -142,6 +152,8 @@ class Stream(GrantHolder):
 
     def _on_applied(self, applied: Mapping[str, Choice | Status]) -> None:
         self._learn(self.grant_state._replace(applied=applied))
+        if self._flipper and self._flipper.has_news:  # Or the doubt would last until a later restore's end.
+            self.cut(heartbeat=True)
 
     def _learn(self, grant_state: GrantState) -> None:
         super()._learn(grant_state)
@@ -161,8 +173,25 @@ class Stream(GrantHolder):
                 grant_state = grant_state._replace(applied=without_treatments(grant_state.applied))
                 self._call_soon(self._flipper.poke)
         decisions, until_us = decide(grant_state, now_us)
+        self._note_asked()
         pin = self._pin = self._pin.under(decisions)
         return min(until_us, recheck_us) * 1000, pin
+
+    def _note_asked(self) -> None:
+        self._asks.names.update(self._pin.asked.copy().keys() & self._pin.settings.keys())
+
+    def _report(self, now_us: int) -> NodeReport | None:
+        if self._flipper:
+            fix = self.grant_state.fix
+            if self._machine is None or fix is None:
+                return None
+            return NodeReport(flips=self._flipper.report(self._machine, fix, self.link.interval_us))
+        if self.children and self.children.board.asked:
+            return None
+        self._note_asked()
+        granted = self.link.grant.experiments if self.link.grant else ()
+        asked = self._asks.so_far((grant.name for grant in granted), now_us)
+        return None if asked is None else NodeReport(asked)
 
     def _tick(self) -> None:
         """While it cannot send, an idle node piles up no empty batches. It makes one when it can."""
@@ -196,14 +225,15 @@ class Stream(GrantHolder):
         self._cut_us = now_us
         progress.read_bytes, progress.ended = recorder.page.read_bytes, last
         if table or dropped or next_page or heartbeat or last:
-            spool.cut(table, fix.at(now_us).low_us if fix else None, even_if_empty=heartbeat)
+            low_us = fix.at(now_us).low_us if fix else None
+            spool.cut(table, low_us, even_if_empty=heartbeat, node=self._report(now_us))
         if self.children:
             self.children.logged()
         if next_page or last:
             old_page.memory.close()
             spool.remove_page(old_number)
         self.link.poke(hurry=hurry)
-        self._warnings.review(self._pin.arms.copy(), now_us)
+        self._warnings.review(self._pin.asked.copy(), now_us)
         self._warnings.review_losses(recorder)
         self._changed.set()
 
@@ -271,10 +301,18 @@ class Stream(GrantHolder):
         return await asyncio.shield(self._closing)
 
     async def _close(self, timeout_s: float | None) -> bool:
-        self._warnings.review(self._pin.arms.copy(), self._clock.monotonic_us())
+        self._warnings.review(self._pin.asked.copy(), self._clock.monotonic_us())
+        began_us, was_running = self._clock.monotonic_us(), bool(self.grant_state.applied)
         self._learn(self.grant_state._replace(experiments=()))
         if self._flipper:
             self._flipper.end()
+        if self._flipper and self._machine is not None and was_running:
+            # Other machines are told before control is back, in case this process is killed, and after.
+            self._flipper.note_restore(began_us)
+            self.cut(heartbeat=True)
+            await asyncio.wait(self._tasks[1:], timeout=timeout_s)
+            self._flipper.note_restore(began_us)
+            timeout_s = timeout_s and max(0, timeout_s - (self._clock.monotonic_us() - began_us) / SECOND_US)
         self.cut(heartbeat=self.grant_state.fix is not None, last=True)
         self._pacer.stop()
         finished = await self._deliver(self._tasks, timeout_s)

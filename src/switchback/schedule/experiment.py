@@ -201,6 +201,11 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     def driven_settings(self) -> set[str]:
         return {*self.control, *self.treatment}
 
+    @property
+    def changed_settings(self) -> list[str]:
+        """Those that something must apply, or else treatment is not what the file says."""
+        return sorted(name for name, value in self.treatment.items() if self.control.get(name) != value)
+
     def start_of(self, block: int) -> int:
         return self.start_us + block * self.block_us
 

@@ -1,5 +1,6 @@
 """The limits that a server enforces on nodes."""
 
+import os
 import re
 from typing import Annotated
 
@@ -35,6 +36,11 @@ StreamId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 Count = Annotated[int, Meta(ge=0, lt=1 << 53)]
 Instant = Annotated[int, Meta(ge=0, lt=1 << 53)]
 """Microseconds since 1970 UTC."""
+
+
+def new_stream_id(*, first_shard: bool = False) -> str:
+    """However a cluster is split, its first shard has the ids that begin with 00."""
+    return "00" + os.urandom(15).hex() if first_shard else os.urandom(16).hex()
 
 
 def guard_us_of(block_us: int) -> int:

@@ -6,7 +6,8 @@ import msgspec
 from msgspec import Meta
 
 from switchback.wire.limits import MAX_GROUPS, Count, Instant, Label
-from switchback.wire.series import SourceReport
+from switchback.wire.node_report import Names, NodeReport
+from switchback.wire.series import SeriesRule, SourceReport
 from switchback.wire.stamp import Arm
 
 MAX_DEBT_BYTES = 8 << 10
@@ -32,6 +33,8 @@ class CacheQuestion(msgspec.Struct, frozen=True, array_like=True):
     id: Label
     control: dict[str, Any]
     treatment: dict[str, Any]
+    rules: tuple[SeriesRule, ...] = ()
+    """An agent that reads series says what these would read."""
 
 
 class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -39,6 +42,8 @@ class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     settings: Annotated[tuple[Label, ...], Meta(max_length=MAX_GROUPS)]
     """Those of the arms that the agent drives."""
     problem: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)]
+    tried_treatment: bool = False
+    """The cache has said that it would take treatment."""
 
 
 class CacheFinding(msgspec.Struct, frozen=True):
@@ -47,6 +52,7 @@ class CacheFinding(msgspec.Struct, frozen=True):
     cache: str
     settings: tuple[str, ...]
     problem: str
+    tried_treatment: bool = False
 
 
 class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -59,6 +65,10 @@ class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the cache's next agent needs in order to restore control. Empty if no treatment can be on it."""
     answer: CacheAnswer | None = None
     """To the question in the agent's latest grant."""
+    rolled_back: Names = ()
+    """Experiments whose treatment somebody undid by hand. No agent applies those again."""
+    members: Names = ()
+    """The servers of a deployment, so that its next agent can restore them before it hears from any."""
 
 
 class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -76,3 +86,7 @@ class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     state: CacheState | None = None
     source: SourceReport | None = None
     """From a source's stream, which stands for no cache, and sets no other field."""
+    node: NodeReport | None = None
+    """About the stream itself, which need not stand for a cache."""
+    call: Count | None = None
+    """A digest of the record call that the batch's rows came from. Only one stream's copy is stored."""

@@ -51,7 +51,7 @@ class RecordCall(msgspec.Struct, forbid_unknown_fields=True):
 class Sorted(msgspec.Struct):
     table: Table = msgspec.field(default_factory=lambda: defaultdict(list))
     unstamped: int = 0
-    """Had no stamps, or none that this agent signed."""
+    """Had no stamps, or none that was signed with this agent's key."""
     stale: int = 0
 
 

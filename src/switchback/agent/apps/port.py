@@ -14,6 +14,7 @@ from switchback.agent.shipper import Shipper
 from switchback.agent.stream import AgentStream
 from switchback.clock import Clock
 from switchback.errors import UnavailableError
+from switchback.node.asks import Asks
 from switchback.node.integrations.flags import find_flag
 from switchback.node.stamper import GrantState, Settings, due
 from switchback.service.bodies import read_body
@@ -73,6 +74,12 @@ class Port:
         self._signer = signer
         self._clock = clock
         self._moment = _Moment(GrantState(), 0)
+        self._asks = Asks()
+
+    @property
+    def asked(self) -> tuple[str, ...] | None:
+        granted = (grant.name for grant in self._stream.grant_state.experiments)
+        return self._asks.so_far(granted, self._clock.monotonic_us())
 
     def routes(self) -> list[web.RouteDef]:
         async def evaluate_all(request: web.Request) -> web.Response:
@@ -113,9 +120,11 @@ class Port:
         moment = self._moment
         signed = self._signer.sign(SignedStamps(moment.stamps, grant_state.fix.at(now_us).middle_us))
         if key is None:
+            self._asks.names.update(moment.settings)
             flags = [flag for each in moment.keys() if (flag := moment.answer(each, signed))]  # noqa: SIM118
             return answer(200, Flags(flags, {"stamp": signed}))
         if flag := moment.answer(key, signed):
+            self._asks.names.update(name for name in moment.settings if f"{key}.".startswith(f"{name}."))
             return answer(200, flag)
         why = f"No current experiment of {self._stream.link.cluster} has this name or setting."
         return failure(404, why, "FLAG_NOT_FOUND", key)

@@ -1,7 +1,8 @@
 """Stamps as text that a client can carry but not make.
 
-The text holds the stamps and the time at which they were handed out, under the agent's keyed hash. One that
-was cut short, edited, made up or issued by another agent therefore confirms nothing.
+The text holds the stamps and the time at which they were handed out, under a keyed hash. One that was cut
+short, edited, made up or issued for another cluster therefore confirms nothing. Agents that have one cluster
+and one token have one key, so a call may be retried to any of them.
 """
 
 import base64
@@ -23,6 +24,10 @@ _decode_stamps = lru_cache(maxsize=256)(msgspec.msgpack.Decoder(tuple[Stamp, ...
 class SignedStamps(NamedTuple):
     stamps: tuple[Stamp, ...]
     issued_us: int
+
+
+def signing_key(cluster: str, node_token: str) -> bytes:
+    return blake3(f"{cluster} {node_token}".encode(), derive_key_context="switchback signed stamps").digest()
 
 
 class Signer:

@@ -51,8 +51,8 @@ class Actuator(Protocol):
     def save(self) -> None:
         """Make the live settings those that a restart brings. Called only if a reading has `saves`."""
 
-    def refusal(self, values: Settings) -> str:
-        """Why applying them would fail, if that can be known without a change."""
+    def refusal(self, values: Settings) -> str | None:
+        """Why applying them would fail, or "" if it would not. None if only a change would show that."""
 
     def holds(self, reading: Reading, values: Settings) -> bool: ...
 

@@ -44,8 +44,8 @@ class Command:
     def save(self) -> None:
         """What `apply` does is the user's to decide."""
 
-    def refusal(self, values: Settings) -> str:
-        return ""
+    def refusal(self, values: Settings) -> str | None:
+        return None
 
     def holds(self, reading: Reading, values: Settings) -> bool:
         return all(reading.values[name] == value for name, value in values.items())

@@ -6,7 +6,7 @@ from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheAnswer, CacheQuest
 
 def answer(actuator: Actuator, question: CacheQuestion) -> CacheAnswer:
     control, treatment = driven(actuator, question.control), driven(actuator, question.treatment)
-    problem = ""
+    problem, refusal = "", None
     if control:
         try:
             if found := differences(actuator, actuator.read(), control):
@@ -15,4 +15,4 @@ def answer(actuator: Actuator, question: CacheQuestion) -> CacheAnswer:
                 problem = f"It would refuse treatment: {refusal}"
         except ActuatorError as error:
             problem = f"It cannot be read: {error}"
-    return CacheAnswer(question.id, tuple(control), problem[:MAX_DETAIL_CHARACTERS])
+    return CacheAnswer(question.id, tuple(control), problem[:MAX_DETAIL_CHARACTERS], refusal == "")

@@ -8,16 +8,15 @@ unseen, the cluster's measurements are excluded, and no block seals ahead of a s
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 
-from switchback.agent.cache.actuator import Reading
 from switchback.agent.cache.membership import Membership
-from switchback.agent.cache.observer import CacheObserver, Look, unaffected_by
+from switchback.agent.cache.observer import SERVES_NOTHING, CacheObserver, Look, unaffected_by
+from switchback.agent.cache.sentinels import SecondOpinions
 from switchback.agent.cache.targets import ValkeyTarget
 from switchback.agent.cache.topology import Contact, Deployment, Topology
 from switchback.agent.state_dir import StateDir
@@ -30,7 +29,6 @@ from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheAnswer, CacheState
 
 LOOK_EVERY_S = 0.5
 _NEXT_CONTACT_S = 0.25
-_SERVES_NOTHING = Reading({}, replica=True)
 
 Drive = Callable[[str, ValkeyTarget, Membership], Coroutine[None, None, None]]
 
@@ -42,11 +40,6 @@ def _read(file: Path) -> Topology:
         return msgspec.json.decode(file.read_bytes(), type=Topology)
     except FileNotFoundError:
         return Topology(frozenset(), (), frozenset())
-
-
-class _Driver(NamedTuple):
-    membership: Membership
-    task: "asyncio.Task[None]"
 
 
 class Follower:
@@ -72,7 +65,11 @@ class Follower:
         self._topology = known or self._written
         self._contacts = {each: Contact(deployment, each) for each in (None, *self._topology.contacts)}
         """The one that last answered comes first."""
-        self._drivers: dict[str, _Driver] = {}
+        self._opinions = SecondOpinions(deployment) if deployment.sentinel else None
+        self._complete = True
+        """No server can be serving but the topology's members."""
+        self._drivers: dict[str, Membership] = {}
+        self._inherited = False
         self._known_since_us: int | None = None
         self._known_until_us = 0
         """An unbroken run of answers, since the last that lost a member."""
@@ -81,7 +78,7 @@ class Follower:
 
     @property
     def observers(self) -> list[CacheObserver]:
-        return [each.observer for each, _ in self._drivers.values() if each.observer and not each.left]
+        return [each.observer for each in self._drivers.values() if each.observer and not each.left]
 
     @property
     def topology(self) -> Topology:
@@ -97,42 +94,48 @@ class Follower:
                 await self._step(tasks)
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._stopping.wait(), LOOK_EVERY_S)
-            for driver in self._drivers.values():
-                driver.membership.stop.set()
+            for membership in self._drivers.values():
+                membership.stop.set()
 
     async def _step(self, tasks: asyncio.TaskGroup) -> None:
-        self._drivers = {address: each for address, each in self._drivers.items() if not each.task.done()}
-        began, problem, earlier = self._stream.now(), "", self._topology.members
+        self._start_remembered(tasks)
+        began, problem = self._stream.now(), ""
         try:
             await self._look()
         except UnavailableError as error:
             problem = f"Cannot learn which servers it has, so its cluster is excluded: {error}"
             self._known_since_us = None
         else:
-            self._follow(tasks, earlier)
+            self._follow(tasks)
         if problem != self._problem:
             log.warning("%s", problem or "The deployment's servers are known again.")
         self._problem = problem
         await self._remember()
-        if not (began and (ended := self._stream.now())):
+        if not (self._inherited and began and (ended := self._stream.now())):
             return
         observer = self.observer
         observer.unaffected = unaffected_by(self._actuator, self._stream.grant_state)
         detail, question = problem[:MAX_DETAIL_CHARACTERS], self._stream.question
         answer = CacheAnswer(question.id, (), detail) if question else None
-        observer.state = CacheState(ended.low_us, "unconfirmed" if problem else None, detail, answer=answer)
-        if answer:
+        members = tuple(sorted(self._drivers))
+        if answer or not observer.state or observer.state.members != members:
             self._stream.cut_wanted.set()
+        observer.state = CacheState(
+            ended.low_us, "unconfirmed" if problem else None, detail, answer=answer, members=members
+        )
         if problem:
             observer.miss(began.low_us, ended.high_us, down=False)
-        elif len(self.observers) == len(self._topology.members):
+        elif self._complete and len(self.observers) == len(self._topology.members):
             self._known_since_us, self._known_until_us = self._known_since_us or ended.high_us, began.low_us
-            observer.see(Look(_SERVES_NOTHING, began.low_us, ended.high_us, {}))
+            observer.see(Look(SERVES_NOTHING, began.low_us, ended.high_us, {}))
 
     async def _look(self) -> None:
         addresses = list(self._contacts)
         asks = [partial(asyncio.to_thread, self._ask, each, self._contacts[each]) for each in addresses]
         winner, topology = await first_answer(asks, _NEXT_CONTACT_S, self._deployment.seed.timeout_s)
+        if self._opinions:
+            members, self._complete = self._opinions.members(topology, self._topology.members)
+            topology = topology._replace(members=members)
         self._topology = topology
         self._contacts = {
             address: self._contacts.get(address) or Contact(self._deployment, address)
@@ -145,14 +148,31 @@ class Follower:
             raise UnavailableError(f"{address} is now part of another deployment")
         return topology
 
-    def _follow(self, tasks: asyncio.TaskGroup, earlier: frozenset[str]) -> None:
-        members, since_us = self._topology.members, self._known_since_us
-        for address in sorted((members | earlier) - self._drivers.keys()):
-            membership = Membership((since_us, self._known_until_us) if since_us else None)
-            driving = self._drive(address, self._deployment.member(address), membership)
-            self._drivers[address] = _Driver(membership, tasks.create_task(driving))
-        for address, (membership, _) in self._drivers.items():
-            if address not in members and not membership.left:
+    def _start_remembered(self, tasks: asyncio.TaskGroup) -> None:
+        """They may be owed control, which must not wait until the deployment answers."""
+        self._start(tasks, self._topology.members)
+        if self._stream.ready and not self._inherited:
+            self._inherited = True
+            self._start(tasks, state.members if (state := self._stream.first_state) else ())
+
+    def _start(self, tasks: asyncio.TaskGroup, addresses: Iterable[str]) -> None:
+        absent_us = (self._known_since_us, self._known_until_us) if self._known_since_us else None
+        for address in sorted(set(addresses) - self._drivers.keys()):
+            self._drivers[address] = Membership(absent_us, self._drivers.values(), listed=False)
+            tasks.create_task(self._run_driver(address))
+
+    async def _run_driver(self, address: str) -> None:
+        try:
+            await self._drive(address, self._deployment.member(address), self._drivers[address])
+        finally:
+            del self._drivers[address]
+
+    def _follow(self, tasks: asyncio.TaskGroup) -> None:
+        members = self._topology.members
+        self._start(tasks, members)
+        for address, membership in self._drivers.items():
+            membership.listed = address in members
+            if self._complete and not (membership.listed or membership.left):
                 log.info("%s has left the deployment, and is retired.", address)
                 membership.left, self._known_since_us = True, None
             if membership.left and membership.observer:

@@ -1,17 +1,36 @@
-"""What the driver of one cache is told about the cache's coming and going."""
+"""What the driver of one cache is told about its coming and going, and what its fellows know of it."""
 
 import asyncio
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
+from switchback.agent.cache.debt import Debt
 from switchback.agent.cache.observer import CacheObserver
 
 
-@dataclass
+@dataclass(eq=False)
 class Membership:
     absent_us: tuple[int, int] | None = None
     """A span of fleet time, just before it joined its deployment, in which it served nothing."""
+    fellows: Collection["Membership"] = ()
+    """Of every driver in its deployment."""
+    listed: bool = True
+    """False for a server that is only remembered. What is owed to it is restored, and nothing else is set."""
     left: bool = False
     """Its deployment has given it up, so it is retired as its driver stops."""
     stop: asyncio.Event = field(default_factory=asyncio.Event)
     observer: CacheObserver | None = None
     """Set by the driver, once the ledger knows of the cache."""
+    debt: Debt = field(default_factory=Debt)
+    instance: object = None
+    """The server's run id, unless another driver has that server."""
+
+    def claim(self, instance: object) -> "Membership | None":
+        """A server can be listed at several addresses. Return the other driver that has it, if any."""
+        first = next((each for each in self.fellows if each is not self and each.instance == instance), None)
+        self.instance = None if first else instance
+        return first
+
+    @property
+    def is_watching(self) -> bool:
+        return self.observer is not None and not (self.observer.unreadable or self.left)

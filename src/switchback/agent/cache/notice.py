@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 
 import msgspec
 from msgspec.structs import replace
@@ -12,6 +11,8 @@ from switchback.agent.stream import link_config_of, open_stream
 from switchback.config import ClientConfig
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.node.spool.folder import MemoryFolder
+from switchback.wire.limits import new_stream_id
+from switchback.wire.node_report import NodeReport
 from switchback.wire.vouch import CacheReport, CacheState
 
 TIMEOUT_S = 10.0
@@ -26,7 +27,8 @@ class CacheName(msgspec.Struct, frozen=True):
 async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> None:
     """`state` is given the present time."""
     link_config = link_config_of(cache.config, cache.cluster)
-    stream = open_stream(link_config, MemoryFolder(), os.urandom(16).hex(), cache.name, "app")
+    stream = open_stream(link_config, MemoryFolder(), new_stream_id(first_shard=True), cache.name, "app")
+    stream.describe = lambda: NodeReport(asked=())
     sending = asyncio.create_task(stream.link.run())
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(TIMEOUT_S):
@@ -34,10 +36,9 @@ async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> N
                 await stream.news.wait()
                 stream.news.clear()
     now = stream.now() if stream.ready else None
-    if now and stream.first_state:
-        report = CacheReport(
-            retired_us=now.high_us if retire else None, state=replace(state, at_us=now.high_us)
-        )
+    if now and (last := stream.first_state):
+        state = replace(state, at_us=now.high_us, rolled_back=last.rolled_back, members=last.members)
+        report = CacheReport(retired_us=now.high_us if retire else None, state=state)
         stream.cut((), Observations(report), now.low_us)
     if not (await stream.close(sending, TIMEOUT_S if now else 0) and now):
         raise UnavailableError(f"No server confirmed it: {stream.link.dialer.problem}. Try again.")

@@ -29,6 +29,10 @@ IN_FLIGHT_US = 100_000
 """A span starts this late: a request that finishes just after a change may have used the cache before it."""
 
 
+SERVES_NOTHING = Reading({}, replica=True)
+"""Stands for a name that is no server of its own: a deployment, or a second address of one of its servers."""
+
+
 class Look(NamedTuple):
     reading: Reading
     earliest_us: int

@@ -15,7 +15,7 @@ from typing import get_args
 
 import msgspec
 
-from switchback.agent.cache import dry_run
+from switchback.agent.cache import dry_run, rollbacks
 from switchback.agent.cache.actuator import (
     Actuator,
     ActuatorError,
@@ -26,7 +26,7 @@ from switchback.agent.cache.actuator import (
 )
 from switchback.agent.cache.debt import Debt
 from switchback.agent.cache.membership import Membership
-from switchback.agent.cache.observer import CacheObserver, Look, asked, unaffected_by
+from switchback.agent.cache.observer import SERVES_NOTHING, CacheObserver, Look, asked, unaffected_by
 from switchback.agent.cache.watchdog import Duty, Watch
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
@@ -77,6 +77,9 @@ class Reconciler:
         self._answer: CacheAnswer | None = None
         self._just_applied: tuple[str, Settings] | None = None
         self._held: dict[str, Settings] = {}
+        self._rolled_back = frozenset[str]()
+        self._twin: Membership | None = None
+        """The driver that has this server, under another of its addresses."""
         self._retry_us: dict[str, int] = {}
         self._failures: dict[str, str] = {}
         self._troubles: dict[str, Trouble | None] = {}
@@ -126,25 +129,47 @@ class Reconciler:
         self._note_unaffected()
         if self._stream.halted_here:
             self._troubles["A halt file on its agent's machine keeps the cache on control."] = "unconfirmed"
-        fix, wanted = grant_state.fix, {} if self._stopping or self._membership.left else decisions
+        if isinstance(reading, Reading):
+            self._claim(reading)
+        drives = self._membership.listed and not (self._stopping or self._membership.left or self._twin)
+        fix, wanted = grant_state.fix, decisions if drives else {}
         bounds_us = fix and (fix.at(began_us).low_us, fix.at(ended_us).high_us)
         if isinstance(reading, ActuatorError):
             if bounds_us:
                 self._observer.miss(*bounds_us, down=isinstance(reading, CacheDownError))
             self._note_unreadable(reading, wanted)
+            if self._last and self._last.instance is None:  # Nothing would show that it had restarted.
+                self._held = {}
         else:
             if self._observer.unreadable:
                 log.info("The cache can be read again.")
             if bounds_us:
-                self._observer.see(Look(reading, *bounds_us, decisions))
-            self._notice(reading)
+                self._observe(Look(reading, *bounds_us, decisions))
+            self._notice(reading, decisions)
             if await self._correct(reading, wanted):
                 until_us = ended_us
         await self._answer_question()
         self._report(said)
         return min(until_us, ended_us + self._poll_us)
 
+    def _claim(self, reading: Reading) -> None:
+        """What one server is owed goes to whichever of its addresses drives it."""
+        before, self._twin = self._twin, self._membership.claim(reading.instance)
+        if self._twin and self._twin.debt.control.keys() >= self._debt.control.keys():
+            self._debt = Debt()
+        elif before and not self._twin and before.instance == reading.instance:
+            self._debt = self._debt.merged(before.debt)
+
+    def _observe(self, look: Look) -> None:
+        if not self._twin:
+            self._observer.see(look)
+        elif self._twin.is_watching:
+            self._observer.see(look._replace(reading=SERVES_NOTHING, decisions={}))
+        else:
+            self._observer.miss(look.earliest_us, look.latest_us, down=False)
+
     def _beat(self) -> None:
+        self._membership.debt = self._debt
         self._watch.beat(Duty(self._debt, reached=self._inherited and self._last is not None))
 
     async def _answer_question(self) -> None:
@@ -161,18 +186,26 @@ class Reconciler:
             return
         self._inherited = True
         self._membership.observer = self._observer
-        if (state := self._stream.first_state) and state.debt:
+        state = self._stream.first_state or CacheState(0)
+        self._rolled_back |= set(state.rolled_back)
+        if state.debt:
             self._debt = self._debt.merged(msgspec.json.decode(state.debt, type=Debt))
 
     def _report(self, said: Mapping[str, object]) -> None:
+        granted = self._stream.grant_state.experiments
+        self._rolled_back &= {grant.name for grant in granted}
+        for grant in granted:
+            if grant.name in self._rolled_back and not grant.halted:
+                self._troubles[rollbacks.explained(grant.name)] = "unconfirmed"
         for text in self._troubles.keys() - said.keys():
             log.warning("%s", text)
         if self._inherited and (now := self._stream.now()):
             texts = {trouble: text for text, trouble in self._troubles.items()}
             worst = next((trouble for trouble in get_args(Trouble) if trouble in texts), None)
             detail, debt = texts[worst][:MAX_DETAIL_CHARACTERS] if worst else "", self._debt.encode()
-            self._observer.state = CacheState(now.low_us, worst, detail, debt, self._answer)
-            if debt != self._stream.debt:
+            last, rolled_back = self._observer.state or CacheState(0), tuple(sorted(self._rolled_back))
+            self._observer.state = CacheState(now.low_us, worst, detail, debt, self._answer, rolled_back)
+            if debt != self._stream.debt or rolled_back != last.rolled_back:
                 self._stream.cut_wanted.set()
 
     def _note_unaffected(self) -> None:
@@ -194,13 +227,21 @@ class Reconciler:
         else:
             self._troubles[f"Cannot read the cache, so its cluster is excluded: {error}"] = "unconfirmed"
 
-    def _notice(self, reading: Reading) -> None:
+    def _notice(self, reading: Reading, decisions: Mapping[str, Decision]) -> None:
         last, self._last = self._last, reading
         applied, self._just_applied = self._just_applied, None
         self._debt = self._debt.after(self._actuator, last, reading)
         if last and last.instance != reading.instance:
             log.warning("The cache has restarted.")
-        elif applied and not self._actuator.holds(reading, applied[1]):
+            return
+        for grant in self._stream.grant_state.experiments:
+            held = self._held.get(grant.name, {})
+            if not (self._actuator.holds(reading, held) or (applied and applied[1].keys() & held.keys())):
+                log.warning("Someone else changed a setting of %s.", grant.name)
+                self._rolled_back = rollbacks.after_change(
+                    self._rolled_back, self._actuator, reading, held, grant, decisions
+                )
+        if applied and not self._actuator.holds(reading, applied[1]):
             found = {name: reading.values[name] for name in applied[1]}
             debt = self._debt.adding({name: self._debt.control[name] for name in found}, [found])
             self._debt = debt if len(debt.encode()) <= _ROOM_BYTES else self._debt
@@ -209,10 +250,6 @@ class Reconciler:
         elif applied:
             log.info("The cache is on %r, for %s.", applied[1], applied[0].strip("()"))
             self._failures.pop(applied[0], None)
-        else:
-            for name, values in self._held.items():
-                if not self._actuator.holds(reading, values):
-                    log.warning("Someone else changed a setting of %s. To take it over, halt that.", name)
 
     async def _correct(self, reading: Reading, decisions: Mapping[str, Decision]) -> bool:
         """Do at most one thing, so that the watchdog hears from us between calls. True if it did."""
@@ -274,7 +311,8 @@ class Reconciler:
                 if not (grant.halted or grant.start_us <= now.low_us or control.keys() & self._debt.control):
                     self._is_on_control(grant.name, reading, control)
             elif self._take(grant, reading, control, values, treated):
-                wanted[grant.name] = values if self._recorded.covers(control, values) else control
+                allowed = self._recorded.covers(control, values) and grant.name not in self._rolled_back
+                wanted[grant.name] = values if allowed else control
         return wanted
 
     def _driven_values(self, decision: Decision) -> Settings:

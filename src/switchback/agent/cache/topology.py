@@ -16,6 +16,8 @@ from switchback.wire.addresses import address_of
 
 MAX_MEMBERS = 128
 _GIVEN_UP = {"fail", "handshake", "noaddr"}
+_ENDPOINT = "cluster-preferred-endpoint-type"
+"""How the cluster tells clients to reach its servers, and so what their certificates must cover."""
 
 
 class Topology(NamedTuple):
@@ -24,6 +26,8 @@ class Topology(NamedTuple):
     """The addresses that can be asked next time."""
     ids: frozenset[str]
     """A later answer that has none of these is about another deployment."""
+    doubted: frozenset[tuple[str, str]] = frozenset()
+    """The address and run id of each server that the Sentinel which answered cannot reach."""
 
 
 class Deployment(msgspec.Struct, frozen=True):
@@ -65,10 +69,11 @@ class Contact:
         pipeline = self._client.pipeline(transaction=False)
         for part in "INFO", "NODES":
             pipeline.execute_command("CLUSTER", part)  # type: ignore[no-untyped-call]
-        state, nodes = pipeline.execute()
+        pipeline.config_get(_ENDPOINT)
+        state, nodes, config = pipeline.execute()
         if "cluster_state:ok" not in state:  # Such as a server that is cut off, or was taken out.
             raise UnavailableError(f"{self._address} says that the cluster is down")
-        return parse_cluster_nodes(nodes, self._host)
+        return parse_cluster_nodes(nodes, self._host, by_name=config.get(_ENDPOINT) == "hostname")
 
     def _ask_sentinel(self) -> Topology:
         def records(*command: str) -> list[dict[str, Any]]:
@@ -83,20 +88,24 @@ class Contact:
         if name not in primaries:
             watched = ", ".join(sorted(primaries)) or "nothing"
             raise UnavailableError(f"{self._address} watches {watched}. Name one with --primary.")
-        replicas = [each for each in records("REPLICAS", name) if "s_down" not in each["flags"].split(",")]
-        servers, others = [primaries[name], *replicas], records("SENTINELS", name)
+        primary, replicas, others = primaries[name], records("REPLICAS", name), records("SENTINELS", name)
+        down = [each for each in (primary, *replicas) if "s_down" in each["flags"].split(",")]
+        servers = [primary, *(each for each in replicas if each not in down)]
         return Topology(
             frozenset(map(address, servers)),
             tuple(sorted({self._address, *map(address, others)})),
             frozenset(each["runid"] for each in (*servers, *others) if each["runid"]),
+            frozenset((address(each), each["runid"]) for each in down),
         )
 
 
-def parse_cluster_nodes(text: str, asked_host: str) -> Topology:
+def parse_cluster_nodes(text: str, asked_host: str, *, by_name: bool = False) -> Topology:
     """A failed primary is a member until its slots are another's. One that knows no peer gives no host."""
     members, ids = set(), set()
     for node_id, endpoint, flags, *rest in map(str.split, text.splitlines()):
         host, _, port = endpoint.partition("@")[0].rpartition(":")
+        if by_name:
+            host = endpoint.partition(",")[2].partition(",")[0] or host
         ids.add(node_id)
         if int(port) and (rest[5:] or not _GIVEN_UP.intersection(flags.split(","))):
             members.add(address_of(host or asked_host, int(port)))

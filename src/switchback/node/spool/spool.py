@@ -24,6 +24,7 @@ from switchback.node.spool.records import Cut, Origin, Progress, SpooledBatch
 from switchback.node.stamper import FOREVER_US
 from switchback.wire.batch import Dropped, Rows, decode_batch, encode_batch
 from switchback.wire.messages import Ack, ExperimentGrant
+from switchback.wire.node_report import NodeReport
 from switchback.wire.vouch import CacheReport
 
 DEFAULT_SPOOL_BYTES = 512 << 20
@@ -89,7 +90,9 @@ class Spool:
             )
         self.progress.dropped = dropped
 
-    def cut(self, table: Table, low_us: int | None, *, even_if_empty: bool) -> None:
+    def cut(
+        self, table: Table, low_us: int | None, *, even_if_empty: bool, node: NodeReport | None = None
+    ) -> None:
         """Make batches of `table` and log them with `progress`, which the caller has brought up to date.
 
         `low_us` is a lower bound of fleet time, taken before the rows were.
@@ -99,7 +102,7 @@ class Spool:
             self.dropped += shared
             self.declare(Dropped(self.origin.born_us, progress.shared_until_us, shared))
         groups = to_columns(table, offset_us, progress.watermark_us or 0, self.origin.float32)
-        self.cut_rows(groups, low_us, even_if_empty)
+        self.cut_rows(groups, low_us, even_if_empty, cache=CacheReport(node=node) if node else None)
 
     def cut_rows(
         self,
@@ -109,8 +112,20 @@ class Spool:
         lost: Sequence[Dropped] = (),
         cache: CacheReport | None = None,
     ) -> None:
-        """All in one record of the log. The last batch moves the watermark, and has `lost` and `cache`."""
+        """All in one record of the log."""
+        self.log(self.batches_of(groups, low_us, even_if_empty, lost, cache))
+
+    def batches_of(
+        self,
+        groups: list[Rows],
+        low_us: int | None,
+        even_if_empty: bool,
+        lost: Sequence[Dropped] = (),
+        cache: CacheReport | None = None,
+    ) -> list[SpooledBatch]:
+        """They must be logged. The last moves the watermark, and has `lost` and all of `cache`."""
         progress, offset_us = self.progress, self._offset_us
+        in_each = cache and CacheReport(node=cache.node, call=cache.call)
         parts, held_us, final_us = list(split(groups, self._batch_bytes)), None, None
         if progress.offset_us is not None:
             held_us = progress.watermark_us or 0
@@ -119,7 +134,11 @@ class Spool:
         room_bytes = self.backlog.room_bytes
         for index, part in enumerate(parts):
             last = index == len(parts) - 1
-            batch = self._encode(part, final_us, lost, cache) if last else self._encode(part, held_us)
+            batch = (
+                self._encode(part, final_us, lost, cache)
+                if last
+                else self._encode(part, held_us, (), in_each)
+            )
             room_bytes -= len(batch.data)
             if room_bytes < 0:
                 self._drop([rows for rest in parts[index:] for rows in rest], offset_us)
@@ -127,7 +146,7 @@ class Spool:
             batches.append(self._append(batch, final_us if last else held_us))
         if (even_if_empty and not batches) or (progress.ended and progress.dropped):
             batches.append(self._append(self._encode([], final_us, lost, cache), final_us))
-        self.log(batches)
+        return batches
 
     def log(self, batches: list[SpooledBatch]) -> None:
         """Write them as one record, with `progress` as it now stands."""

@@ -20,13 +20,17 @@ from switchback.api.credentials import (
     TokenHash,
     token_hash,
 )
-from switchback.clock import Interval
+from switchback.clock import SECOND_US, Interval
 from switchback.errors import FormatError, InputError, NotFoundError
+from switchback.wire.messages import Hello
 
 FORMAT = 1
 MAX_CREDENTIALS = 1000
 """That work at one time."""
 MAX_GRACE_US = 90 * DEFAULT_GRACE_US
+DENIAL_KEPT_US = 30 * SECOND_US
+"""A node that is denied calls again within seconds."""
+_MAX_DENIALS = 4096
 
 
 class Credential(msgspec.Struct, frozen=True, kw_only=True):
@@ -66,6 +70,18 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True):
         return CredentialView(
             self.id, self.role, state, self.clusters, self.label, self.created_us, self.expires_us
         )
+
+
+class Denial(msgspec.Struct, frozen=True):
+    """A stream that was lately refused, though its token is or was a credential of this install."""
+
+    cluster: str
+    stream: str
+    node: str
+    credential: str
+    """Its id."""
+    at_us: int
+    times: int
 
 
 def describe(changed: Sequence[Credential]) -> str:
@@ -117,6 +133,8 @@ class Access:
         self.credentials: dict[str, Credential] = {}
         """By id."""
         self.admits_nodes = True
+        self._denials: dict[str, Denial] = {}
+        """By stream, oldest first."""
 
     def load(self, credentials: Iterable[Credential]) -> None:
         self.credentials = {credential.id: credential for credential in credentials}
@@ -138,6 +156,23 @@ class Access:
             and credential.role == "node"
             and any(fnmatchcase(cluster, pattern) for pattern in credential.clusters)
         )
+
+    def note_denied(self, hello: Hello) -> None:
+        """A stranger's token leaves no trace, or anyone could write in `status`."""
+        sha256, now = token_hash(hello.token), self._now()
+        credential = self.credentials.get(sha256[:ID_DIGITS])
+        if now and self.admits_nodes and credential and secrets.compare_digest(credential.sha256, sha256):
+            last = self._denials.pop(hello.stream, None)
+            times = last.times + 1 if last and now.low_us - last.at_us < DENIAL_KEPT_US else 1
+            self._denials[hello.stream] = Denial(
+                hello.cluster, hello.stream, hello.node, credential.id, now.low_us, times
+            )
+            if len(self._denials) > _MAX_DENIALS:
+                del self._denials[next(iter(self._denials))]
+
+    def denials(self) -> list[Denial]:
+        now = self._now()
+        return [each for each in self._denials.values() if now and now.low_us - each.at_us < DENIAL_KEPT_US]
 
     def find(self, credential_id: str) -> Credential:
         if credential_id not in self.credentials:

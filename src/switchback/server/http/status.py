@@ -4,14 +4,16 @@ import msgspec
 from aiohttp import web
 
 from switchback.api.blocks import Arms, Marked, MarkRequest, Node
+from switchback.api.checks import CheckRequest, ClusterCheck, Exposure
 from switchback.api.status import Status
 from switchback.errors import InputError
 from switchback.segments.replicated.https import ROOT
 from switchback.server.core import Core
-from switchback.server.http.base import caller, read_json, works_offline
+from switchback.server.http.base import caller, open_to_halt_role, read_json, works_offline
 from switchback.server.http.routes import get, post
 from switchback.server.results.disk_forecast import Forecaster
-from switchback.server.results.owners import Owners, nodes_of
+from switchback.server.results.exposure import exposures
+from switchback.server.results.owners import Owners, nodes_of, served_clusters
 from switchback.server.results.status import status_of
 from switchback.service.http import json_response
 from switchback.wire.vouch import MAX_QUESTION_BYTES, CacheFinding
@@ -34,15 +36,31 @@ def routes(core: Core, owners: Owners, forecaster: Forecaster) -> list[web.Route
 
     async def check_caches(request: web.Request, body: Arms) -> list[CacheFinding]:
         """Ask a cluster's agents whether their caches are on this control, and would take this treatment."""
+        return (await check(request, CheckRequest(body.control, body.treatment))).caches
+
+    async def check(request: web.Request, body: CheckRequest) -> ClusterCheck:
+        """What a cluster's nodes and agents read now, and which of these settings they would apply."""
         if len(msgspec.json.encode(body)) > MAX_QUESTION_BYTES:
-            raise InputError(f"The arms take over {MAX_QUESTION_BYTES:,} bytes.")
-        return await owners.check_caches(request.match_info["cluster"], body)
+            raise InputError(f"The arms and the selectors take over {MAX_QUESTION_BYTES:,} bytes.")
+        return await owners.check(request.match_info["cluster"], body)
+
+    @open_to_halt_role
+    async def exposure(request: web.Request) -> list[Exposure]:
+        """What may still be on a halted experiment's treatment."""
+        catalog, reports = core.catalog, await owners.reports()
+        history, now_us = catalog.history(request.match_info["name"]), catalog.known_now().middle_us
+        running = [h for h in catalog.histories.values() if h is not history and h.state(now_us) == "running"]
+        reaches = (reach for report in reports for reach in report.reaches)
+        unserved = (history.clusters() & catalog.clusters()) - served_clusters(reports)
+        return list(exposures(history, running, reaches, unserved))
 
     return [
         get("/v1/status", status),
         get("/v1/clusters/{cluster}/nodes", nodes),
         post("/v1/clusters/{cluster}/marks", mark),
         post("/v1/clusters/{cluster}/cache-check", check_caches),
+        post("/v1/clusters/{cluster}/check", check),
+        get("/v1/experiments/{name}/exposure", exposure),
     ]
 
 
@@ -61,12 +79,12 @@ def peer_routes(owners: Owners) -> list[web.RouteDef]:
             await owners.mark_in_shard(request.match_info["shard"], body, request.query["by"], own=True)
         )
 
-    async def check_caches(request: web.Request) -> web.Response:
-        body = await read_json(request, Arms)
-        return json_response(await owners.check_caches(request.match_info["shard"], body, own=True))
+    async def check(request: web.Request) -> web.Response:
+        body = await read_json(request, CheckRequest)
+        return json_response(await owners.check_shard(request.match_info["shard"], body, own=True))
 
     return [
-        web.post(ROOT + "/shards/{shard}/cache-check", check_caches),
+        web.post(ROOT + "/shards/{shard:.+}/check", check),
         web.get(ROOT + "/status", status),
         web.get(ROOT + "/shards/{shard:.+}", view),
         web.post(ROOT + "/shards/{shard:.+}/marks", mark),

@@ -133,5 +133,6 @@ class Admission:
         hello = connection.hello
         admitted = self._catalog.access.admit(hello.token, hello.cluster)
         if not admitted:
+            self._catalog.access.note_denied(hello)
             connection.refuse("denied", f"the token is not a node credential for cluster {hello.cluster}")
         return admitted

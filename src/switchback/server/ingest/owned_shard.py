@@ -2,15 +2,16 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from functools import partial
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
 from switchback.errors import NotFoundError, UnavailableError
-from switchback.ledger.caches import Caches, CacheTrouble
+from switchback.ledger.caches import CacheTrouble
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark
+from switchback.ledger.state import State
 from switchback.log.chain import LogWriter
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
@@ -56,12 +57,14 @@ class OwnedShard:
         self._noted_us = 0
         self._question: CacheQuestion | None = None
         self._asking = asyncio.Lock()
+        self._restored_us: int | None = None
+        """The last restore that the nodes with `on_flip` were told of."""
         self._catalog = catalog
         self._meta = meta
         self._segments = segments
         self._wake, self._hurry = partial(pace.wake, self), partial(pace.hurry, self)
         self._connections: dict[Sender, Connection] = {}
-        self._marks: list[tuple[Mark, asyncio.Future[None]]] = []
+        self._marks: list[tuple[Mark, asyncio.Future[bool]]] = []
 
     @property
     def marks(self) -> list[Mark]:
@@ -145,19 +148,23 @@ class OwnedShard:
                 connection.finish(answer.last)
             if sender.queued_bytes < sender.credit_bytes:
                 connection.read_on(True)
-        for _, done in self._marks[: len(ready.marks)]:
+        for (_, done), marked in zip(self._marks, ready.marks, strict=False):
             if not done.done():
-                done.set_result(None)
+                done.set_result(marked)
         del self._marks[: len(ready.marks)]
+        if self.held and (restores := self.state.caches.restores).latest_us != self._restored_us:
+            self._restored_us = restores.latest_us
+            self._send_grants_to(restores.nodes)
 
     async def mark(self, stream: str, gone: bool, by: str) -> None:
-        """Return once the mark is committed."""
-        if not self._shard().ledger.state.roster.active(stream):
-            raise NotFoundError(f"Stream {stream} is not on the roster of {self.cluster}.")
-        done = asyncio.get_running_loop().create_future()
-        self._marks.append((Mark(stream, gone, by), done))
-        self._wake()
-        await done
+        """Return once the mark is committed. The stream may close first, or leave in a split."""
+        if self._shard().ledger.state.roster.active(stream):
+            done = asyncio.get_running_loop().create_future()
+            self._marks.append((Mark(stream, gone, by), done))
+            self._wake()
+            if await done:
+                return
+        raise NotFoundError(f"Stream {stream} is not on the roster of {self.cluster}.")
 
     @contextlib.asynccontextmanager
     async def asking(self, question: CacheQuestion) -> AsyncIterator[None]:
@@ -171,12 +178,17 @@ class OwnedShard:
 
     def _ask(self, question: CacheQuestion | None) -> None:
         self._question = question
-        for sender in self.senders.agents():
-            self._send_grant(sender)
+        streams = self.state.roster.streams if self.held else {}
+        self._send_grants_to([key for key, entry in streams.items() if entry.takes_questions])
 
-    def caches(self) -> tuple[Caches, set[str]]:
-        """And the names of those whose agents are connected."""
-        return self._shard().ledger.state.caches, {each.hello.node for each in self.senders.agents()}
+    def _send_grants_to(self, streams: Iterable[str]) -> None:
+        for stream in streams:
+            if sender := self.senders.by_stream.get(stream):
+                self._send_grant(sender)
+
+    @property
+    def state(self) -> State:
+        return self._shard().ledger.state
 
     def view(self) -> ShardView:
         return self._shard().view()

@@ -16,7 +16,7 @@ from switchback.ledger import sealing
 from switchback.ledger.caches import CacheTrouble
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
-from switchback.ledger.seal import Report
+from switchback.ledger.seal import LATEST_FORMAT, Report
 from switchback.ledger.shards import END
 from switchback.ledger.sources import uncounted_from_us
 from switchback.ledger.split import upper_half
@@ -87,8 +87,8 @@ class Ready:
     has_records: bool
     """If not, the ledger is still as the log has it."""
     answers: list[tuple[Sender, Answer]]
-    marks: Sequence[Mark]
-    """The operators' marks that it took."""
+    marks: Sequence[bool]
+    """For each operator's mark that it took, whether the stream was still on this shard's roster."""
     acts: list[Act]
     """Who made them. They are recorded in the transaction that moves the head."""
     reports: list[Report]
@@ -159,8 +159,9 @@ class Shard:
                 grants,
                 cache,
                 rounding,
-                question if hello.role == "agent" else None,
+                question if question and state.roster.streams[hello.stream].takes_questions else None,
                 uncounted_from_us(state, hello.node, hello.stream),
+                restored_us=state.caches.restores.latest_us,
             )
         return None
 
@@ -212,8 +213,8 @@ class Shard:
         ledger.advance(at_us, state.worked_us + (0 if self._resumed else worked_us - self._owner_worked_us))
         self._owner_worked_us = worked_us
         step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
-        if state.format == 1:
-            step.apply(Upgrade())
+        if state.format < LATEST_FORMAT:
+            step.apply(Upgrade(LATEST_FORMAT))
         if state.heard_us > at_us + NEWBORN_WAIT_US:
             step.apply(Rewind())
         for plan in plans:
@@ -229,14 +230,14 @@ class Shard:
         cost_bytes = self._take_messages(step, budget_bytes)
         step.add_totals()
         self._splitting.note(step.values)
-        acts, must_log = self._take_marks(step, marks), False
+        (marked, acts), must_log = self._take_marks(step, marks), False
         if state.worked_us - self._upkeep_worked_us >= _UPKEEP_EVERY_US:
             self._upkeep_worked_us = state.worked_us
             self._mark_gone(step)
             must_log = len(state.roster.silent_since(state.worked_us - _UPKEEP_EVERY_US)) > 0
         unfinished = self._seal(step) or self._senders.pending > 0
         must_log |= self._ready_blocks != self.log.head.ready
-        return self._ready(step, state_before, unfinished, marks, acts, cost_bytes, share_bytes, must_log)
+        return self._ready(step, state_before, unfinished, marked, acts, cost_bytes, share_bytes, must_log)
 
     def split_step(self) -> Ready | None:
         """If the shard has outgrown a core: a step that gives half of its range to a new shard."""
@@ -273,18 +274,18 @@ class Shard:
                 self._senders.park(sender, ledger.state.worked_us)
         if not (may_log and writer.head.tail and self.plans_due(ledger.state.at_us) == []):
             return self._ready(step, state_before, kind="kept")
-        if ledger.state.format == 1:
-            step.apply(Upgrade())
-        acts = self._take_marks(step, marks)
+        if ledger.state.format < LATEST_FORMAT:
+            step.apply(Upgrade(LATEST_FORMAT))
+        marked, acts = self._take_marks(step, marks)
         unfinished, must_log = self._seal(step), self._ready_blocks != writer.head.ready
-        return self._ready(step, state_before, unfinished, marks, acts, must_log=must_log, kind="kept")
+        return self._ready(step, state_before, unfinished, marked, acts, must_log=must_log, kind="kept")
 
     def _ready(
         self,
         step: StepBuilder,
         state_before: bytes | None,
         unfinished: bool = False,
-        marks: Sequence[Mark] = (),
+        marks: Sequence[bool] = (),
         acts: Sequence[Act] = (),
         cost_bytes: int = 0,
         share_bytes: int = 0,
@@ -342,18 +343,20 @@ class Shard:
                 break
         return cost_bytes
 
-    def _take_marks(self, step: StepBuilder, marks: Sequence[Mark]) -> list[Act]:
-        state = self.ledger.state
+    def _take_marks(self, step: StepBuilder, marks: Sequence[Mark]) -> tuple[list[bool], list[Act]]:
+        state, marked = self.ledger.state, []
         nodes: dict[tuple[str, bool], list[str]] = {}
         for mark in marks:
-            if state.roster.active(mark.stream):
+            marked.append(state.roster.active(mark.stream))
+            if marked[-1]:
                 nodes.setdefault((mark.by or "", mark.gone), []).append(
                     state.roster.streams[mark.stream].node
                 )
                 step.apply(mark)
                 if mark.gone and (sender := self._senders.by_stream.get(mark.stream)):
                     step.send_away(sender, "the stream was marked gone, and must register again")
-        return [marking(state.at_us, by, self.cluster, names, gone) for (by, gone), names in nodes.items()]
+        acts = [marking(state.at_us, by, self.cluster, names, gone) for (by, gone), names in nodes.items()]
+        return marked, acts
 
     def _mark_gone(self, step: StepBuilder) -> None:
         state = self.ledger.state
@@ -380,6 +383,8 @@ class Shard:
         queued = {sender.hello.stream for sender in waiting}
         if not state.is_split:
             return _fills_step(self._close(step, sealing.due(state, queued, born_us)))
+        for dropped in sealing.unscheduled(state, self._catalog.histories):
+            step.apply(dropped)
         due, siblings = list(sealing.due(state, queued, born_us, limits.PARTS_AHEAD)), self._siblings
         self._ready_blocks = joint_sealing.ready_in(state, due)
         for record in joint_sealing.parts_to_drop(state, siblings):

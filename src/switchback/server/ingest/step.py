@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from switchback.errors import FormatError
+from switchback.ledger.calls import is_repeat
 from switchback.ledger.columns import runs_of, shift_of
 from switchback.ledger.dedupe import DedupeMark, answer_bytes
 from switchback.ledger.ledger import Ledger
@@ -261,7 +262,7 @@ class StepBuilder:
             if batch.watermark_us is not None:
                 values = sum(group.count * (1 + len(group.metrics)) for group in batch.groups)
                 self.values[batch.watermark_us // TRAFFIC_SPAN_US] += values
-            if self._is_totalled(record, batch, planes, mark):
+            if is_repeat(state, batch) or self._is_totalled(record, batch, planes, mark):
                 copy_of = checksum_of(batch, send.batch)
                 batch, planes = replace(batch, format=2, groups=(), payload=b"", copy_of=copy_of), b""
                 record = replace(record, batch=msgspec.msgpack.encode(batch))

@@ -19,7 +19,8 @@ from typing import TypeVar
 import msgspec
 import psutil
 
-from switchback.api.blocks import Arms, Marked, MarkRequest, Node, WaitingBlock
+from switchback.api.blocks import Marked, MarkRequest, Node, WaitingBlock
+from switchback.api.checks import CheckRequest, ClusterCheck
 from switchback.api.status import ServerStatus, Storage
 from switchback.clock import boot_id
 from switchback.errors import NotFoundError, UnavailableError
@@ -30,12 +31,13 @@ from switchback.schedule.forecast import Traffic
 from switchback.segments.replicated.disks import DiskHealth
 from switchback.segments.replicated.https import ROOT
 from switchback.segments.replicated.local import reserve_bytes
+from switchback.server.catalog.credentials import Denial
 from switchback.server.core import Core
-from switchback.server.ingest.cache_check import check_caches
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.shard import ShardView
 from switchback.server.ingest.traffic import traffic_of
 from switchback.server.placement.heartbeat import Member
+from switchback.server.results.blindness import Sight, sights_of
 from switchback.server.results.by_cluster import (
     NAMED_STREAMS,
     RosterSummary,
@@ -45,7 +47,9 @@ from switchback.server.results.by_cluster import (
     one_marked,
     one_view,
 )
-from switchback.wire.vouch import CacheFinding, CacheQuestion
+from switchback.server.results.cluster_check import check_shard, one_check
+from switchback.server.results.exposure import Reach, reach_of
+from switchback.wire.vouch import CacheQuestion
 
 T = TypeVar("T")
 
@@ -68,6 +72,9 @@ class SelfReport(msgspec.Struct, frozen=True):
     """For raw measurements."""
     next_shards: list[str] = []
     """For each of its shards that is not a cluster's last, the one whose range comes next."""
+    sights: list[Sight] = []
+    reaches: list[Reach] = []
+    denials: list[Denial] = []
 
 
 def served_clusters(reports: Sequence[SelfReport]) -> set[str]:
@@ -99,13 +106,13 @@ class LocalShards:
         await asyncio.gather(*map(mark, nodes))
         return ShardMarks(marked, shard.view().end)
 
-    async def check_caches(self, cluster: str, arms: Arms) -> list[CacheFinding]:
-        question = CacheQuestion(secrets.token_hex(8), arms.control, arms.treatment)
-        return await check_caches(self._shard(cluster), question)
+    async def check(self, name: str, request: CheckRequest) -> ClusterCheck:
+        question = CacheQuestion(secrets.token_hex(8), request.control, request.treatment, request.rules)
+        return await check_shard(self._shard(name), question)
 
     async def report(self) -> SelfReport:
         shards, waiting, streams, load = [], list[WaitingBlock](), 0, 0.0
-        traffic: list[Traffic] = []
+        traffic, sights, reaches = list[Traffic](), list[Sight](), list[Reach]()
         rosters, caches, next_shards = list[RosterSummary](), list[CacheTrouble](), list[str]()
         for name, shard in sorted(self._core.placement.shards.items()):
             with contextlib.suppress(UnavailableError):
@@ -115,6 +122,8 @@ class LocalShards:
                 waiting += _first_waiting(view)
                 rosters += [_roster_summary(view)] if view.streams else []
                 caches += shard.cache_troubles()
+                sights += sights_of(shard)
+                reaches.append(reach_of(shard))
                 traffic.append(
                     traffic_of(view.cluster, [each.meter for each in shard.senders.by_stream.values()])
                 )
@@ -143,7 +152,11 @@ class LocalShards:
             device, total_bytes = await asyncio.to_thread(_disk_of, self.identity.data_dir)
             room_bytes = max(0, server.storage.free_bytes - reserve_bytes(total_bytes))
         faults = self._core.placement.faults()
-        return SelfReport(server, waiting, rosters, caches, faults, traffic, device, room_bytes, next_shards)
+        report = SelfReport(
+            server, waiting, rosters, caches, faults, traffic, device, room_bytes, next_shards
+        )
+        denials = self._core.catalog.access.denials()
+        return msgspec.structs.replace(report, sights=sights, reaches=reaches, denials=denials)
 
     def _shard(self, name: str) -> OwnedShard:
         if name not in self._core.placement.shards:
@@ -184,12 +197,14 @@ class Owners:
         except TimeoutError:
             raise UnavailableError("The mark is not committed yet. It may still be.") from None
 
-    async def check_caches(self, cluster: str, arms: Arms, *, own: bool = False) -> list[CacheFinding]:
-        if (owner := self._other_owner(cluster, own)) is None:
-            return await self._here.check_caches(cluster, arms)
-        return await self._call(
-            owner, f"shards/{cluster}/cache-check", list[CacheFinding], arms, MARK_TIMEOUT_S
-        )
+    async def check(self, cluster: str, request: CheckRequest) -> ClusterCheck:
+        checks = (self.check_shard(shard, request) for shard in self._shards_of(cluster))
+        return one_check(await asyncio.gather(*checks))
+
+    async def check_shard(self, shard: str, request: CheckRequest, *, own: bool = False) -> ClusterCheck:
+        if (owner := self._other_owner(shard, own)) is None:
+            return await self._here.check(shard, request)
+        return await self._call(owner, f"shards/{shard}/check", ClusterCheck, request, MARK_TIMEOUT_S)
 
     async def own_report(self) -> SelfReport:
         """A worker that does not answer is left out, so its shards show as having no owner."""
@@ -218,6 +233,9 @@ class Owners:
             own.device,
             own.room_bytes,
             [shard for part in parts for shard in part.next_shards],
+            sights=[sight for part in parts for sight in part.sights],
+            reaches=[reach for part in parts for reach in part.reaches],
+            denials=[denial for part in parts for denial in part.denials],
         )
 
     async def reports(self) -> list[SelfReport]:

@@ -13,7 +13,9 @@ from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.restore_state import UNFINISHED
 from switchback.server.results import nodes
+from switchback.server.results.blindness import of_blindness
 from switchback.server.results.by_cluster import roster_summaries, waiting_blocks
+from switchback.server.results.denials import lasting, of_denials
 from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.wire.vouch import Trouble
 from switchback.wording import concerns, states
@@ -57,7 +59,15 @@ def status_of(
         waiting = nodes.with_overdue(histories, waiting, now_us)
         notes[:0] = nodes.of_empty_clusters(histories, served, {roster.cluster for roster in rosters}, now_us)
         experiments = [_experiment(one, waiting, now_us) for one in histories.values()]
-        of_nodes = list(nodes.of_silence(histories, waiting, rosters, now_us))
+        denials = lasting([denial for report in reports for denial in report.denials])
+        denied = {denial.cluster for denial in denials}  # Their nodes are not silent, and must not be marked.
+        blocks = [block for block in waiting if block.cluster not in denied]
+        sights = (sight for report in reports for sight in report.sights if sight.cluster in served)
+        of_nodes = [
+            *of_denials(denials, catalog),
+            *nodes.of_silence(histories, blocks, [r for r in rosters if r.cluster not in denied], now_us),
+            *of_blindness(sights, histories, now_us),
+        ]
     attention = [*concerns.of_servers(servers), *from_seals, *problems, *of_nodes, *notes]
     return Status(
         servers=servers,

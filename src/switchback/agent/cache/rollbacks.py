@@ -1,0 +1,45 @@
+"""Treatments that somebody undid by hand. No I/O.
+
+Whoever puts a cache back on control while it runs treatment probably has an incident on their hands. So the
+agent applies that experiment's treatment no more, until somebody sets it by hand again.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from switchback.agent.cache.actuator import Actuator, Reading, driven
+from switchback.node.stamper import Decision, Settings
+from switchback.wire.messages import ExperimentGrant
+from switchback.wire.stamp import Arm
+
+
+def after_change(
+    rolled_back: frozenset[str],
+    actuator: Actuator,
+    reading: Reading,
+    held: Settings,
+    grant: ExperimentGrant,
+    decisions: Mapping[str, Decision],
+) -> frozenset[str]:
+    """Somebody else has moved the cache from `held`, which is what the agent kept it on for this grant."""
+    moved = [name for name, value in held.items() if not actuator.holds(reading, {name: value})]
+
+    def moved_to(arms: Iterable[Settings]) -> bool:
+        return any(
+            name in arm and actuator.holds(reading, {name: arm[name]}) for arm in arms for name in moved
+        )
+
+    if grant.name in rolled_back:
+        handed_back = moved_to(driven(actuator, run.settings[Arm.TREATMENT]) for run in grant.runs)
+        return rolled_back - {grant.name} if handed_back else rolled_back
+    decision = decisions.get(grant.name)
+    if decision and decision.choice.arm is Arm.TREATMENT and moved_to([decision.control.settings]):
+        return rolled_back | {grant.name}
+    return rolled_back
+
+
+def explained(experiment: str) -> str:
+    return (
+        f"Somebody put it back on control during {experiment}, so it stays there, and its cluster's "
+        f"treatment blocks are excluded. To end the experiment, run `switchback halt {experiment}`. To go "
+        "on, set treatment on the cache by hand."
+    )

@@ -1,0 +1,145 @@
+"""`create --check`: what each metric reads now, and who would apply each setting."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from switchback.api.checks import CheckRequest, ClusterCheck, MetricReading
+from switchback.cli.client import Client
+from switchback.errors import NotFoundError
+from switchback.schedule.experiment import Experiment
+from switchback.schedule.rules import suggestion
+from switchback.wording.format import count, listed, number
+
+_AT_ONCE = 16
+Checks = Mapping[str, ClusterCheck]
+
+
+class Finding(msgspec.Struct, frozen=True):
+    name: str
+    """Of a metric or a setting."""
+    text: str
+
+
+class Findings(msgspec.Struct):
+    metrics: list[Finding] = []
+    settings: list[Finding] = []
+    problems: list[str] = []
+    """Each would leave the experiment blind, or its change unapplied."""
+    unchecked: list[str] = []
+
+
+def check_fleet(experiment: Experiment, client: Client, *, needs_caches: bool) -> Findings:
+    request = CheckRequest(experiment.control, experiment.treatment, experiment.series_rules)
+
+    def ask(cluster: str) -> ClusterCheck:
+        try:
+            return client.post(f"/v1/clusters/{cluster}/check", request, type=ClusterCheck)
+        except NotFoundError:
+            return ClusterCheck()
+
+    with ThreadPoolExecutor(_AT_ONCE) as pool:
+        checks = dict(zip(experiment.weights, pool.map(ask, experiment.weights), strict=True))
+    found, live = Findings(), {cluster: check for cluster, check in checks.items() if check.nodes}
+    for cluster, check in checks.items():
+        found.problems += [
+            f"{each.cache} of {cluster}: {each.problem}" for each in check.caches if each.problem
+        ]
+        if needs_caches and not any(each.settings or each.problem for each in check.caches):
+            found.problems.append(f"{cluster}: No agent there drives any of this experiment's settings.")
+    if empty := checks.keys() - live.keys():
+        found.unchecked.append(f"No node is connected in {listed(empty)}.")
+    if live:
+        _check_settings(experiment, live, found)
+        _check_metrics(experiment, live, found)
+    return found
+
+
+def _check_settings(experiment: Experiment, checks: Checks, found: Findings) -> None:
+    for setting in experiment.changed_settings:
+        driving = {name: [c for c in check.caches if setting in c.settings] for name, check in checks.items()}
+        undriven = {name: check for name, check in checks.items() if not driving[name]}
+        hint = suggestion(setting, {name for check in undriven.values() for name in check.driven})
+        who = []
+        if caches := [cache for some in driving.values() for cache in some]:
+            who.append(f"Agents drive {setting} on {len(caches)} of its caches.")
+            if not any(cache.problem for cache in caches):
+                tried = all(cache.tried_treatment for cache in caches)
+                who.append(f"Each is on control{', and can take treatment' * tried}.")
+            if untried := [cache.cache for cache in caches if not (cache.tried_treatment or cache.problem)]:
+                found.unchecked.append(
+                    f"Whether {listed(untried)} would take the treatment's {setting}, since only applying it "
+                    "would show that."
+                )
+        if apps := {name: check.apps for name, check in undriven.items() if check.apps}:
+            who.append(f"No agent drives it in {listed(apps)}.{hint}")
+            who.append(f"It is left to the app, on {count(sum(apps.values()), 'node')}.")
+            found.unchecked.append(
+                f"Whether the app uses {setting}. `status` will say if it asks for no arm."
+            )
+        # A cache that gave no answer may drive it, and is a problem already.
+        if nobody := [
+            n for n, c in undriven.items() if not (c.apps or any(each.problem for each in c.caches))
+        ]:
+            who.append(f"Nobody would apply it in {listed(nobody)}.")
+            found.problems.append(
+                f"Nobody would apply {setting} in {listed(nobody)}: no agent there drives it, and no app is "
+                f"connected.{hint}"
+            )
+        found.settings.append(Finding(setting, " ".join(who) or "Its caches gave no answer."))
+
+
+def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> None:
+    rules = {rule.metric: rule for rule in experiment.series_rules}
+    edges = {edge for rule in rules.values() for edge in rule.edges or ()}
+    if silent := [f"{name} of {cluster}" for cluster, check in checks.items() for name in check.silent]:
+        found.unchecked.append(f"The series that {listed(silent)} reads, since it gave no answer.")
+    for metric in (name for name in experiment.recorded_metrics if name not in edges):
+        by_cluster = {
+            cluster: [r for r in (check.series if metric in rules else check.recorded) if r.metric == metric]
+            for cluster, check in checks.items()
+        }
+        readings = [reading for some in by_cluster.values() for reading in some if not reading.problem]
+        unit = experiment.metrics[metric].unit if metric in experiment.metrics else ""
+        found.metrics.append(Finding(metric, _reading(readings, unit, metric in rules)))
+        if metric in rules:
+            found.problems += _blind_series(metric, by_cluster)
+            unseen = [cluster for cluster, check in checks.items() if not check.sources]
+            why = "no agent there has a source to read"
+        else:
+            blind = {name: check for name, check in checks.items() if check.recorded and not by_cluster[name]}
+            known = {reading.metric for check in blind.values() for reading in check.recorded}
+            if blind:
+                found.problems.append(
+                    f"No node of {listed(blind)} records {metric}. They record {listed(known)}."
+                    + suggestion(metric, known)
+                )
+            unseen = [cluster for cluster, check in checks.items() if not check.recorded]
+            why = "nothing has been recorded there lately"
+        if unseen:
+            found.unchecked.append(f"{metric} in {listed(unseen)}, since {why}.")
+
+
+def _blind_series(metric: str, by_cluster: Mapping[str, list[MetricReading]]) -> Iterator[str]:
+    """One agent may read only other services, so a cluster is blind if none of its agents can read it."""
+    by_problem: dict[str, list[str]] = {}
+    for cluster, readings in by_cluster.items():
+        if readings and all(each.problem for each in readings):
+            by_problem.setdefault(readings[0].problem, []).append(cluster)
+    for problem, clusters in by_problem.items():
+        yield f"{metric} reads nothing in {listed(clusters)}: {problem}"
+
+
+def _reading(readings: Sequence[MetricReading], unit: str, from_series: bool) -> str:
+    if not readings:
+        return "Nothing."
+    parts = []
+    if values := sum(each.count for each in readings):
+        parts.append(f"mean {number(sum(each.sum for each in readings) / values, unit)}")
+    if rates := [each.per_s for each in readings if each.per_s is not None]:
+        parts.append(f"{number(sum(rates))} a second")
+    sources = sum(each.sources for each in readings)
+    parts.append(f"from {count(sources, 'sampled source' if from_series else 'node')}")
+    text = ", ".join(parts)
+    return f"{text[0].upper()}{text[1:]}."
