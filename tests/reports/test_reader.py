@@ -292,7 +292,7 @@ async def test_a_gap_in_a_clusters_blocks_across_the_ends_of_summaries(meta, sto
             await check(each, *owners)
     assert [block.block for block in await listed(reader, clusters=["a"])] == [0, 1, 6, 7]
     assert await sealed_story(reader, "e", "a", 3) is None
-    assert (await basis_of(edited, await reader.follower.snapshot())).key.split()[2] == "8"
+    assert (await basis_of(edited, reader)).key.split()[2] == "8"
 
 
 def test_the_format_is_raised_when_a_summary_comes_to_hold_something_else():

@@ -1,6 +1,8 @@
 """One link of a chain of reports. It may hold many experiments' seals, so each is decoded when asked for."""
 
 import asyncio
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import msgspec
 
@@ -26,7 +28,7 @@ class _Start(msgspec.Struct, frozen=True, array_like=True):
     """The first fields of any report."""
 
     tag: int
-    cluster: msgspec.Raw
+    cluster: str
     third: msgspec.Raw
 
 
@@ -35,6 +37,20 @@ _reports = msgspec.msgpack.Decoder(Report)
 _seals = msgspec.msgpack.Decoder(Seal)
 _starts = msgspec.msgpack.Decoder(_Start)
 _places = msgspec.msgpack.Decoder(_Place)
+_names = msgspec.msgpack.Decoder(str)
+
+
+class Encoded(NamedTuple):
+    """One report of a link."""
+
+    experiment: str
+    cluster: str
+    block: int | None
+    """None unless it is a seal."""
+    data: bytes
+
+    def decoded(self) -> Report:
+        return decode(_reports, self.data, "report")
 
 
 class Link:
@@ -44,17 +60,27 @@ class Link:
         self.totals, self.at_us = link.totals, link.at_us
         self.size_bytes = len(data)
         self._reports = link.reports
-        self._seals: dict[_Place, msgspec.Raw] = {}
+        self._seals: dict[tuple[str, int | None], Encoded] = {}
 
     def reports(self) -> list[Report]:
         return [decode(_reports, bytes(report), "report") for report in self._reports]
 
+    def encoded(self) -> Iterator[Encoded]:
+        """Whose each report is can be read at a fraction of the cost of decoding it."""
+        for report in self._reports:
+            start = decode(_starts, report, "report")
+            if start.tag == Seal.__struct_config__.tag:
+                place = decode(_places, start.third, "seal")
+                yield Encoded(place.experiment, start.cluster, place.block, bytes(report))
+            else:
+                yield Encoded(decode(_names, start.third, "note"), start.cluster, None, bytes(report))
+
+    def encoded_seal(self, experiment: str, block: int) -> Encoded:
+        self._seals = self._seals or {(each.experiment, each.block): each for each in self.encoded()}
+        return self._seals[experiment, block]
+
     def seal(self, experiment: str, block: int) -> Seal:
-        if not self._seals:
-            for report in self._reports:
-                if (start := _starts.decode(report)).tag == Seal.__struct_config__.tag:
-                    self._seals[_places.decode(start.third)] = report
-        return decode(_seals, bytes(self._seals[_Place(experiment, block)]), "seal")
+        return decode(_seals, self.encoded_seal(experiment, block).data, "seal")
 
 
 async def read_link(store: SegmentStore, ref: Ref) -> Link:

@@ -18,7 +18,6 @@ from switchback.schedule.versions import History
 from switchback.server.core import Core
 from switchback.server.halting.announcements import Announced, Announcements
 from switchback.server.halting.webhook import try_delivery
-from switchback.server.results.follower import Snapshot
 from switchback.server.results.reader import Reader
 from switchback.server.results.verdicts import basis_of
 from switchback.service.exposition import Scrape
@@ -90,13 +89,13 @@ class Announcer:
                 self._deliveries[name] = tasks.create_task(_contained(delivery))
 
     async def _judge_all(self) -> None:
-        if self._core.is_senior and (histories := self._recent()):
-            snapshot = await self._reader.follower.snapshot()
-            for history in histories.values():
-                await _contained(partial(self._judge, history, snapshot))
+        if self._core.is_senior:
+            await asyncio.gather(
+                *(_contained(partial(self._judge, each)) for each in self._recent().values())
+            )
 
-    async def _judge(self, history: History, snapshot: Snapshot) -> None:
-        basis = await basis_of(history, snapshot)
+    async def _judge(self, history: History) -> None:
+        basis = await basis_of(history, self._reader)
         if not basis.has_seals or basis.key == self.announced(history.name).judged:
             return
         found = await self._reader.analyze(history, results)

@@ -46,7 +46,7 @@ def routes(
     async def standing(request: web.Request) -> Standing:
         """Where the experiment stands, and what holds it up."""
         history = catalog.history(request.match_info["name"])
-        basis = await basis_of(history, await patiently(reader.follower.snapshot()))
+        basis = await patiently(basis_of(history, reader))
         phase = states.phase_of(summary := Summary.of(history, now_us()), basis.all_sealed)
         return Standing(phase, states.standing(summary, phase), await attention_to(history, basis.all_sealed))
 

@@ -11,7 +11,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
@@ -24,8 +24,9 @@ from switchback.log.reports import read_link
 from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
 from switchback.segments.store import Ref, SegmentStore
-from switchback.server.results.follower import Follower, Recent
+from switchback.server.results.follower import Follower, outliving
 from switchback.server.results.summaries import Chunk, Index, Line, Lines, load, unpack
+from switchback.server.results.tail import Recent
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -34,6 +35,10 @@ MAX_EXPERIMENTS = 32
 MAX_PANELS_BYTES = 256 << 20
 """Beside the one in use, which stays whatever its size."""
 MAX_LINES_BYTES = 320 << 20
+SMALL_SERIES = 600_000
+"""The most of a small analysis: its seals times their metrics, each of which counts `_METRIC_SERIES` more."""
+_METRIC_SERIES = 20_000
+_SMALL_AT_ONCE = 4
 _READS_AT_ONCE = 8
 
 _lines = msgspec.msgpack.Decoder(dict[int, msgspec.Raw])
@@ -62,6 +67,18 @@ class _Cached:
     """Into `panel`."""
     answers: dict[Callable[..., Any], tuple[object, Any]] = field(default_factory=dict)
     """By analysis, its last input and its answer."""
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """A panel belongs to one thread at a time."""
+
+
+class _Lane(NamedTuple):
+    """Large analyses take turns, which bounds their memory. A small one never waits for them."""
+
+    turns: asyncio.Semaphore
+    threads: ThreadPoolExecutor
+
+    async def run(self, function: Callable[..., T], *arguments: object) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self.threads, function, *arguments)
 
 
 class Seals:
@@ -127,25 +144,23 @@ class Reader:
         """The least recently used is first."""
         self._lines: dict[Ref, Lines] = {}
         self._lines_bytes = 0
-        self._analyzing = asyncio.Lock()
-        self._thread = ThreadPoolExecutor(1, "analysis")
+        self._large = _Lane(asyncio.Semaphore(1), ThreadPoolExecutor(1, "large analysis"))
+        self._small = _Lane(asyncio.Semaphore(_SMALL_AT_ONCE), ThreadPoolExecutor(_SMALL_AT_ONCE, "analysis"))
 
     async def seals(self, experiment: str, clusters: Collection[str]) -> Seals:
         """With every seal of these clusters that was committed before the call."""
-        snapshot = await self.follower.snapshot()
-        recent, cached = await snapshot.recent(experiment, clusters), self._cache_of(experiment)
+        heads, recent = await self.follower.snapshot(experiment, clusters)
+        cached = self._cache_of(experiment)
         if (stored := cached.stored).index != recent.index:
             stored = cached.stored = await self._load_stored(recent.index, stored)
-        return Seals(self, snapshot.heads, recent, stored)
+        return Seals(self, heads, recent, stored)
 
     async def analyze(self, history: History, analysis: Callable[[Panel, History], T]) -> T:
         """The work outlives a caller that gives up, so a retry finds it done."""
         seals = await self.seals(history.name, history.clusters())
         if (known := self._known_answer(history, analysis, seals)) is not None:
             return known
-        task = asyncio.create_task(self._analyze(history, analysis))
-        task.add_done_callback(lambda done: done.cancelled() or done.exception())
-        return await asyncio.shield(task)
+        return await outliving(self._analyze(history, analysis, seals.recent.sealed_until))
 
     async def lines_at(self, refs: list[Ref]) -> AsyncIterator[Lines]:
         """In no order."""
@@ -194,13 +209,19 @@ class Reader:
         known = self._cache_of(history.name).answers.get(analysis)
         return known[1] if known and known[0] == _input_of(history, seals) else None
 
-    async def _analyze(self, history: History, analysis: Callable[[Panel, History], T]) -> T:
-        async with self._analyzing:
-            seals, cached = await self.seals(history.name, history.clusters()), self._cache_of(history.name)
+    async def _analyze(
+        self, history: History, analysis: Callable[[Panel, History], T], sealed_until: Mapping[str, int]
+    ) -> T:
+        cached, clusters = self._cache_of(history.name), history.clusters()
+        count = len(clusters) * max(sealed_until.values(), default=0)
+        small = (count + _METRIC_SERIES) * len(history.experiment.metrics) <= SMALL_SERIES
+        lane = self._small if small else self._large
+        async with cached.turn, lane.turns:
+            seals = await self.seals(history.name, clusters)
             if (known := self._known_answer(history, analysis, seals)) is not None:
                 return known
             self._make_room(cached)
-            panel, recent = await self._panel(history, cached, seals), seals.recent.builder.build()
+            panel, recent = await self._panel(history, cached, seals, lane), seals.recent.builder.build()
 
             def with_recent() -> T:
                 panel.set_late(seals.late)
@@ -210,11 +231,11 @@ class Reader:
                 finally:
                     panel.remove(recent)
 
-            answer = await self._in_thread(with_recent)
+            answer = await lane.run(with_recent)
             cached.answers[analysis] = _input_of(history, seals), answer
             return answer
 
-    async def _panel(self, history: History, cached: _Cached, seals: Seals) -> Panel:
+    async def _panel(self, history: History, cached: _Cached, seals: Seals, lane: _Lane) -> Panel:
         """With the stored chunks, and no more."""
         if cached.panel is None or seals.chunks[: len(cached.merged)] != cached.merged:
             blocks = max(seals.recent.sealed_until.values(), default=0)
@@ -229,7 +250,7 @@ class Reader:
             merged.append(chunk)
 
         async for chunk, data in read_ahead(fetch, seals.chunks[len(merged) :]):
-            await self._in_thread(merge, chunk, data)
+            await lane.run(merge, chunk, data)
         return panel
 
     def _make_room(self, in_use: _Cached) -> None:
@@ -239,9 +260,6 @@ class Reader:
                 size_bytes += cached.panel.size_bytes
                 if size_bytes > MAX_PANELS_BYTES:
                     cached.panel = None
-
-    async def _in_thread(self, function: Callable[..., T], *arguments: object) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._thread, function, *arguments)
 
 
 async def read_ahead(read: Callable[[T], Awaitable[U]], items: Iterable[T]) -> AsyncIterator[U]:

@@ -10,7 +10,7 @@ from switchback.analysis.results import results, sealed_everywhere
 from switchback.errors import SwitchbackError
 from switchback.schedule.versions import History
 from switchback.server.halting.announcements import Announced
-from switchback.server.results.follower import Snapshot
+from switchback.server.results.follower import outliving
 from switchback.server.results.reader import Reader
 
 
@@ -28,8 +28,8 @@ class Brief(NamedTuple):
     all_sealed: bool
 
 
-async def basis_of(history: History, snapshot: Snapshot) -> Basis:
-    recent = await snapshot.recent(history.name, history.clusters())
+async def basis_of(history: History, reader: Reader) -> Basis:
+    recent = (await reader.follower.snapshot(history.name, history.clusters())).recent
     end = sealed_everywhere(history, lambda cluster, _: recent.sealed_until.get(cluster, 0))
     key = f"{len(history.versions)} {history.halted_us} {end} {recent.late}" + " aside" * len(
         history.set_asides
@@ -56,13 +56,11 @@ class Verdicts:
         return briefs
 
     async def _brief(self, history: History) -> Brief:
-        basis = await basis_of(history, await self._reader.follower.snapshot())
+        basis = await basis_of(history, self._reader)
         if (announced := self._announced(history.name)).judged == basis.key and announced.headline:
             return Brief(announced.verdict, announced.headline, basis.all_sealed)
         if self._known.get(history.name, ("",))[0] != basis.key:
-            work = asyncio.create_task(self._work_out(history, basis))
-            work.add_done_callback(lambda done: done.cancelled() or done.exception())
-            return await asyncio.shield(work)
+            return await outliving(self._work_out(history, basis))
         return self._known[history.name][1]
 
     async def _work_out(self, history: History, basis: Basis) -> Brief:
