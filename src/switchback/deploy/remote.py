@@ -6,11 +6,13 @@ from collections.abc import Iterable
 import msgspec
 
 from switchback.deploy.bundle import Server
-from switchback.deploy.etcd.admin import TIMEOUT_S as ETCD_TIMEOUT_S
 from switchback.deploy.etcd.start_order import Report
 from switchback.deploy.state import State
 from switchback.errors import UnavailableError
 from switchback.http_client.blocking import request
+
+MEMBER_TIMEOUT_S = 6
+"""Longer than a launcher waits for its etcd."""
 
 
 def fetch(
@@ -56,7 +58,7 @@ def not_whole(tls: ssl.SSLContext, server: Server) -> str | None:
     if (reason := not_ready(tls, server)) or not server.etcd:
         return reason
     try:
-        answer = fetch(tls, f"{server.launcher_url}/member", timeout_s=2 * ETCD_TIMEOUT_S)
+        answer = fetch(tls, f"{server.launcher_url}/member", timeout_s=MEMBER_TIMEOUT_S)
     except UnavailableError as error:
         return str(error)
     led = msgspec.json.decode(answer, type=Report).led
