@@ -49,7 +49,7 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     rate: float = 2e6
     seconds: float = 60.0
     ramp: float = 10.0
-    """The nodes connect over this time before the load, and close over half of it afterwards."""
+    """The nodes connect over this time before the load."""
     start: float = 0.0
     """Unix time at which the load starts. By default, after the ramp."""
     redeploy: float = 600.0
@@ -76,6 +76,11 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def end(self) -> float:
         return self.start + self.seconds
+
+    @property
+    def closing(self) -> float:
+        """The nodes close over this time after the load."""
+        return min(self.ramp / 2, 15)
 
     @property
     def halted_names(self) -> list[str]:
@@ -217,7 +222,7 @@ class Process:
         """One node after another."""
         load, random = self._load, self._shared.random
         await _sleep_until(load.start - load.ramp * random.uniform(0.2, 1))
-        end_s = load.end + random.uniform(0, load.ramp / 2)
+        end_s = load.end + random.uniform(0, load.closing)
         replaced_s = load.start + random.uniform(0, load.redeploy) if load.redeploy else math.inf
         while True:
             node = Node(cluster, name, rate, self._shared)

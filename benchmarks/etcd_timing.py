@@ -112,9 +112,8 @@ def main() -> None:
             if stalls := sorted(stall_s(install, bare) for _ in range(options.kills)):
                 print(f"dead leader: {statistics.median(stalls):.2f} s ({stalls[0]:.2f} to {stalls[-1]:.2f})")
             if options.starve:
-                print(
-                    f"starved for {2 * options.seconds} s: {elections(install, bare, options.starve, options.seconds)} elections"
-                )
+                count = elections(install, bare, options.starve, options.seconds)
+                print(f"starved for {2 * options.seconds} s: {count} elections")
         finally:
             bare.kill(*bare.processes)
 

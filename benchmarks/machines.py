@@ -105,7 +105,7 @@ def _halt(seen: Conducted, number: int) -> None:
 
 def collect(options: argparse.Namespace) -> None:
     seen = msgspec.json.decode((options.results / "conducted").read_bytes(), type=Conducted)
-    ended_s = seen.load.end + seen.load.ramp / 2 + 1
+    ended_s = seen.load.end + seen.load.closing + 1
     holdings = bulk_totals.collect(Install(options.install), seen.load, seen.begun_s, ended_s)
     (options.results / "held").write_bytes(msgspec.json.encode(holdings))
 
