@@ -235,7 +235,7 @@ async def read(options: argparse.Namespace, folder: Path, peers: list[Peer], eve
         assert found.seals and found.seals.count == options.clusters * options.blocks
         works: list[tuple[str, Callable[[], Awaitable[object]]]] = [
             ("results again", lambda: reader.analyze(histories[0], results)),
-            ("a poll with nothing new", reader.follower.snapshot),
+            ("a poll with nothing new", lambda: reader.follower.snapshot("e0", clusters)),
             ("one block's story", lambda: sealed_story(reader, "e0", clusters[0], 1)),
             ("the fleet page's seals", lambda: latest_seals(reader, histories[0])),
             ("a first page of 1,000 blocks", lambda: block_page(reader, "e0", clusters, blocks, None)),
