@@ -75,6 +75,8 @@ class Platform:
         self.late_before_us = 0
         self.refuse_seq: int | None = None
         self.lose_answers = False
+        self.tells_behind = True
+        self.servers: tuple[str, ...] = ()
         self.streams: dict[str, Received] = {}
         self.sessions: list[Session] = []
         self.heard: list[tuple[int, wire.NodeMessage]] = []
@@ -178,10 +180,12 @@ class Session:
                 self.stream = platform.streams.setdefault(message.stream, Received(message))
                 platform.sessions.append(self)
                 self._answered_seq = message.unanswered_seq
-                welcome = wire.Welcome((), platform.interval_us)
+                welcome = wire.Welcome(platform.servers, platform.interval_us)
                 self._commit(welcome, self._ack(self._answered_seq), platform.grant(message.stream))
             case wire.Ping():
-                self.send(wire.Pong(message.sent_us, platform.now_us(), platform.now_us()))
+                now_us, behind_us = platform.now_us(), round(platform.commit_s * SECOND_US)
+                behind_us *= platform.tells_behind
+                self.send(wire.Pong(message.sent_us, now_us, now_us, behind_us))
             case wire.Renew():
                 self.send(platform.grant(self.stream.hello.stream))
             case wire.Send() if decode_batch(message.batch).seq == platform.refuse_seq:

@@ -14,14 +14,13 @@ from verification.simulation.loop import simulated
 
 
 @simulated
-async def test_an_idle_node_sends_a_watermark_each_second_to_a_released_server():
+async def test_an_idle_node_sends_a_watermark_each_second_in_short_blocks():
     with World() as world:
-        world.platform.interval_us = wire.Welcome(()).interval_us
         node = await world.ready_node()
         await asyncio.sleep(100)
-        assert 99 <= node.received.next_seq <= 112
+        assert 99 <= node.received.next_seq <= 102
         assert world.platform.now_us() - node.received.watermark_us < 1.1 * SECOND_US
-        assert len(world.heard_at_us(wire.Ping)) < 30
+        assert len(world.heard_at_us(wire.Ping)) <= 105
 
 
 @simulated
@@ -31,10 +30,9 @@ async def test_a_long_outage_piles_up_no_empty_batches():
         world.set("cut")
         await asyncio.sleep(600)
         world.set("up")
-        healed_us = world.platform.now_us()
         await asyncio.sleep(4)
-        assert node.received.next_seq < 5
-        assert node.received.watermark_us > healed_us
+        assert node.received.next_seq < 12
+        assert world.platform.now_us() - node.received.watermark_us < 1.1 * SECOND_US
 
 
 @simulated
@@ -88,7 +86,11 @@ async def test_upload_without_an_answer_is_not_counted_as_sent():
         node.record(10)
         assert not await node.stream.flush(5)
         assert node.stream.stats().acknowledged == 0
-        assert await node.stream.flush(20), "a server that only answers pings is left"
+        calls = world.calls
+        assert not await node.stream.flush(120)
+        assert (world.calls, node.stream.stats().acknowledged) == (calls, 0), "it still answers Pings"
+        world.platform.sessions[-1].send(wire.Refuse("unavailable", "this server cannot commit"))
+        assert await node.stream.flush(1)
         assert node.stream.stats().acknowledged == 10
         assert world.platform.values() == list(range(10))
 
@@ -136,6 +138,17 @@ async def test_a_denied_node_says_why_keeps_its_batches_and_tries_again(caplog):
         assert "not for this cluster" in node.stream.stats().problem
         assert "not for this cluster" in caplog.text
         assert await node.stream.flush(5)
+
+
+@simulated
+async def test_a_denied_node_takes_a_new_token_at_once():
+    with World() as world:
+        world.read_token = lambda: "new"
+        node = await world.ready_node()
+        world.platform.sessions[-1].send(wire.Refuse("denied", "revoked"))
+        await asyncio.sleep(0.5)
+        assert node.stream.stats().connected
+        assert [hello.token for hello in world.heard(wire.Hello)][-1] == "new"
 
 
 @simulated
@@ -240,10 +253,10 @@ async def test_a_crowd_that_reconnects_to_a_slow_owner_calls_nobody_else():
 async def test_an_owner_that_has_been_slow_gets_longer_until_it_is_quick_again():
     with World() as world:
         node = await world.ready_node()
-        calls, world.platform.commit_s, world.delay_s = world.calls, 1.5, 0.4
-        await asyncio.sleep(15)
+        calls, world.platform.commit_s = world.calls, 1.5
+        await asyncio.sleep(4)
         world.delay_s = 1.2
-        await asyncio.sleep(30)
+        await asyncio.sleep(20)
         assert world.calls == calls
         world.platform.commit_s, world.delay_s = 0.1, 0.001
         await asyncio.sleep(25)
@@ -309,15 +322,14 @@ async def test_redirects_in_a_circle_are_slowed():
 @simulated
 async def test_stampede_nodes_born_together_never_call_together():
     with World() as world:
-        world.platform.block_us = 1200 * SECOND_US
         for _ in range(300):
             world.node()
         await asyncio.sleep(35)
         world.platform.heard.clear()
         world.platform.announce()
         await asyncio.sleep(25)
-        seconds = Counter(at_us // SECOND_US for at_us, _ in world.platform.heard)
-        assert max(seconds.values()) < 2 * seconds.total() / 25
+        tenths = Counter(at_us // 100_000 for at_us, _ in world.platform.heard)
+        assert max(tenths.values()) < 2 * tenths.total() / 250
         renewals = Counter(at_us // SECOND_US for at_us in world.heard_at_us(wire.Renew))
         assert renewals.total() >= 300
         assert max(renewals.values()) < 60

@@ -1,6 +1,7 @@
 """When a node speaks. All times here are virtual."""
 
 import asyncio
+from collections import Counter
 from itertools import pairwise
 
 import pytest
@@ -18,12 +19,6 @@ TAKEOVER_S = 2.5
 """What real servers need to find one of them dead, and replay its shards."""
 
 
-def long_blocks(world):
-    platform = world.platform
-    platform.block_us, platform.lease_us = LONG_BLOCK_US, 900 * SECOND_US
-    platform.start_us = platform.now_us() - 100 * SECOND_US
-
-
 def sends(world):
     return [(at_us, sent) for at_us, sent in world.platform.heard if isinstance(sent, wire.Send)]
 
@@ -32,7 +27,7 @@ def sends(world):
 @simulated
 async def test_in_a_long_block_a_node_writes_once_an_interval_and_all_else_rides_along(rate):
     with World() as world:
-        long_blocks(world)
+        world.long_blocks()
         node = await world.ready_node()
         await node.serve(25, rate)
         world.platform.heard.clear()
@@ -59,10 +54,34 @@ async def test_every_node_reports_a_block_within_its_window(block_s):
         assert min(node.received.watermark_us for node in nodes) >= end_us
 
 
+@pytest.mark.parametrize("block_s", [0.5, 4, 10, 60, 150, 280, 600, 1200])
+@simulated
+async def test_the_rate_of_messages_is_flat_across_a_block_s_end(block_s):
+    with World() as world:
+        world.long_blocks()
+        platform = world.platform
+        platform.block_us = int(block_s * SECOND_US)
+        interval_s = report_window_us(platform.block_us) / SECOND_US
+        platform.start_us = platform.now_us() + 16 * SECOND_US - 20 * platform.block_us
+        nodes = [world.node() for _ in range(100)]
+        for index, node in enumerate(nodes):  # A hundred random phases would be uneven by chance.
+            node.stream._pacer._phase = (index + 0.5) / len(nodes)
+        for second in range(26):
+            if second == 11:
+                platform.heard.clear()
+                from_us = platform.now_us()
+            for node in nodes:
+                node.record()
+            await asyncio.sleep(1)
+        span_us = 500_000 if interval_s > 1 else 200_000
+        spans = Counter((at_us - from_us) // span_us for at_us, _ in platform.heard)
+        assert max(spans.values()) <= 1.25 * spans.total() * span_us / (15 * SECOND_US)
+
+
 @simulated
 async def test_a_block_is_reported_though_the_grant_has_dropped_its_experiment():
     with World() as world:
-        long_blocks(world)
+        world.long_blocks()
         end_us = world.platform.now_us() + 30 * SECOND_US
         world.platform.start_us = end_us - LONG_BLOCK_US
         nodes = [world.node() for _ in range(50)]
@@ -77,7 +96,7 @@ async def test_a_block_is_reported_though_the_grant_has_dropped_its_experiment()
 @simulated
 async def test_a_flush_does_not_wait_for_the_commit_tick(already_sent):
     with World() as world:
-        long_blocks(world)
+        world.long_blocks()
         node = await world.ready_node()
         await asyncio.sleep(2)
         node.record(5)
@@ -93,7 +112,7 @@ async def test_a_flush_does_not_wait_for_the_commit_tick(already_sent):
 @simulated
 async def test_a_sudden_burst_is_cut_before_it_fills_the_page():
     with World() as world:
-        long_blocks(world)
+        world.long_blocks()
         node = await world.ready_node()
         await asyncio.sleep(60)
         for _ in range(300):
@@ -110,7 +129,7 @@ async def test_a_sudden_burst_is_cut_before_it_fills_the_page():
 @simulated
 async def test_losing_the_owner_at_any_moment_of_a_batch_costs_it_five_seconds_at_most(fault, after_s):
     with World() as world:
-        long_blocks(world)
+        world.long_blocks()
         nodes = [world.node() for _ in range(100)]
         await asyncio.sleep(20)
         loop = asyncio.get_running_loop()
@@ -146,7 +165,7 @@ async def test_a_killed_node_s_last_rows_are_doubted_for_a_freeze_and_not_for_dr
     lived_s, frozen_us, in_doubt
 ):
     with World() as world:
-        long_blocks(world)
+        world.long_blocks()
         node = await world.ready_node(clock=SimulatedClock(0, 400))
         await node.serve(lived_s)
         node.record()

@@ -374,7 +374,7 @@ async def test_a_batch_that_rots_on_disk_is_not_sent():
         log[1000] ^= 1
         world.set("up")
         assert not await node.stream.flush(60)
-        assert (node.stream.stats().dropped, node.received.gaps) == (10_000, 1)
+        assert (node.stream.stats().dropped, node.received.gaps) == (1000, 1)
 
 
 def test_a_newer_format_is_told_from_damage():

@@ -1,20 +1,75 @@
-"""The SDK's own TLS connection, as a relay uses it."""
+"""The SDK's own TLS connection."""
 
 import asyncio
 import os
+import socket
+import ssl
+import threading
+import time
 
 import pytest
+import uvloop
 
 from switchback.deploy.bundle import Server
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
+from switchback.node.link import tls
 from switchback.node.link.tls import open_tls
 
 
-@pytest.mark.parametrize("ending", ["read", "abort"])
-async def test_drain_waits_for_a_peer_that_does_not_read(tmp_path, ending):
+@pytest.fixture
+def settings(tmp_path):
     Manifest.new(local=True).with_servers([Server(name="s1", host="127.0.0.1", port=7000)]).save(tmp_path)
-    settings = Install(tmp_path).bundle("s1").settings(tmp_path, "127.0.0.1")
+    return Install(tmp_path).bundle("s1").settings(tmp_path, "127.0.0.1")
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
+def test_what_arrives_while_the_loop_stalls_is_read_before_any_timeout(settings, monkeypatch, run):
+    monkeypatch.setattr(tls, "TCP_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(tls, "HANDSHAKE_TIMEOUT_S", 0.01)
+    hello, answered, speak, spoken = (threading.Event() for _ in range(4))
+    listener = socket.create_server(("127.0.0.1", 0))
+
+    def serve():
+        plain, _ = listener.accept()
+        plain.recv(1, socket.MSG_PEEK)
+        hello.set()
+        with settings.serving_tls().wrap_socket(plain, True, do_handshake_on_connect=False) as peer:
+            peer.setblocking(False)
+            with pytest.raises(ssl.SSLWantReadError):
+                peer.do_handshake()
+            peer.setblocking(True)
+            answered.set()
+            peer.do_handshake()
+            speak.wait()
+            peer.sendall(b"pong")
+            spoken.set()
+            peer.recv(4)
+
+    async def call():
+        calling = asyncio.create_task(
+            open_tls(settings.calling_tls(), f"127.0.0.1:{listener.getsockname()[1]}")
+        )
+        while not calling.done():  # Every turn of the loop outlasts both timeouts.
+            await asyncio.sleep(0)
+            if hello.wait(0.1):
+                assert answered.wait(10)
+                time.sleep(0.02)
+        connection = calling.result()
+        speak.set()
+        assert spoken.wait(10) and connection.has_unread()
+        assert await connection.read() == b"pong"
+        while connection.has_undelivered():
+            await asyncio.sleep(0.01)
+        connection.abort()
+
+    with listener:
+        threading.Thread(target=serve, daemon=True).start()
+        run(call())
+
+
+@pytest.mark.parametrize("ending", ["read", "abort"])
+async def test_drain_waits_for_a_peer_that_does_not_read(settings, ending):
     peers, data = asyncio.Queue(), os.urandom(48 << 20)
     server = await asyncio.start_server(
         lambda *streams: peers.put_nowait(streams), "127.0.0.1", 0, ssl=settings.serving_tls()

@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 from random import Random
 
+from switchback.clock import SECOND_US
 from switchback.node.link.config import LinkConfig
 from switchback.node.request import RequestSource
 from switchback.node.spool.adoption import Orphan
@@ -39,16 +40,25 @@ class Pipe:
                 deliver(arrived)
 
         flying.append(data)
-        asyncio.get_running_loop().call_later(self._world.delay_s, arrive)
+        loop = asyncio.get_running_loop()
+        loop.call_at(max(loop.time() + self._world.delay_s, self._world.stalled_until_s), arrive)
 
     def _answer(self, data: bytes) -> None:
         self._carry(self._down, data, self._inbox.put_nowait)
 
     def write(self, data: bytes) -> None:
+        self._written_s = asyncio.get_running_loop().time()
         self._carry(self._up, data, self._session.feed)
 
     async def read(self) -> bytes:
         return await self._inbox.get()
+
+    def has_unread(self) -> bool:
+        return not self._inbox.empty()
+
+    def has_undelivered(self) -> bool:
+        confirming = asyncio.get_running_loop().time() < self._written_s + 2 * self._world.delay_s
+        return confirming or self._world.states[self.address] == "cut"
 
     def abort(self) -> None:
         self._open = False
@@ -104,10 +114,17 @@ class World:
         self.random = Random(seed)
         self.platform = Platform(true_us)
         self.states = dict.fromkeys(ADDRESSES, "up")
-        self.owner = ADDRESSES[0]
+        self.configured = ADDRESSES
+        self.owner: str | None = ADDRESSES[0]
+        """None if any server takes any node."""
         self.circle = False
         """Even the owner redirects to the owner."""
         self.delay_s = 0.001
+        self.stalled_until_s = 0.0
+        """The servers read and answer nothing until then, and lose nothing."""
+        self.queue_s = dict.fromkeys(ADDRESSES, 0.0)
+        """How long a call waits for its handshake."""
+        self.read_token = None
         self.calls = 0
         self._pipes: list[Pipe] = []
 
@@ -127,14 +144,15 @@ class World:
     async def _open(self, address: str) -> Pipe:
         self.calls += 1
         state = self.states[address]
-        await asyncio.sleep({"cut": 1.2, "paused": 10}.get(state, 4 * self.delay_s))
+        await asyncio.sleep({"cut": 1.2, "paused": 10}.get(state, 4 * self.delay_s + self.queue_s[address]))
         if state != "up":
             raise ConnectionError(state)
         self._pipes.append(Pipe(self, address))
         return self._pipes[-1]
 
     def link_config(self, clock: SimulatedClock) -> LinkConfig:
-        return LinkConfig("cache-01", "token", ADDRESSES, self._open, clock, Random(self.random.random()))
+        random = Random(self.random.random())
+        return LinkConfig("cache-01", "token", self.configured, self._open, clock, random, self.read_token)
 
     def node(self, *, clock=None, folder=None, spool_bytes=DEFAULT_SPOOL_BYTES, apply=None, float32=()):
         folder = folder or MemoryFolder()
@@ -144,6 +162,18 @@ class World:
         node = self.node(**options)
         assert await node.stream.wait_ready(10)
         return node
+
+    def long_blocks(self) -> None:
+        platform = self.platform
+        platform.block_us, platform.lease_us = 1200 * SECOND_US, 900 * SECOND_US
+        platform.start_us = platform.now_us() - 100 * SECOND_US
+
+    def handshakes(self) -> list[str]:
+        """The address of each, in order."""
+        return [pipe.address for pipe in self._pipes]
+
+    def heard(self, kind: type) -> list:
+        return [message for _, message in self.platform.heard if isinstance(message, kind)]
 
     def heard_at_us(self, kind: type) -> list[int]:
         return [time_us for time_us, message in self.platform.heard if isinstance(message, kind)]

@@ -139,8 +139,9 @@ def stampede(stage: Stage) -> None:
         seconds("slowest joiner, from `connect` to confirmed", max(waits_us) / SECOND_US, 2),
         seconds("the same with no reset", max(_waits_to_confirm_us(alone.fleet.diaries)) / SECOND_US, 2),
         Waits(everyone).longest("after the reset", Span(reset_us, wall_us())),
-        # Nodes report all at once after so short a block. `tests/test_timing.py` holds long ones to 1.25.
-        Finding("peak rate of packets from nodes, at a boundary over mid-block", spike, "x"),
+        Finding(
+            "peak rate of packets from nodes, at a boundary over mid-block", spike, "x", None, 1.25, True
+        ),
     ]
 
 

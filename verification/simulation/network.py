@@ -150,6 +150,10 @@ class _Lane:
         self._flying: deque[list[bytes]] = deque()
         self.ended = False
 
+    @property
+    def flying(self) -> bool:
+        return bool(self._flying)
+
     def write(self, data: bytes) -> None:
         if self.ended:
             return
@@ -174,6 +178,7 @@ class Socket:
     ) -> None:
         self._network = network
         self._client = client
+        self._server_place = server.place
         self._inbox: asyncio.Queue[bytes] = asyncio.Queue()
         down = _Lane(network, server.place, client.place, self._inbox.put_nowait)
         self.far_end = _Transport(server, protocol, down)
@@ -194,7 +199,7 @@ class Socket:
         return not self._inbox.empty()
 
     def has_undelivered(self) -> bool:
-        return bool(self._up._flying)
+        return self._up.flying or self._network.blocked(self._server_place, self._client.place)
 
     def abort(self) -> None:
         self._client.at_death.pop(self.abort, None)

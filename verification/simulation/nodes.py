@@ -85,6 +85,12 @@ class Witness:
                     client.answered.setdefault(seq, (true_us(), client.sent[seq]))
         return b"".join(map(encode_frame, messages))
 
+    def has_unread(self) -> bool:
+        return self._socket.has_unread()
+
+    def has_undelivered(self) -> bool:
+        return self._socket.has_undelivered()
+
     def abort(self) -> None:
         self._socket.abort()
 

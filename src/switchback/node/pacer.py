@@ -1,11 +1,11 @@
-"""The timer that tells a stream when to cut a batch. `timing.next_batch_us` has the rule."""
+"""The timer that tells a stream when to cut a batch. `timing.next_turn_us` has the rule."""
 
 import asyncio
 from collections.abc import Callable
 
 from switchback.clock import SECOND_US, Clock, drift_us
 from switchback.node.link.state import LinkState
-from switchback.timing import next_batch_us
+from switchback.timing import next_turn_us
 
 
 class Pacer:
@@ -30,21 +30,20 @@ class Pacer:
     def review(self) -> None:
         """Call this after each fix or grant. A block that the grant no longer lists is still reported."""
         if self._timer:
-            self._due_us = min(self._due_us, self._next_us())
-            self._set_timer(self._now_us())
+            now_us = self._now_us()
+            self._due_us = min(self._due_us, self._next_us(max(now_us, self._last_us)))
+            self._set_timer(now_us)
 
     def _now_us(self) -> int:
         now_us = self._clock.monotonic_us()
         return self._link.fix.at(now_us).low_us if self._link.fix else now_us
 
-    def _next_us(self) -> int:
-        link = self._link
-        experiments = link.grant.experiments if link.grant and link.fix else ()
-        return next_batch_us(self._last_us, self._phase, link.interval_us, experiments)
+    def _next_us(self, now_us: int) -> int:
+        return next_turn_us(now_us, self._phase, self._link.interval_us)
 
     def _plan_from(self, now_us: int) -> None:
         self._last_us = now_us
-        self._due_us = self._next_us()
+        self._due_us = self._next_us(now_us)
         self._set_timer(now_us)
 
     def _set_timer(self, now_us: int) -> None:

@@ -2,7 +2,8 @@
 
 A dead server refuses at once, but a paused or cut-off one says nothing, and so does a live one in a
 stampede. So a slow call is never given up for another: a second starts beside it, and the first to connect
-is used. There is at most one call to each address.
+is used. The others are hung up at once, before they cost a handshake. There is at most one call to each
+address.
 
 If the owner alone cannot be reached, the next Hello says so, and the server that hears it relays.
 """
@@ -19,8 +20,10 @@ from switchback.timing import NEWBORN_WAIT_US
 FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 0.7
 """Also how long a call has before another starts beside it."""
+MOST_CALLS = 3
+"""At once. A call that waits in a busy server's queue still takes a place there."""
 CROWD_S = 3.0
-"""Or this long, if a server has just said whom to call. Hundreds are calling it, and would all call twice."""
+"""How long a call has after a Redirect. Hundreds are calling that server, and would all call twice."""
 
 # After a heal, a node may wait, call a server that is still silent, and shake hands twice.
 assert 2 * MAX_BACKOFF_S * SECOND_US < NEWBORN_WAIT_US / 2
@@ -37,6 +40,12 @@ class Connection(Protocol):
         """Some bytes, or none at the end. May raise OSError."""
 
     def write(self, data: bytes) -> None: ...
+
+    def has_unread(self) -> bool:
+        """Whether something has arrived that `read` has not returned yet."""
+
+    def has_undelivered(self) -> bool:
+        """Whether the other machine has yet to confirm some of what was written."""
 
     def abort(self) -> None:
         """End the connection now, and with it a pending `read`."""
@@ -60,7 +69,7 @@ class Dialer:
         self._calls: dict[str, asyncio.Task[Connection]] = {}
         self._owner = self._connected = ""
         self._pause_s, self._backoff_s, self._patience_s = 0.0, FIRST_BACKOFF_S, MAX_BACKOFF_S
-        self._redirected = False
+        self._redirected = self._redirects = self._balanced = False
 
     async def connect(self) -> Connection:
         """Return a new connection, however long that takes."""
@@ -70,6 +79,7 @@ class Dialer:
             for address in [address for address, call in self._calls.items() if call.done()]:
                 if not (error := (call := self._calls.pop(address)).exception()):
                     self._connected, self._pause_s = address, self._back_off()
+                    self.hang_up(keep=self._owner if self._redirects else "")
                     return call.result()
                 self._failed(address, error)
                 next_call_s = min(next_call_s, now_s() + self._back_off())
@@ -85,7 +95,8 @@ class Dialer:
     def _call_next(self) -> None:
         if self._calls:
             self._patience_s = MAX_BACKOFF_S
-        if address := next((each for each in self._order if each not in self._calls), None):
+        address = next((each for each in self._order if each not in self._calls), None)
+        if address and len(self._calls) < MOST_CALLS:
             self._order.sort(key=address.__eq__)
             self._calls[address] = asyncio.create_task(self._open_connection(address))
 
@@ -111,11 +122,13 @@ class Dialer:
 
     def turn_away(self) -> None:
         """After a mere hang-up the same server is called first, which saves a Redirect. Not this time."""
-        self._order.sort(key=self._connected.__eq__)
+        if not self._balanced:  # A load balancer has other servers behind the same address.
+            self._order.sort(key=self._connected.__eq__)
         self._pause_s = min(self._pause_s, self._backoff_s)
 
     def redirected(self, address: str) -> None:
         """It is followed at once, unless the last was too. A call that is still ringing keeps its place."""
+        self._balanced = False
         self.turn_away()
         self._order = list(dict.fromkeys([address, *self._order]))
         self._patience_s = MAX_BACKOFF_S if address == self.unreachable else CROWD_S
@@ -123,23 +136,27 @@ class Dialer:
             self._pause_s = self._patience_s * self._random.uniform(0.5, 1)
         elif not self._redirected:
             self._pause_s = 0
-        self._owner, self._redirected = address, True
+        self._owner, self._redirected, self._redirects = address, True, True
 
     def welcomed(self, servers: Iterable[str]) -> None:
         """The servers come in the order in which they would take over.
 
         Should this one hang up, its nodes scatter their calls: they have grants, and a new node has none.
         """
-        self._order = list(dict.fromkeys([self._connected, *servers, *self._configured]))
+        others = list(servers)
+        self._balanced = bool(others) and self._connected not in others
+        if not self._redirects:  # Any server will do, so a dead one's nodes scatter evenly.
+            self._random.shuffle(others)
+        others = [*self._configured, *others] if self._balanced else [*others, *self._configured]
+        self._order = list(dict.fromkeys([self._connected, *others]))
         self._owner, self._redirected = self._connected, False
         self.problem = self.unreachable = ""
         self._pause_s = self._random.uniform(FIRST_BACKOFF_S, CROWD_S) / 2
         self._backoff_s, self._patience_s = FIRST_BACKOFF_S, CROWD_S
         self.hang_up()
 
-    def hang_up(self) -> None:
+    def hang_up(self, keep: str = "") -> None:
         """End the calls that were not used."""
-        for call in self._calls.values():
+        for call in [self._calls.pop(address) for address in list(self._calls) if address != keep]:
             if not call.cancel() and not call.cancelled() and not call.exception():
                 call.result().abort()
-        self._calls.clear()

@@ -14,8 +14,6 @@ from switchback.node.spool.spool import Spool
 from switchback.wire import messages as wire
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 
-LAST_LOOK_S = 0.1
-"""A stall of our own looks like a server's silence, so the socket is read once more before it is left."""
 REFUSED_PAUSE_S = 2.0
 
 _log = logging.getLogger("switchback")
@@ -39,6 +37,7 @@ class Link(LinkState):
         """Whether a server may have heard of this stream."""
         self._open: tuple[Session, Connection] | None = None
         self._timer: asyncio.TimerHandle | None = None
+        self._wake_us = 0
         self._warned = ""
 
     @property
@@ -55,17 +54,15 @@ class Link(LinkState):
         """Send what has been cut. `hurry` asks the server not to wait for its commit tick."""
         if hurry:
             self.hurried_seq = self.spool.progress.next_seq
-        if self._timer:
-            self._timer.cancel()
         if self._open:
-            (session, connection), now_us = self._open, self._clock.monotonic_us()
-            if messages := session.to_send(now_us):
+            session, connection = self._open
+            if messages := session.to_send(self._clock.monotonic_us()):
                 connection.write(b"".join(map(encode_frame, messages)))
-            call_later = asyncio.get_running_loop().call_later
-            if now_us >= session.silent_us:
-                self._timer = call_later(LAST_LOOK_S, self._leave_silent, connection)
-            else:
-                self._timer = call_later((session.wake_us - now_us + 1) / SECOND_US, self.poke)
+            if self._timer is None or session.wake_us != self._wake_us:
+                self._stop_timer()
+                self._wake_us = session.wake_us
+                wait_s = (self._wake_us - self._clock.monotonic_us() + 1) / SECOND_US
+                self._timer = asyncio.get_running_loop().call_later(wait_s, self._ring, session, connection)
 
     def renew(self) -> None:
         """Ask for a grant now."""
@@ -73,9 +70,22 @@ class Link(LinkState):
             self._open[0].renew_within(0, self._clock.monotonic_us())
             self.poke()
 
-    def _leave_silent(self, connection: Connection) -> None:
-        self.dialer.fell_silent()
-        connection.abort()
+    def _stop_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = None
+
+    def _ring(self, session: Session, connection: Connection) -> None:
+        self._timer, patience = None, session.patience
+        if patience.asking and self._clock.monotonic_us() >= session.wake_us:
+            if connection.has_unread():  # The stall was our own.
+                patience.hear(self._clock.monotonic_us())
+            elif patience.delivered or connection.has_undelivered():
+                self.dialer.fell_silent()
+                return connection.abort()
+            else:
+                patience.delivered = True
+        self.poke()
 
     async def run(self) -> None:
         """Return once the spool has ended and its Close is committed, or a courier can do no more."""
@@ -112,7 +122,7 @@ class Link(LinkState):
             connection.write(b"".join(map(encode_frame, [hello, *session.to_send(now_us)])))
             self.poke()
             while data := await connection.read():
-                session.hear(now_us := self._clock.monotonic_us())
+                session.patience.hear(now_us := self._clock.monotonic_us())
                 last: Ending | None = None
                 for message in frames.feed(data):
                     if isinstance(message, wire.Welcome):
@@ -121,17 +131,13 @@ class Link(LinkState):
                         last = session.receive(message, now_us) or last
                 if last:
                     return last
-                if session.stuck:
-                    self.dialer.turn_away()
-                    raise ConnectionError("the server answers nothing but Pings")
                 self.poke()
                 if courier and session.passed_on:
                     return wire.Closed()
             raise ConnectionError("the server hung up, or fell silent")
         finally:
             self._open = None
-            if self._timer:
-                self._timer.cancel()
+            self._stop_timer()
             connection.abort()
 
     def _restart(self) -> None:

@@ -2,8 +2,7 @@
 
 1. Batches go in order, within credit, and only once their clock has been checked (dating.py).
 2. A Ping or a Renew that would fall due before the next batch rides with this one.
-3. An overdue Ack draws a Ping. A server that leaves a Ping unanswered is left. It gets longer while it is
-   new to us or slow, since it then has thousands of hands to shake, and we would only add ours again.
+3. Nothing follows a Ping until the server is heard. patience.py says how long it may take.
 """
 
 import logging
@@ -12,24 +11,22 @@ from collections import deque
 from switchback.clock import SECOND_US, Fix, Interval
 from switchback.errors import FormatError
 from switchback.node.dating import is_exact
+from switchback.node.link.patience import Patience
 from switchback.node.link.state import LinkState, Sender
 from switchback.node.spool.backlog import Entry
 from switchback.node.stamper import FOREVER_US
-from switchback.timing import BATCH_INTERVAL_US, OVERDUE_US, PING_TIMEOUT_US
+from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire import messages as wire
 from switchback.wire.packing import smaller_copy
 from switchback.wire.rounding import Rounding
 
 QUICK_PINGS = 4
-PING_INTERVAL_US = BATCH_INTERVAL_US + SECOND_US // 2
+"""A first fix takes this many round trips. After as many slow ones in a row, slow is the best there is."""
 PING_GAP_US = 20_000
 """Between Pings that batches wait for. A server takes a hundred a second."""
 RENEW_INTERVAL_US = 55 * SECOND_US
-LONGEST_TIMEOUT_US = 4 * SECOND_US
 UPLOAD_US_PER_BYTE = 8
 """A Ping queues behind a batch. Allow for a link as slow as a megabit a second."""
-STUCK_PINGS = 8
-"""A server whose Ack has drawn this many is left, though it answers them."""
 FIRST_CREDIT_BYTES = 32 << 10
 
 Ending = wire.Closed | wire.Redirect | wire.Refuse
@@ -43,28 +40,25 @@ class Session:
         self.next_seq: int | None = None
         """The next batch to send, once that is known."""
         self.acked = self._gap = self._closing = False
-        self.silent_us = FOREVER_US
-        """When to leave the server, unless it is heard first."""
+        self.patience = Patience(now_us)
         self._link = link
         self._flying: deque[tuple[int, int]] = deque()
         self._flying_bytes, self._credit_bytes = 0, FIRST_CREDIT_BYTES
         self._rounding: Rounding | None = None
         """From this connection's own grants, since another server may not read format 2."""
-        self._timeout_us = LONGEST_TIMEOUT_US
-        self._heard_us = self._ping_us = now_us
-        self._waiting_us = now_us
-        """Since when an answer to Hello, Send or Close has been owed. Never, if none is."""
+        self._ping_us = now_us
         self._renew_us = self._ride_renew_us = FOREVER_US
+        self._renew_wait_us = 0
+        """Before a Renew that has no answer is repeated."""
         self._pongs = QUICK_PINGS - 1 if link.fix else 0
-        self._pinged_us = self._vague_pongs = self._overdue_pings = 0
+        self._pinged_us = self._vague_pongs = 0
         self._pinged_seq: int | None = None
         """The next batch to be cut when the last Ping was sent, until that is answered."""
+        self._last_trip = 0, 0
+        """The same for the last Ping that was answered, and how long that took."""
         link.hurried_seq = link.spool.progress.next_seq
         if link.acked_seq is not None:
             self._start_from(link.acked_seq)
-
-    def hear(self, now_us: int) -> None:
-        self._heard_us, self.silent_us = now_us, FOREVER_US
 
     def receive(self, message: wire.ServerMessage, now_us: int) -> Ending | None:
         """Returns whatever ends the connection."""
@@ -78,7 +72,7 @@ class Session:
             case wire.Halted():
                 self._link.take_halts(message.names, now_us)
             case wire.Welcome():
-                self._link.interval_us = message.interval_us
+                self._link.longest_interval_us = message.interval_us
             case wire.Closed() if not self._closing:
                 raise FormatError("the server closed a stream that has not ended")
             case _:
@@ -91,12 +85,12 @@ class Session:
         if (ahead and link.sender is Sender.OWNER) or spool.contradicts(ack):
             return wire.Refuse("forked", "the server has a batch that was not cut here")
         spool.answer(ack)
-        self._credit_bytes, self._overdue_pings = ack.credit_bytes, 0
+        self._credit_bytes = ack.credit_bytes
         while self._flying and self._flying[0][0] < ack.next_seq:
             self._flying_bytes -= self._flying.popleft()[1]
-        self._waiting_us = now_us if self._flying or self._closing else FOREVER_US
+        self.patience.owed_us = now_us if self._flying or self._closing else FOREVER_US
         if not self.acked and link.sender is not Sender.COURIER:
-            self._renew_us = min(self._renew_us, now_us + OVERDUE_US)
+            self._renew_us = min(self._renew_us, now_us + self.patience.answer_within_us)
         if self.next_seq is None or self.next_seq <= ack.next_seq:
             self._start_from(ack.next_seq)
         self.acked, link.acked_seq = True, ack.next_seq
@@ -113,12 +107,14 @@ class Session:
             raise FormatError("a Pong has impossible times")
         fix = link.fix_keeper.observe(pong.sent_us, Interval(pong.low_us, pong.high_us), now_us)
         link.spool.see_fix(fix)
+        trip_us = now_us - pong.sent_us
+        self.patience.measure(pong.behind_us, trip_us)
         if pong.sent_us == self._pinged_us and self._pinged_seq is not None:
-            self._vague_pongs += 1
-            if is_exact(now_us - pong.sent_us, fix) or self._vague_pongs == QUICK_PINGS:
-                link.checked_seq, self._vague_pongs = self._pinged_seq, 0
-            self._pinged_seq = None
-        self._timeout_us = min(max(PING_TIMEOUT_US, 4 * (now_us - pong.sent_us)), LONGEST_TIMEOUT_US)
+            self._vague_pongs = 0 if is_exact(trip_us, fix) else self._vague_pongs + 1
+            if not 0 < self._vague_pongs < QUICK_PINGS:
+                link.checked_seq = self._pinged_seq
+            self._last_trip, self._pinged_seq = (self._pinged_seq, trip_us), None
+            self._plan_ping()
         self._pongs, link.wary = self._pongs + 1, False
         if self._pongs < QUICK_PINGS:
             self._ping_us = now_us
@@ -127,8 +123,10 @@ class Session:
     def _on_grant(self, grant: wire.Grant, now_us: int) -> None:
         link, wait_us = self._link, RENEW_INTERVAL_US
         if link.take_grant(grant, now_us):
-            self._rounding = grant.rounding
+            self._rounding, self._renew_wait_us = grant.rounding, 0
             for experiment in grant.experiments:
+                if not experiment.expires_us:  # It is suspended, and the grant that lifts that comes unasked.
+                    continue
                 left_us = experiment.expires_us - link.fix.at(now_us).high_us if link.fix else 0
                 wait_us = min(wait_us, experiment.lease_us // 3, left_us // 2 if left_us > 0 else SECOND_US)
             self.renew_within(max(wait_us, 50_000), now_us)
@@ -138,47 +136,50 @@ class Session:
         self._ride_renew_us = max(self._renew_us - self._link.interval_us, now_us + wait_us // 4)
 
     @property
-    def stuck(self) -> bool:
-        return self._overdue_pings >= STUCK_PINGS
-
-    @property
     def passed_on(self) -> bool:
         """Whether a courier has done all that it can."""
         return self.acked and not self._flying and (self._gap or not self._link.spool.backlog.entries)
 
     @property
     def wake_us(self) -> int:
-        """When `to_send` next has something to say, or the server is to be left."""
-        return min(self.silent_us, self._next_ping_us, self._renew_us)
-
-    @property
-    def _overdue_us(self) -> int:
-        return max(self._waiting_us, self._heard_us) + OVERDUE_US
-
-    @property
-    def _next_ping_us(self) -> int:
-        return min(self._ping_us, self._overdue_us) if self.silent_us == FOREVER_US else FOREVER_US
+        """When `to_send` next has something to say, or else when to leave a server that has been pinged."""
+        link, patience = self._link, self.patience
+        if patience.asking:
+            hurried = link.hurried_seq > link.spool.unanswered_seq or link.spool.progress.ended
+            return patience.silent_us(hurried)
+        return min(self._ping_us, patience.overdue_us, self._renew_us)
 
     def to_send(self, now_us: int) -> list[wire.Message]:
-        link, messages = self._link, list[wire.Message]()
-        upload_us = self._flying[0][1] * UPLOAD_US_PER_BYTE if self._flying else 0
-        upload_us -= now_us - self._waiting_us if self._flying else 0
+        link, patience, messages = self._link, self.patience, list[wire.Message]()
+        if patience.asking:
+            return messages
+        upload_us = (
+            self._flying[0][1] * UPLOAD_US_PER_BYTE - (now_us - patience.owed_us) if self._flying else 0
+        )
         try:
             self._add_batches(messages, now_us)
         except OSError as error:
             _log.warning("Cannot read the spool just now: %s", error)
         if messages:
-            self._waiting_us = min(self._waiting_us, now_us)
+            patience.owed_us = min(patience.owed_us, now_us)
         if now_us >= (self._ride_renew_us if messages else self._renew_us):
             messages.insert(0, wire.Renew())
-            self.renew_within(OVERDUE_US, now_us)
-        if now_us >= self._next_ping_us or (messages and now_us + link.interval_us >= self._ping_us):
+            self._renew_wait_us = min(
+                max(patience.answer_within_us, 2 * self._renew_wait_us), BATCH_INTERVAL_US
+            )
+            self.renew_within(self._renew_wait_us, now_us)
+        rides = messages and now_us + link.interval_us >= self._ping_us
+        if rides or now_us >= min(self._ping_us, patience.overdue_us):
             messages.insert(0, wire.Ping(now_us))
-            self._overdue_pings += now_us >= self._overdue_us
-            self._ping_us = now_us + max(PING_INTERVAL_US, link.interval_us + SECOND_US // 2)
             self._pinged_us, self._pinged_seq = now_us, link.spool.progress.next_seq
-            self.silent_us = min(self.silent_us, now_us + max(0, upload_us) + self._timeout_us)
+            self._plan_ping()
+            patience.ask(now_us, max(0, upload_us))
         return messages
+
+    def _plan_ping(self) -> None:
+        """Just after the next batch is due, so that it rides with that. A slow server gets fewer."""
+        every_us = max(self._link.interval_us, min(2 * self.patience.slow_us, BATCH_INTERVAL_US))
+        self._ping_us = self._pinged_us + every_us + SECOND_US // 2
 
     def _add_batches(self, messages: list[wire.Message], now_us: int) -> None:
         link, spool = self._link, self._link.spool
@@ -219,10 +220,15 @@ class Session:
         link = self._link
         if entry is None or (dating := entry.dating) is None:
             return False, None
-        in_time = fix.at(now_us).high_us + self._timeout_us < dating.deadline_us
+        left_us = dating.deadline_us - fix.at(now_us).high_us
         if not link.same_clock:
+            in_time = left_us > self.patience.answer_within_us
             return not in_time, dating.deadline_us if in_time else None
         contradicted = dating.contradicted_by(fix)
-        if entry.seq < link.checked_seq or contradicted:
+        cut_before_seq, trip_us = self._last_trip
+        # A slow round trip can hide an error as long as itself, which is harmless far from a block's edge.
+        roughly_checked = entry.seq < cut_before_seq and 2 * trip_us < dating.margin_us
+        if entry.seq < link.checked_seq or roughly_checked or contradicted:
             return contradicted, None
+        in_time = left_us > self.patience.stall_us  # A batch that misses its deadline costs a new connection.
         return (False, dating.deadline_us) if in_time and not link.wary else None

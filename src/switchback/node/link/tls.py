@@ -10,8 +10,14 @@ eventlet replace with ones that wait in their own way.
 import _socket
 import asyncio
 import contextlib
+import errno
+import fcntl
+import os
 import socket
 import ssl
+import sys
+import termios
+import time
 import weakref
 from typing import Any
 
@@ -42,18 +48,16 @@ class TlsConnection:
         self._received: asyncio.Future[bytes] | None = None
 
     async def shake_hands(self) -> None:
+        end_s = time.monotonic() + HANDSHAKE_TIMEOUT_S
         while True:
             try:
                 self._session.do_handshake()
                 return
-            except ssl.SSLWantReadError:
-                self._loop.add_reader(self._descriptor, self._ready.set)
-            except ssl.SSLWantWriteError:
-                self._loop.add_writer(self._descriptor, self._ready.set)
-            self._ready.clear()
-            await self._ready.wait()
-            self._loop.remove_reader(self._descriptor)
-            self._loop.remove_writer(self._descriptor)
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wanted:
+                writing = isinstance(wanted, ssl.SSLWantWriteError)
+            if time.monotonic() >= end_s:
+                raise BusyError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s")
+            await _until_ready(self._descriptor, end_s, writing=writing)
 
     async def read(self) -> bytes:
         if not self._is_open:
@@ -81,6 +85,17 @@ class TlsConnection:
         self._unsent += data
         if self._is_open and not waiting and not self._send():
             self._loop.add_writer(self._descriptor, self._send_more)
+
+    def has_unread(self) -> bool:
+        taken = self._received is not None and self._received.done()
+        return taken or self._queued_bytes(termios.FIONREAD) != 0
+
+    def has_undelivered(self) -> bool:
+        """Only Linux can tell. Elsewhere a stalled server is left as soon as a dead one."""
+        return sys.platform != "linux" or bool(self._unsent) or self._queued_bytes(termios.TIOCOUTQ) != 0
+
+    def _queued_bytes(self, request: int) -> int:
+        return int.from_bytes(fcntl.ioctl(self._descriptor, request, bytes(4)), sys.byteorder)
 
     async def drain(self) -> None:
         while self._unsent and self._is_open:
@@ -120,12 +135,9 @@ class TlsConnection:
 async def open_tls(context: ssl.SSLContext, address: str) -> TlsConnection:
     connection = TlsConnection(await _open_tcp(*host_and_port(address)), context)
     try:
-        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            await connection.shake_hands()
-    except BaseException as error:
+        await connection.shake_hands()
+    except BaseException:
         connection.abort()
-        if isinstance(error, TimeoutError):
-            raise BusyError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s") from error
         raise
     return connection
 
@@ -153,16 +165,36 @@ async def _look_up(host: str, port: int) -> list[Any]:
     return found
 
 
+async def _until_ready(descriptor: int, end_s: float, *, writing: bool) -> None:
+    """Or until `end_s`. The caller then tries the socket either way, since this loop may have stalled."""
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    timer = loop.call_later(end_s - time.monotonic(), ready.set)
+    (loop.add_writer if writing else loop.add_reader)(descriptor, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        timer.cancel()
+        (loop.remove_writer if writing else loop.remove_reader)(descriptor)
+
+
+async def _connect(plain: Socket, address: Any) -> None:
+    end_s = time.monotonic() + TCP_TIMEOUT_S
+    while (code := plain.connect_ex(address)) in (errno.EINPROGRESS, errno.EALREADY):
+        if time.monotonic() >= end_s:
+            raise TimeoutError
+        await _until_ready(plain.fileno(), end_s, writing=True)
+    if code not in (0, errno.EISCONN):
+        raise OSError(code, os.strerror(code))
+
+
 async def _open_tcp(host: str, port: int) -> Socket:
-    loop = asyncio.get_running_loop()
     failure = OSError(f"{host} has no address")
     for family, kind, protocol, _, address in await _look_up(host, port):
         plain = Socket(family, kind, protocol)
         sockets.add(plain)
         plain.setblocking(False)
         try:
-            async with asyncio.timeout(TCP_TIMEOUT_S):
-                await loop.sock_connect(plain, address)  # type: ignore[arg-type]
+            await _connect(plain, address)
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         except BaseException as error:
             plain.close()

@@ -1,0 +1,67 @@
+"""When to ask whether a server is alive, and when to leave it. No socket, timer or clock.
+
+Leaving costs another server a handshake, which is the work of ten batches, so slowness must not cause it.
+
+1. An overdue answer draws a Ping. The longer it has been owed, and the slower the server, the rarer those.
+2. A server that answers Pings is never left. If it cannot serve a node, it says so.
+3. A Ping that the server's machine has not even received means a lost machine or network. The node leaves.
+4. If the machine has it, the process is busy or stopped. The node sits out a stall, unless it is in a hurry.
+"""
+
+from switchback.clock import SECOND_US
+from switchback.node.stamper import FOREVER_US
+from switchback.timing import COMMIT_TICK_US, OVERDUE_US, PING_TIMEOUT_US, STALL_US
+
+LONGEST_DELIVERY_US = 4 * SECOND_US
+SLOWEST_US = 5 * SECOND_US
+"""A server that is slower than this earns no more patience."""
+_HEALTHY_US = OVERDUE_US - COMMIT_TICK_US
+
+
+class Patience:
+    def __init__(self, now_us: int) -> None:
+        self.slow_us = OVERDUE_US
+        """How much slower than a healthy one the server is. A new one may have many hands to shake."""
+        self.owed_us = now_us
+        """Since when an answer to Hello, Send or Close has been owed. Never, if none is."""
+        self.delivered = False
+        """The server's machine has received the Ping that is unanswered."""
+        self._heard_us = self._quiet_us = now_us
+        self._asked_us = FOREVER_US
+
+    @property
+    def asking(self) -> bool:
+        """Whether nothing has been heard since the last Ping."""
+        return self._asked_us != FOREVER_US
+
+    def hear(self, now_us: int) -> None:
+        self._heard_us, self._asked_us, self.delivered = now_us, FOREVER_US, False
+
+    def measure(self, behind_us: int, trip_us: int) -> None:
+        self.slow_us = min(max(0, max(behind_us, 2 * trip_us) - _HEALTHY_US), SLOWEST_US)
+
+    def ask(self, now_us: int, upload_us: int) -> None:
+        """A Ping has been sent, behind bytes that may take `upload_us` to leave."""
+        self._quiet_us = min(now_us, max(self.owed_us, self._heard_us))
+        self._asked_us = now_us + upload_us
+
+    @property
+    def answer_within_us(self) -> int:
+        return OVERDUE_US + 2 * self.slow_us
+
+    @property
+    def overdue_us(self) -> int:
+        waited_us = self._heard_us - self.owed_us
+        return max(self.owed_us, self._heard_us) + max(self.answer_within_us, waited_us)
+
+    @property
+    def stall_us(self) -> int:
+        """How long the server may take to read a message, without being left."""
+        return STALL_US + 4 * self.slow_us
+
+    def silent_us(self, hurried: bool) -> int:
+        """When to leave the server, unless it is heard first."""
+        if not self.delivered:
+            return self._asked_us + min(PING_TIMEOUT_US + 2 * self.slow_us, LONGEST_DELIVERY_US)
+        soonest_us = self._asked_us + PING_TIMEOUT_US + 4 * self.slow_us
+        return soonest_us if hurried else max(soonest_us, self._quiet_us + self.stall_us)

@@ -1,0 +1,111 @@
+"""Slowness never makes work: what nodes send to servers that are slow, stalled or gone. Time is virtual."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from switchback.wire import messages as wire
+from tests.node.world import ADDRESSES, World
+from verification.simulation.loop import simulated
+
+
+async def settled(world, count):
+    world.long_blocks()
+    nodes = [world.node() for _ in range(count)]
+    await asyncio.sleep(12)
+    world.platform.heard.clear()
+    return nodes
+
+
+async def serve(nodes, seconds):
+    for _ in range(seconds):
+        for node in nodes:
+            node.record()
+        await asyncio.sleep(1)
+
+
+def any_server_will_do(world):
+    world.owner, world.platform.servers = None, ADDRESSES
+
+
+@pytest.mark.parametrize(("tells_behind", "most_pings"), [(True, 1.05), (False, 4)])
+@pytest.mark.parametrize("commit_s", [3, 10, 30])
+@simulated
+async def test_a_server_that_answers_slowly_gets_no_more_calls_or_batches(commit_s, tells_behind, most_pings):
+    with World() as world:
+        world.platform.tells_behind = tells_behind
+        nodes = await settled(world, 20)
+        calls, world.platform.commit_s = world.calls, commit_s
+        await serve(nodes, 100)
+        assert world.calls == calls
+        assert len(world.heard(wire.Send)) == 10 * len(nodes)
+        assert len(world.heard(wire.Ping)) <= most_pings * 10 * len(nodes)
+
+
+@simulated
+async def test_a_stall_of_three_seconds_is_sat_out():
+    with World() as world:
+        nodes = await settled(world, 200)
+        await serve(nodes, 1)
+        calls, world.stalled_until_s = world.calls, asyncio.get_running_loop().time() + 3
+        await serve(nodes, 10)
+        # Those whose batch was already waiting for the commit tick have heard nothing for longer.
+        assert world.calls - calls <= 0.1 * len(nodes)
+
+
+@simulated
+async def test_slow_round_trips_cost_a_backlog_no_extra_pings_far_from_a_block_s_edge():
+    with World() as world:
+        any_server_will_do(world)
+        (node,) = await settled(world, 1)
+        world.set("dead")
+        await node.serve(30)
+        world.delay_s = 0.1
+        world.set("up")
+        assert await node.stream.flush(3)
+        assert len(world.heard(wire.Hello)) == len(world.heard(wire.Ping)) == 1
+
+
+@pytest.mark.parametrize(("fault", "within_s"), [("cut", 2), ("paused", 3.5)])
+@simulated
+async def test_a_lost_server_s_nodes_soon_scatter_evenly_with_one_handshake_each(fault, within_s):
+    with World() as world:
+        any_server_will_do(world)
+        world.configured = ADDRESSES[:1]
+        nodes = await settled(world, 200)
+        world.set(fault, "a:1")
+        await serve(nodes, 1)
+        for node in nodes:
+            node.record()
+            node.stream.cut()
+        await asyncio.sleep(within_s)
+        assert all(node.stream.stats().acknowledged == 2 for node in nodes)
+        moved = Counter(world.handshakes()[len(nodes) :])
+        assert moved.total() == len(nodes) and max(moved.values()) < 0.6 * len(nodes)
+
+
+@simulated
+async def test_calls_that_ring_side_by_side_cost_one_handshake():
+    with World() as world:
+        any_server_will_do(world)
+        world.queue_s, world.platform.commit_s = dict.fromkeys(ADDRESSES, 5.0), 3
+        nodes = [world.node() for _ in range(50)]
+        await asyncio.sleep(10)
+        assert all(node.stream.stats().connected for node in nodes)
+        assert len(world.handshakes()) == len(nodes) < world.calls
+
+
+@pytest.mark.parametrize("ending", ["refuse", "silence"])
+@simulated
+async def test_behind_a_load_balancer_the_configured_address_is_called_first(ending):
+    with World() as world:
+        world.owner, world.configured, world.platform.servers = None, ("a:1",), ("b:1", "c:1")
+        (node,) = await settled(world, 1)
+        if ending == "refuse":
+            world.platform.sessions[-1].send(wire.Refuse("unavailable", "this server is cut off"))
+        else:
+            world._pipes[-1]._open = False
+        node.record()
+        assert await node.stream.flush(3)
+        assert world.handshakes() == ["a:1", "a:1"]
