@@ -53,6 +53,8 @@ class Hello(Message, frozen=True, tag=1):
     and does not displace the stream's own connection."""
     hears_halts: bool = False
     """The sender understands Halted. Release 0.3 does not, and hears of a halt from a Grant or a Refuse."""
+    fleet_us: Count | None = None
+    """Fleet time as the sender last measured it, carried on to now. Servers that have rebooted need it."""
 
 
 class Ping(Message, frozen=True, tag=2):

@@ -122,8 +122,9 @@ class Dialer:
 
     def turn_away(self) -> None:
         """After a mere hang-up the same server is called first, which saves a Redirect. Not this time."""
-        if not self._balanced:  # A load balancer has other servers behind the same address.
-            self._order.sort(key=self._connected.__eq__)
+        self._order.sort(key=self._connected.__eq__)
+        if self._balanced:  # A load balancer has other servers behind the same address.
+            self._order.sort(key=lambda address: address not in self._configured)
         self._pause_s = min(self._pause_s, self._backoff_s)
 
     def redirected(self, address: str) -> None:
@@ -144,7 +145,7 @@ class Dialer:
         Should this one hang up, its nodes scatter their calls: they have grants, and a new node has none.
         """
         others = list(servers)
-        self._balanced = bool(others) and self._connected not in others
+        self._balanced = bool(others) and self._connected in set(self._configured) - set(others)
         if not self._redirects:  # Any server will do, so a dead one's nodes scatter evenly.
             self._random.shuffle(others)
         others = [*self._configured, *others] if self._balanced else [*others, *self._configured]

@@ -116,7 +116,8 @@ class Link(LinkState):
         session, frames = Session(self, now_us), FrameReader(FROM_SERVER)
         who = wire.PROTOCOL, self._token, self.cluster, origin.stream, origin.node, origin.role
         age_us, courier = max(0, now_us - self.born_us), self.sender is Sender.COURIER
-        hello = wire.Hello(*who, age_us, self.spool.unanswered_seq, self.dialer.unreachable, courier, True)
+        where = self.spool.unanswered_seq, self.dialer.unreachable
+        hello = wire.Hello(*who, age_us, *where, courier, True, self.fix and self.fix.at(now_us).middle_us)
         self._open, self.introduced = (session, connection), True
         try:
             connection.write(b"".join(map(encode_frame, [hello, *session.to_send(now_us)])))

@@ -125,7 +125,7 @@ class Session:
         if link.take_grant(grant, now_us):
             self._rounding, self._renew_wait_us = grant.rounding, 0
             for experiment in grant.experiments:
-                if not experiment.expires_us:  # It is suspended, and the grant that lifts that comes unasked.
+                if experiment.suspended:  # The grant that lifts it comes unasked.
                     continue
                 left_us = experiment.expires_us - link.fix.at(now_us).high_us if link.fix else 0
                 wait_us = min(wait_us, experiment.lease_us // 3, left_us // 2 if left_us > 0 else SECOND_US)
