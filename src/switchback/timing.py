@@ -59,10 +59,6 @@ def next_turn_us(last_us: int, phase: float, interval_us: int) -> int:
     return last_us + 1 + (_floored(int(phase * interval_us)) - last_us - 1) % interval_us
 
 
-def next_batch_us(last_us: int, phase: float, interval_us: int, experiments: object) -> int:
-    return next_turn_us(last_us, phase, interval_us)
-
-
 def _floored(span_us: int) -> int:
     return span_us - span_us % SLOT_US
 

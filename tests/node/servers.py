@@ -123,7 +123,9 @@ class Platform:
         if not stream.watermark_us <= (batch.watermark_us or 0) <= self.now_us():
             self.violations.append(f"batch {batch.seq} has a watermark that went back, or is in the future")
         if late := sum(row.time_us < self.late_before_us for row in rows):
-            stream.late.append(wire.LateAnswer(batch.seq, late, {"eviction": late}))
+            stream.late.append(
+                wire.LateAnswer(batch.seq, late, {"eviction": late}, ((0, self.late_before_us),))
+            )
         stream.gaps += batch.seq > stream.next_seq
         stream.next_seq, stream.watermark_us = batch.seq + 1, batch.watermark_us or 0
         stream.batches[batch.seq] = send.batch

@@ -12,7 +12,7 @@ from switchback.agent.cache.observer import CacheObserver, Observations
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
-from switchback.timing import next_batch_us
+from switchback.timing import next_turn_us
 
 RECORD_WINDOW_US = 5 * SECOND_US
 """The watermark stays this far behind, to give clients time to batch."""
@@ -76,9 +76,8 @@ class Shipper:
         link, now = self._stream.link, self._stream.now()
         if not (now and self._stream.has_room):
             return SECOND_US
-        experiments = link.grant.experiments if link.grant else ()
         last_us = self._stream.spool.progress.watermark_us or 0
-        due_us = next_batch_us(last_us, self._phase, link.interval_us, experiments)
+        due_us = next_turn_us(last_us, self._phase, link.interval_us)
         return min(due_us - self._watermark_us(now.low_us), self._cut_us + link.interval_us - now.low_us)
 
     def _watermark_us(self, now_us: int) -> int:

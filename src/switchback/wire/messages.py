@@ -112,6 +112,8 @@ class LateAnswer(msgspec.Struct, frozen=True, array_like=True):
     count: int
     """Measurements that were late for at least one experiment."""
     by_experiment: dict[str, int]
+    spans_us: tuple[tuple[int, int], ...] = ()
+    """If only some are late: the times that are, on the batch's own clock."""
 
 
 class Ack(Message, frozen=True, tag=18):
