@@ -1,58 +1,45 @@
-"""The rules that halt by themselves, fed as a server feeds them: a look every five seconds."""
+"""The rule that halts on sealed blocks."""
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from switchback.analysis.halting.recent import BlockTotals, RecentBlocks
-from switchback.analysis.halting.twice_as_bad import KeptWindows, twice_as_bad
-from switchback.ledger.tally import Tally
-from switchback.ledger.values import Summary
+from switchback.analysis.halting.comparisons import KeptWindows, follows_the_coin
+from switchback.analysis.halting.recent import RecentBlocks
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Metric
-from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History, Trip
 from switchback.wire.stamp import Arm
-from tests.schedule.world import T0, S, experiment
+from tests.schedule.world import S, experiment
 
-BLOCK_S, WASHOUT_S, LOOK_S = 600, 300, 5
 PLAIN, LIMITED = Metric("lower"), Metric("lower", halt_above=0.05)
 
 
-def watch(metric, rate, clusters=2, blocks=12, restart_s=None, requests=500, **changes):
-    """`rate` gives the mean from the arm, the second and the cluster. Returns the trip and its second."""
+def watch(metric, rate, clusters=2, blocks=12, requests=lambda arm: 500, **changes):
+    """`rate` gives the mean from the arm, the block and the cluster. Returns the trip and its block."""
     weights = {f"c{number:02}": 1.0 for number in range(clusters)}
     plan = experiment(
-        weights=weights,
-        block_us=BLOCK_S * S,
-        washout_us=WASHOUT_S * S,
-        coin="matched",
-        **{"metrics": {"x": metric}, "primary": "x", **changes},
+        weights=weights, block_us=600 * S, coin="matched", metrics={"x": metric}, primary="x", **changes
     )
-    version, totals = History.begin(plan).versions[0], {}
-    recent = RecentBlocks(version)
-    for second in range(0, blocks * BLOCK_S, LOOK_S):
-        block = second // BLOCK_S
-        part = np.searchsorted(plan.edges_us, second % BLOCK_S * S, side="right") - 1
+    recent = RecentBlocks(History.begin(plan).versions[0])
+    for block in range(blocks):
         for number, cluster in enumerate(weights):
             arm = Arm(arms(plan.design, cluster, block, 1)[0])
-            empty = {name: ([0] * 13, [0.0] * 13) for name in plan.recorded_metrics}
-            metrics = totals.setdefault((cluster, block), BlockTotals(cluster, block, arm, empty)).metrics
-            for name, (counts, sums) in metrics.items():
-                counts[part] += requests
-                sums[part] += round(requests * (2 if name == "per" else rate(arm, second, number)))
-        news = [one for one in totals.values() if one.block == block]
-        if second == restart_s:
-            recent, news = RecentBlocks(version), list(totals.values())
-        if trip := recent.look(news, T0 + (second + LOOK_S) * S):
-            return trip, second + LOOK_S
+            count = requests(arm)
+            kept = {
+                name: (count, round(count * (2 if name == "per" else rate(arm, block, number))))
+                for name in plan.recorded_metrics
+            }
+            recent.add(cluster, block, arm, kept)
+        if trip := recent.trip(plan.start_of(block + 1)):
+            return trip, block + 1
     return None, None
 
 
-@pytest.mark.parametrize("onset_s", [0, 100, 420, 590])
-def test_a_limit_trips_within_half_a_minute_in_washout_or_not(onset_s):
-    trip, second = watch(LIMITED, lambda arm, second, _: 0.3 if arm and second >= onset_s else 0.01)
-    assert trip == Trip(metric="x", rule="halt_above") and onset_s < second <= onset_s + 30
+@pytest.mark.parametrize(("clusters", "blocks"), [(1, 8), (2, 4), (12, 4)])
+@pytest.mark.parametrize(("metric", "rule"), [(PLAIN, "twice_as_bad"), (LIMITED, "halt_above")])
+def test_harm_needs_repeats_in_time(clusters, blocks, metric, rule):
+    found = watch(metric, lambda arm, *_: 0.72 if arm else 0.01, clusters)
+    assert found == (Trip(metric="x", rule=rule), blocks)
 
 
 def test_a_lower_limit_and_a_limit_on_a_ratio():
@@ -63,44 +50,14 @@ def test_a_lower_limit_and_a_limit_on_a_ratio():
     assert watch(ratio, lambda arm, *_: 5 if arm else 1)[0] is None
 
 
-def test_a_limit_that_control_breaks_too_halts_nothing():
-    assert watch(LIMITED, lambda _, second, __: 0.3 if 400 < second < 2000 else 0.01)[0] is None
-
-
-def test_one_bad_moment_breaks_no_limit():
-    assert watch(LIMITED, lambda arm, second, _: 1 if arm and 400 <= second < 410 else 0.01)[0] is None
-
-
-def test_harm_that_comes_and_goes_breaks_a_limit():
-    assert watch(LIMITED, lambda arm, second, _: 0.5 if arm and second % 10 else 0)[1] <= 45
-
-
-def test_one_cluster_is_judged_by_its_last_control_block_even_after_a_takeover():
-    design = experiment(weights={"c00": 1.0}, coin="matched").design
-    seed = next(seed for seed in range(99) if arms(replace(design, seed=seed), "c00", 0, 2) == b"\0\1")
-    alone = {"clusters": 1, "blocks": 2, "seed": seed, "restart_s": BLOCK_S + 10}
-    assert watch(LIMITED, lambda *_: 0.3, **alone)[0] is None
-    assert watch(LIMITED, lambda arm, *_: 0.3 if arm else 0.01, **alone)[1] <= BLOCK_S + 40
-
-
-def test_a_backlog_of_old_harm_breaks_no_limit():
-    plan = experiment(block_us=3600 * S, washout_us=1800 * S, metrics={"x": LIMITED}, primary="x")
-    recent = RecentBlocks(History.begin(plan).versions[0])
-    for look in range(1, 10):
-        old = {"x": ([1000 * look] + [0] * 12, [900.0 * look] + [0.0] * 12)}
-        assert recent.look([BlockTotals("a", 0, Arm.TREATMENT, old)], T0 + (1000 + look * LOOK_S) * S) is None
-
-
-@pytest.mark.parametrize(("clusters", "blocks"), [(1, 8), (2, 4), (12, 1)])
-def test_twice_as_bad_needs_repeats_in_time_or_over_clusters(clusters, blocks):
-    trip, second = watch(PLAIN, lambda arm, *_: 0.72 if arm else 0.01, clusters)
-    assert trip == Trip(metric="x", rule="twice_as_bad")
-    assert (blocks - 1) * BLOCK_S + WASHOUT_S < second < blocks * BLOCK_S
-
-
 def test_half_is_twice_as_bad_where_higher_is_better():
     assert watch(Metric("higher"), lambda arm, *_: 0.3 if arm else 0.9)[0]
     assert not watch(Metric("higher"), lambda arm, *_: 0.9 if arm else 0.3)[0]
+
+
+def test_traffic_that_vanishes_in_every_treated_block_is_harm():
+    assert watch(PLAIN, lambda *_: 1, requests=lambda arm: 0 if arm else 500)[0].rule == "traffic_vanished"
+    assert watch(PLAIN, lambda *_: 1, requests=lambda arm: 200 if arm else 500)[0] is None
 
 
 @pytest.mark.parametrize(
@@ -108,15 +65,16 @@ def test_half_is_twice_as_bad_where_higher_is_better():
     [
         (PLAIN, lambda arm, *_: 0.72 if arm else 0.01, {"auto_halt": False}),
         (Metric("lower", halt_above=0.9), lambda arm, *_: 0.72 if arm else 0.01, {}),
-        (PLAIN, lambda arm, second, _: 900 if arm and second % BLOCK_S < WASHOUT_S else 10, {}),
         (PLAIN, lambda arm, *_: 18 if arm else 10, {}),
         (PLAIN, lambda arm, *_: 5 if arm else -5, {}),
-        (PLAIN, lambda _, second, cluster: 1 if cluster and second < 5 * BLOCK_S else 0.01, {}),
-        (PLAIN, lambda arm, second, _: 0.002 * (arm and second % BLOCK_S == 320), {"blocks": 8}),
+        (PLAIN, lambda _, block, cluster: 1 if cluster and block < 5 else 0.01, {}),
+        (PLAIN, lambda arm, *_: 0.002 * arm, {"blocks": 8}),
+        (LIMITED, lambda arm, *_: 0.3 if arm else 0.1, {}),
+        (LIMITED, lambda arm, _, cluster: 0.06 if arm and cluster < 2 else 0.01, {"clusters": 8}),
     ],
-    ids=["turned-off", "has-a-limit", "cold-cache", "not-twice", "negative", "incident", "rare-errors"],
+    ids=["off", "has-a-limit", "not-twice", "negative", "incident", "rare", "control-too", "few-clusters"],
 )
-def test_what_the_default_rule_leaves_alone(metric, rate, changes):
+def test_what_the_rule_leaves_alone(metric, rate, changes):
     assert watch(metric, rate, **changes)[0] is None
 
 
@@ -124,21 +82,15 @@ def test_a_limit_holds_with_the_default_rule_off():
     assert watch(LIMITED, lambda arm, *_: 0.3 if arm else 0.01, auto_halt=False)[0]
 
 
+def test_a_limit_on_the_good_side_leaves_the_default_rule_on():
+    stored = Metric("lower", halt_below=0.001)
+    assert watch(stored, lambda arm, *_: 0.72 if arm else 0.01)[0].rule == "twice_as_bad"
+
+
 def test_a_metric_that_often_differs_by_chance_needs_a_longer_run():
     def after(earlier):
         sums = np.array([[*earlier, *[1.5, 9.5] * 4]])
-        return twice_as_bad(
-            KeptWindows(200, np.arange(sums.size, dtype=np.int8)[None] % 2, sums, np.ones_like(sums)), "lower"
-        )
+        by_turns = np.arange(sums.size, dtype=np.int8)[None] % 2
+        return follows_the_coin(KeptWindows(200, by_turns, sums, np.ones_like(sums)), 1, 2)
 
     assert after([1.5, 1.5] * 40) and not after([1.5, 9.5, 9.5, 1.5] * 20)
-
-
-def test_excluded_requests_count_under_the_scheduled_arm_sealed_or_not():
-    plan = BlockPlan("eviction", 0, 1, Arm.TREATMENT, T0, T0 + 10 * S, 2 * S, S // 2, S, ("x",))
-    tally = Tally(plan, 0, format=2)
-    tally.metric("x").add(7, Summary(10, 0, [1.0], {}))
-    tally.excluded_metric("x").add(7, Summary(30, 0, [29.0], {}))
-    totals = BlockTotals.of_tally("a", tally)
-    assert (totals.arm, [by_slice[7] for by_slice in totals.metrics["x"]]) == (Arm.TREATMENT, [40, 30])
-    assert BlockTotals.of_seal(tally.finish("a", T0, [], [], [])) == totals

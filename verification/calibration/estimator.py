@@ -9,8 +9,6 @@ import numpy as np
 from switchback.analysis import planning
 from switchback.analysis.by_label import breakdown
 from switchback.analysis.decision import analyze
-from switchback.analysis.halting.limits import RECENT_READINGS, broken_limit
-from switchback.analysis.halting.twice_as_bad import RECENT_BLOCKS, KeptWindows, twice_as_bad
 from switchback.analysis.infer_design import infer_design
 from switchback.analysis.panel import Panel
 from switchback.analysis.quantiles import merge_blocks
@@ -26,13 +24,8 @@ from verification.calibration.layout import Floats, Ints
 from verification.calibration.world import Run
 
 __all__ = [
-    "RECENT_BLOCKS",
-    "RECENT_READINGS",
-    "KeptWindows",
     "Panel",
     "Results",
-    "broken_limit",
-    "twice_as_bad",
 ]
 
 

@@ -55,14 +55,15 @@ class CacheNode:
         self._given: dict[str, Mapping[str, Any]] = {}
         self._queueing = Queueing()
         self._misses = 0
-        self._counting_since_s = time.monotonic()
+        self._counting_since_s = self._set_s = time.monotonic()
 
     def on_flip(self, experiment: str, arm: str, settings: Mapping[str, Any]) -> None:
         """A setting that no experiment sets has its default."""
         wanted = {**self._given, experiment: settings}
         others = [each for name, each in wanted.items() if name != experiment]
         merged = {key: value for each in (*others, settings) for key, value in each.items()}
-        self.settings = read_settings(merged)
+        if (new := read_settings(merged)) != self.settings:
+            self.settings, self._set_s = new, time.monotonic()
         self._given, self.cache.policy = wanted, parse_policy(self.settings.policy)
 
     @property
@@ -84,7 +85,8 @@ class CacheNode:
                 if writer.is_closing():
                     break
                 queueing = self._queue(hits.count(0))
-                conditions = Conditions(self.backend_ms, settings.fail_share, settings.crashes_per_hour)
+                fail_share = settings.fail_share * (time.monotonic() - self._set_s >= settings.fail_after_s)
+                conditions = Conditions(self.backend_ms, fail_share, settings.crashes_per_hour)
                 writer.write(Reply(hits, (before, token()), queueing, conditions).encode())
                 await writer.drain()
         self.clients -= 1

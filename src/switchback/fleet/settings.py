@@ -18,6 +18,8 @@ class CacheSettings(msgspec.Struct, frozen=True):
     """The work that the cluster's traffic makes for the database that all clusters share."""
     fail_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     """Of requests, which fail at once."""
+    fail_after_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """Requests fail only once the settings have stood for this long."""
     crashes_per_hour: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 0.0
     """Of each app node that the cache's replies reach."""
 

@@ -14,8 +14,9 @@ from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.server.catalog.history import keep_trimmed
 from switchback.server.halting.announcer import Announcer
+from switchback.server.halting.growth import TotalsSource
 from switchback.server.halting.halt_store import HaltDisk
-from switchback.server.halting.harm_watch import HarmWatch, OpenBlocks
+from switchback.server.halting.harm_watch import HarmWatch
 from switchback.server.http import (
     about,
     backup,
@@ -73,7 +74,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         core = process.server_core(segments, slots(settings, command))
         halt_disk = HaltDisk(core.halts, settings.data)
         reader = Reader(meta, segments)
-        open_blocks = OpenBlocks(core, process.transport)
+        totals_source = TotalsSource(core, process.transport)
         announcer = Announcer(core, meta, reader)
         here = LocalShards(core, identity(settings), segments.health)
         owners = Owners(core, here, settings.calling_tls(), settings.server_token)
@@ -102,7 +103,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *pages.routes(core.catalog, meta, reader, owners, survey),
             *status.routes(core, owners, forecaster),
             *status.peer_routes(owners),
-            *open_blocks.routes(),
+            *totals_source.routes(),
         ]
         await process.serve_api(core, about.with_description(routes), bind(settings.bind, settings.api_port))
         process.serve_nodes(core)
@@ -115,7 +116,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             tasks.create_task(upkeep())
             tasks.create_task(keeper.run(segments.expire))
             tasks.create_task(reader.follower.run(lambda: core.is_senior))
-            tasks.create_task(HarmWatch(core, open_blocks, reader).run())
+            tasks.create_task(HarmWatch(core, totals_source, reader).run())
             tasks.create_task(announcer.run())
             tasks.create_task(keep_trimmed(meta))
 

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.store import SegmentStore
+from switchback.server.halting.growth import TotalsSource
 from switchback.server.halting.halt_store import HaltDisk
-from switchback.server.halting.harm_watch import OpenBlocks
 from switchback.server.http import metrics, status
 from switchback.server.placement.workers import (
     worker_name,
@@ -42,6 +42,6 @@ async def work(settings: ServerSettings, slot: int) -> None:
         HaltDisk(core.halts, settings.data)  # Only to recall what it holds.
         owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
         routes = [*status.peer_routes(owners), *metrics.worker_routes(core)]
-        await process.serve_api(core, [*routes, *OpenBlocks(core, process.transport).routes()], private)
+        await process.serve_api(core, [*routes, *TotalsSource(core, process.transport).routes()], private)
         process.serve_nodes(core)
         await core.work(*await to_server())

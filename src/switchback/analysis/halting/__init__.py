@@ -1,1 +1,1 @@
-"""The rules that halt an experiment by themselves. They read unsealed blocks, and show no numbers."""
+"""The rules that stop harm. `suspending` acts on what nodes report now, and `recent` on sealed blocks."""

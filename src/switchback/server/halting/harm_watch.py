@@ -1,152 +1,159 @@
-"""Halts experiments that do harm. One server looks at every running experiment every few seconds.
+"""Suspends and halts experiments that do harm. One server watches every running experiment.
 
-It takes sealed blocks from its reader, and asks every server for the open ones. A server asks its
-workers. Those answers pass only between the servers, and nothing is made of them but a halt. A server that
-takes over starts afresh, and needs four looks before a limit can trip.
+One loop takes the shards' running totals every few seconds, and another reads new seals. So a reader that is
+catching up never delays a suspension.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from dataclasses import dataclass, field
 
-import msgspec
-from aiohttp import web
+import numpy as np
 
-from switchback.analysis.halting.recent import BlockTotals, RecentBlocks, by_cluster
+from switchback.analysis.halting.recent import RecentBlocks
+from switchback.analysis.halting.signals import signals_of
+from switchback.analysis.halting.suspending import Suspender
+from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
-from switchback.segments.replicated.https import ROOT, HttpsTransport
-from switchback.segments.store import Peer
+from switchback.schedule.versions import History, Trip
 from switchback.server.core import Core
+from switchback.server.halting.growth import Differences, Growth, TotalsSource
 from switchback.server.halting.halts import AskedHalt
-from switchback.server.placement.heartbeat import Member
 from switchback.server.results.reader import Reader
 
-LOOK_EVERY_S = 5
-_WORKER_TIMEOUT_S = 2
-_TIMEOUT_S = 3
-_PATH = "open-blocks"
-
-ByExperiment = dict[str, list[BlockTotals]]
+LOOK_EVERY_S = 2.5
+_STALE_US = 60 * SECOND_US
+"""A server that has not looked for this long starts afresh."""
+_SILENT = Growth({}, 0)
 
 log = logging.getLogger(__name__)
 
 
-class OpenBlocks:
-    """Each call takes the first block that is wanted, by experiment."""
-
-    def __init__(self, core: Core, transport: HttpsTransport) -> None:
-        self._core = core
-        self._transport = transport
-
-    def routes(self) -> list[web.RouteDef]:
-        async def answer(request: web.Request) -> web.Response:
-            wanted = msgspec.msgpack.decode(await request.read(), type=dict[str, int])
-            return web.Response(body=msgspec.msgpack.encode(await self._of_server(wanted)))
-
-        return [web.post(f"{ROOT}/{_PATH}", answer)]
-
-    async def of_install(self, wanted: Mapping[str, int]) -> ByExperiment:
-        """Without those of any process that does not answer."""
-        membership = self._core.membership
-        others = [
-            member for member in membership.live() if not member.worker_of and member.name != membership.name
-        ]
-        asks = (self._ask(member, wanted, _TIMEOUT_S) for member in others)
-        return _merged(await asyncio.gather(self._of_server(wanted), *asks))
-
-    async def _of_server(self, wanted: Mapping[str, int]) -> ByExperiment:
-        membership = self._core.membership
-        workers = [member for member in membership.live() if member.worker_of == membership.name]
-        asks = (self._ask(member, wanted, _WORKER_TIMEOUT_S) for member in workers)
-        return _merged(await asyncio.gather(self._of_process(wanted), *asks))
-
-    async def _of_process(self, wanted: Mapping[str, int]) -> ByExperiment:
-        found: ByExperiment = {name: [] for name in wanted}
-        for shard in list(self._core.placement.shards.values()):
-            if shard.held:
-                ledger = shard.held.ledger
-                for plan in [tally.plan for tally in ledger.state.tallies]:
-                    if plan.experiment in wanted and plan.block >= wanted[plan.experiment]:
-                        tally = ledger.tally(plan.experiment, plan.block)
-                        found[plan.experiment].append(BlockTotals.of_tally(shard.cluster, tally))
-            await asyncio.sleep(0)
-        return found
-
-    async def _ask(self, member: Member, wanted: Mapping[str, int], timeout_s: float) -> ByExperiment:
-        peer = Peer(member.name, member.api_url, True)
-        try:
-            async with asyncio.timeout(timeout_s):
-                answer = await self._transport.call(peer, "POST", _PATH, msgspec.msgpack.encode(wanted))
-        except (UnavailableError, TimeoutError) as error:
-            log.warning("cannot watch the clusters of %s for harm: %r", member.name, error)
-            return {}
-        return msgspec.msgpack.decode(answer, type=ByExperiment)
-
-
-def _merged(answers: Iterable[ByExperiment]) -> ByExperiment:
-    merged: ByExperiment = {}
-    for answer in answers:
-        for name, blocks in answer.items():
-            merged.setdefault(name, []).extend(blocks)
-    return merged
+@dataclass
+class _Watched:
+    suspender: Suspender
+    recent: RecentBlocks
+    unread: dict[str, int] = field(default_factory=dict)
+    """By cluster, the first block whose seal it has not had."""
+    recalled: bool = False
 
 
 class HarmWatch:
-    def __init__(self, core: Core, open_blocks: OpenBlocks, reader: Reader) -> None:
+    def __init__(self, core: Core, source: TotalsSource, reader: Reader) -> None:
         self._core = core
-        self._open_blocks = open_blocks
+        self._source = source
         self._reader = reader
-        self._watched: dict[str, tuple[RecentBlocks, dict[str, int]]] = {}
-        """With each, by cluster, the first block whose seal it has not had."""
+        self._differences = Differences()
+        self._watched: dict[str, _Watched] = {}
+        self._looked_us = 0
 
     async def run(self) -> None:
-        while True:
-            await asyncio.gather(asyncio.sleep(LOOK_EVERY_S), self._look_at_all())
+        async def repeat(step: Callable[[int], Awaitable[None]]) -> None:
+            while True:
+                pause = asyncio.create_task(asyncio.sleep(LOOK_EVERY_S))
+                if self._core.is_senior and (now := self._core.time.now()):
+                    await step(now.low_us)
+                await pause
 
-    async def _look_at_all(self) -> None:
-        now, before, self._watched = self._core.time.now(), self._watched, {}
-        if now is None or not self._core.is_senior:
-            return
-        for name, history in self._core.catalog.histories.items():
-            if history.state(now.low_us) == "running":
-                version = history.version_at(history.experiment.block_at(now.low_us))
-                same = name in before and before[name][0].version.digest == version.digest
-                self._watched[name] = before[name] if same else (RecentBlocks(version), {})
-        wanted = {
-            name: one.first_block(now.low_us) for name, (one, _) in self._watched.items() if one.has_rules
+        await asyncio.gather(repeat(self._look), repeat(self._read_seals))
+
+    async def _look(self, now_us: int) -> None:
+        if abs(now_us - self._looked_us) > _STALE_US:
+            log.info("this server is now watching for harm")
+            self._differences, self._watched = Differences(), {}
+        self._looked_us = now_us
+        self._watched = {
+            name: watched
+            for name, history in self._core.catalog.histories.items()
+            if history.state(now_us) == "running" and (watched := self._watch(history, now_us))
         }
-        if wanted:
-            open_blocks = asyncio.create_task(self._open_blocks.of_install(wanted))
-            await asyncio.gather(*(self._look(name, open_blocks, now.low_us) for name in wanted))
+        soon = any(
+            history.state(now_us + _STALE_US) == "running"
+            for history in self._core.catalog.histories.values()
+        )
+        if not (self._watched or soon):
+            self._differences = Differences()
+            return
+        growth = self._differences.take(await self._source.of_install())
+        for name, watched in self._watched.items():
+            async with _contained(name):
+                await self._decide(name, watched.suspender, growth, now_us)
 
-    async def _look(self, name: str, open_blocks: "asyncio.Task[ByExperiment]", now_us: int) -> None:
-        recent, unread = self._watched[name]
-        try:
-            blocks = [*by_cluster((await open_blocks)[name]), *await self._new_seals(recent, unread, now_us)]
-            if trip := await asyncio.to_thread(recent.look, blocks, now_us):
-                log.warning("halting %s: %s", name, trip)
-                self._core.halts.ask(name, AskedHalt(now_us, "", trip))
-        except Exception:  # A fault here must take down neither ingest nor the watch over other experiments.
-            log.exception("Failed to watch %s for harm", name)
+    def _watch(self, history: History, now_us: int) -> _Watched | None:
+        version, old = (
+            history.version_at(history.experiment.block_at(now_us)),
+            self._watched.get(history.name),
+        )
+        if old and old.recent.version.digest == version.digest:
+            return old
+        if old and old.suspender.follow(version):
+            return _Watched(old.suspender, RecentBlocks(version), recalled=True)
+        if signals_of(version.experiment) or history.suspended(now_us):
+            return _Watched(Suspender(version, now_us), RecentBlocks(version))
+        return None
 
-    async def _new_seals(
-        self, recent: RecentBlocks, unread: dict[str, int], now_us: int
-    ) -> list[BlockTotals]:
-        """As many as can be had in time. A limit must not wait for a reader that is catching up."""
-        experiment, first, found = recent.version.experiment, recent.first_block(now_us), []
-        with contextlib.suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(_TIMEOUT_S):
-                seals = await self._reader.seals(experiment.name, experiment.weights)
-                wanted = {
-                    cluster: blocks
-                    for cluster in experiment.weights
-                    if (blocks := range(max(first, unread.get(cluster, 0)), seals.sealed_until(cluster)))
-                }
-                async for line in seals.lines(wanted):
-                    if recent.needs_slices(line.seal.plan.block, now_us):
-                        found.append(BlockTotals.of_seal(await seals.whole(line)))
-                    else:
-                        found.append(BlockTotals.of_kept(line.seal, line.totals, line.excluded_totals))
-                    unread[line.seal.cluster] = line.seal.plan.block + 1
-        return found
+    async def _decide(
+        self, name: str, suspender: Suspender, growth: Mapping[str, Growth], now_us: int
+    ) -> None:
+        history, clusters = self._core.catalog.history(name), suspender.exposure.rows
+        reading = [[each.read(*growth.get(c, _SILENT)) for each in suspender.signals] for c in clusters]
+        by_part = (
+            np.array(reading, float).reshape(len(clusters), len(suspender.signals), 3).transpose(2, 0, 1)
+        )
+        suspensions, trip = suspender.look(history, by_part, now_us)
+        if suspensions != history.suspensions:
+            for one in suspensions[len(history.suspensions) :]:
+                log.warning("suspending %s on %s: %s", name, one.where, one.trip)
+            await self._core.catalog.suspend(name, history.suspensions, suspensions)
+        if trip:
+            self._halt(name, trip, now_us)
+
+    def _halt(self, name: str, trip: Trip, now_us: int) -> None:
+        log.warning("halting %s: %s", name, trip)
+        self._core.halts.ask(name, AskedHalt(now_us, "", trip))
+
+    async def _read_seals(self, now_us: int) -> None:
+        await asyncio.gather(*(self._judge_seals(name, one, now_us) for name, one in self._watched.items()))
+
+    async def _judge_seals(self, name: str, watched: _Watched, now_us: int) -> None:
+        async with _contained(name):
+            news = await self._add_seals(watched, now_us)
+            if not watched.recalled:
+                watched.suspender.monitor.recall(await asyncio.to_thread(watched.recent.typical))
+                watched.recalled = True
+            if news and (trip := await asyncio.to_thread(watched.recent.trip, now_us)):
+                self._halt(name, trip, now_us)
+
+    async def _add_seals(self, watched: _Watched, now_us: int) -> bool:
+        """Return whether there were any. Nothing is asked until a block has ended."""
+        recent, unread = watched.recent, watched.unread
+        experiment, first = recent.version.experiment, recent.first_block(now_us)
+        starts = {cluster: max(first, unread.get(cluster, 0)) for cluster in experiment.weights}
+        if min(starts.values()) >= (ended := experiment.block_at(now_us)):
+            return False
+        seals = await self._reader.seals(experiment.name, experiment.weights)
+        wanted = {
+            cluster: blocks
+            for cluster, start in starts.items()
+            if (blocks := range(start, min(ended, seals.sealed_until(cluster))))
+        }
+        async for line in seals.lines(wanted):
+            kept = dict(line.excluded_totals)
+            for metric, (count, total, *_) in line.totals.items():
+                excluded = kept.get(metric, (0, 0))
+                kept[metric] = count + excluded[0], total + excluded[1]
+            recent.add(line.seal.cluster, line.seal.plan.block, line.seal.plan.arm, kept)
+            unread[line.seal.cluster] = line.seal.plan.block + 1
+        return bool(wanted)
+
+
+@contextlib.asynccontextmanager
+async def _contained(name: str) -> AsyncIterator[None]:
+    try:
+        yield
+    except UnavailableError as error:
+        log.debug("the watch over %s must wait: %s", name, error)
+    except Exception:  # A fault here must take down neither the server nor the watch over other experiments.
+        log.exception("Failed to watch %s for harm", name)

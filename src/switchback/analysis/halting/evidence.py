@@ -1,0 +1,109 @@
+"""How much a suspension says that treatment causes the harm, and how the next one is to be run.
+
+An unrelated incident takes no notice of us. So the evidence is coincidence, in units of log odds:
+
+- The harm ended just after treatment was withdrawn, though it had lasted much longer before.
+- It came back just after treatment did, or after the same time on treatment as the last time.
+
+One such coincidence is common in a fortnight, so evidence adds up over suspensions that look alike. To make
+each worth more, the waits grow with the evidence, and are drawn at random so that no clockwork can keep step.
+"""
+
+import math
+from collections.abc import Sequence
+from random import Random
+
+from switchback.clock import SECOND_US
+from switchback.schedule.versions import Suspension
+
+MINUTE_US = 60 * SECOND_US
+ENOUGH = 7.0
+"""To halt, for harm to the whole fleet. Harm to a tenth of the traffic has ten times the chances to occur."""
+PROMPT, SUSPICIOUS = 0.25, 1.5
+"""To stand in the way of shipping: for harm to much of the traffic, and for any."""
+PER_TRY = 1.25
+"""What each later incident takes off, since it is one more chance of a coincidence."""
+REFUTED = 4.0
+"""What harm without treatment takes off."""
+PROMPT_RETURN = 1.2
+MOST_PER_RETURN = 3.0
+BLUR_US = 15 * SECOND_US
+"""Times are known no better than this, since nodes report every ten seconds."""
+SLOWEST_RECOVERY_US = 30 * MINUTE_US
+LATELY_US = 24 * 60 * MINUTE_US
+LOOK_BACK = 4
+"""Suspensions, for one that is alike."""
+LAST_CALM_US, LONGEST_TEST_US = 5 * MINUTE_US, 36 * 60 * MINUTE_US
+
+
+def lag_us(one: Suspension) -> float:
+    """From the withdrawal to the recovery."""
+    return math.inf if one.recovered_us is None else one.recovered_us - one.from_us
+
+
+def age_us(one: Suspension) -> int:
+    """The time on treatment before the harm began."""
+    return one.harmed_us - one.treated_us
+
+
+def of_return(treated_us: float, calm_us: float) -> float:
+    """The harm stayed away for `calm_us`, of which treatment ran for `treated_us`."""
+    return min(math.log(max(calm_us / (treated_us + BLUR_US), 1)), MOST_PER_RETURN)
+
+
+def of_same_age(one: Suspension, other: Suspension, block_us: int) -> float:
+    """Only in holds. Whatever happens at ten past the hour has the same age in every block."""
+    ages_us = age_us(one), age_us(other)
+    in_one_hold = one.treated_us == other.until_us
+    if min(ages_us) < max(0 if in_one_hold else 2 * block_us, MINUTE_US):
+        return 0
+    chance = math.log((max(ages_us) + BLUR_US) / min(ages_us))
+    return min(max(-math.log(chance), 0), MOST_PER_RETURN)
+
+
+def are_alike(one: Suspension, other: Suspension) -> bool:
+    """Whether recovery took about as long. A cause heals at its own pace."""
+    quick_us, slow_us = sorted((lag_us(one), lag_us(other)))
+    return slow_us <= min(1.5 * quick_us + 2 * BLUR_US, SLOWEST_RECOVERY_US)
+
+
+def after_recovery(
+    one: Suspension, earlier: Sequence[Suspension], returned: float, spells: float, block_us: int
+) -> float:
+    """`earlier` are those for the same harm to its witness, and `returned` is from `of_return`.
+
+    It counts for less where there have lately been `spells` of such harm that treatment did not cause.
+    """
+    spells += sum(not are_alike(one, each) and each.from_us > one.from_us - LATELY_US for each in earlier)
+    own = math.log(1 + (one.from_us - one.harmed_us) / max(lag_us(one), BLUR_US)) - math.log(1 + spells)
+    other = next((each for each in reversed(earlier[-LOOK_BACK:]) if are_alike(one, each)), None)
+    if other is None:
+        return max(own, 0)
+    tries = len(earlier) - earlier.index(other) - (returned >= PROMPT_RETURN)
+    recurred = max(returned, of_same_age(one, other, block_us)) - PER_TRY * tries
+    return max(own + max(other.evidence + recurred, 0), 0)
+
+
+def patience_us(earlier: Sequence[Suspension], returned: float, washout_us: int, draw: Random) -> float:
+    """How long harm that has been seen before must last, so that a passing spell shows itself as one."""
+    if not earlier:
+        return 0
+    if returned >= PROMPT_RETURN:
+        return min(
+            1.5 * lag_us(earlier[-1]), washout_us
+        )  # Any flip may hurt for as long as the last one did.
+    quick = [other.evidence for other in earlier[-LOOK_BACK:] if lag_us(other) <= MINUTE_US]
+    if not any(quick):
+        return 0
+    return draw.uniform(1, 2) * MINUTE_US * (1 if max(quick) < 2.5 else 1.5)
+
+
+def calm_to_resume_us(one: Suspension, draw: Random) -> float:
+    return draw.uniform(1, 2) * 30 * SECOND_US * (1 + one.evidence)
+
+
+def calm_to_halt_us(one: Suspension, earlier: Sequence[Suspension], block_us: int) -> float:
+    """A job that runs every few hours looks like a meltdown, until its next run comes without treatment."""
+    if any(of_same_age(one, other, block_us) for other in earlier[-LOOK_BACK:]):
+        return min(1.5 * (one.from_us + lag_us(one) - one.treated_us), LONGEST_TEST_US) + LAST_CALM_US
+    return LAST_CALM_US

@@ -1,0 +1,69 @@
+"""What is watched for harm in an experiment, and where each thing's bar stands."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from switchback.schedule.experiment import Experiment
+from switchback.schedule.versions import Trip
+
+Floats = NDArray[np.float64]
+Flags = NDArray[np.bool_]
+Totals = Mapping[str, tuple[float, float]]
+"""By recorded metric: a count and a sum."""
+
+LEAST_SHARE_CHANGE = 0.01
+"""Errors that go from 0.01% to 0.03% are twice as bad, but no emergency."""
+
+
+class Signal(NamedTuple):
+    trip: Trip
+    sign: int
+    """1 if harm raises it, and -1 if harm lowers it."""
+    top: str
+    bottom: str = ""
+    """Set for a ratio."""
+    limit: float | None = None
+
+    @property
+    def is_traffic(self) -> bool:
+        return self.trip.rule == "traffic_vanished"
+
+    def read(self, totals: Totals, seconds: float) -> tuple[float, float, float]:
+        """A sum, what to divide it by, and the number of measurements."""
+        count, total = totals.get(self.top, (0, 0))
+        if self.is_traffic:
+            return count, seconds, seconds
+        if self.bottom:
+            count, divisor = totals.get(self.bottom, (0, 0))
+            return total, divisor, count
+        return total, count, count
+
+
+def signals_of(experiment: Experiment) -> list[Signal]:
+    """A limit on a metric's bad side takes the place of the default rule."""
+    signals = []
+    for name, metric in experiment.metrics.items():
+        parts, worse = metric.ratio or (name, ""), 1 if metric.better == "lower" else -1
+        if metric.halt_above is not None:
+            signals.append(Signal(Trip(metric=name, rule="halt_above"), 1, *parts, metric.halt_above))
+        if metric.halt_below is not None:
+            signals.append(Signal(Trip(metric=name, rule="halt_below"), -1, *parts, metric.halt_below))
+        if experiment.auto_halt and (metric.halt_above if worse == 1 else metric.halt_below) is None:
+            signals.append(Signal(Trip(metric=name, rule="twice_as_bad"), worse, *parts))
+    if experiment.auto_halt:
+        name = experiment.primary_metric
+        counted = (experiment.metrics[name].ratio or (name,))[-1]
+        signals.append(Signal(Trip(metric=name, rule="traffic_vanished"), -1, counted))
+    return signals
+
+
+def times_as_bad(level: Floats, factor: Floats | float, sign: Floats, is_share: Flags) -> Floats:
+    """A share is judged by its odds, so that a success rate and its failure rate reach the bar together."""
+    rising = sign > 0
+    bad_share = np.where(rising, level, 1 - level).clip(0, 1)
+    worse = np.maximum(factor * bad_share / (1 + (factor - 1) * bad_share), bad_share + LEAST_SHARE_CHANGE)
+    as_share = np.where(rising, worse, np.maximum(1 - worse, level / factor))
+    return np.where(is_share | (level == 0), as_share, level * factor**sign)

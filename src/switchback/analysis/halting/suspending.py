@@ -1,0 +1,225 @@
+"""Withdraws treatment where there is harm, sees whether the harm goes, and then resumes or halts.
+
+    treated --bad for long enough--> suspended --harm ends--> calm --enough evidence--> halted
+       ^                                 |                      |
+       '-------- harm stays -------------'-- too little, or harm returns without treatment
+
+`monitor` says what is bad, and `evidence` what a recovery is worth. All that has been concluded is in the
+history's suspensions, so a server that takes over has only to learn the usual levels again.
+"""
+
+import math
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from switchback.analysis.halting import evidence
+from switchback.analysis.halting.evidence import BLUR_US, MINUTE_US
+from switchback.analysis.halting.exposure import Exposure
+from switchback.analysis.halting.monitor import Monitor
+from switchback.analysis.halting.signals import Flags, Floats, signals_of
+from switchback.clock import SECOND_US
+from switchback.schedule.versions import History, Suspension, Trip, Version
+
+LEAST_HARM_US = 30 * SECOND_US
+"""Before a suspension by the default rule. A limit waits only until the monitor is sure."""
+LEAST_LOCAL_HARM_US = 75 * SECOND_US
+"""For harm to less than `MUCH_TRAFFIC` of what is on treatment, or harm inside a washout."""
+MOST_PATIENCE_FOR_TRAFFIC_US = 90 * SECOND_US
+FIRST_MINUTES_US = 3 * MINUTE_US
+MUCH_TRAFFIC = 0.1
+LONGEST_WAIT_US, LONGEST_GRAVE_WAIT_US = 15 * MINUTE_US, 6 * 60 * MINUTE_US
+"""For harm to end. A meltdown may be slow to drain, and must not get its cause back meanwhile."""
+
+
+class Decision(NamedTuple):
+    suspensions: tuple[Suspension, ...]
+    trip: Trip | None = None
+    """Set to halt for good."""
+
+
+class Suspender:
+    def __init__(self, version: Version, now_us: int) -> None:
+        self.exposure = Exposure(version)
+        self.signals = signals_of(version.experiment)
+        self._experiment = version.experiment
+        self._clusters = list(self.exposure.rows)
+        self._columns = {signal.trip: column for column, signal in enumerate(self.signals)}
+        self.monitor = Monitor(len(self._clusters), self.signals, now_us / SECOND_US)
+        self._latest_us = 0
+        """The start of the latest suspension that the monitor knows of. Another server may have made it."""
+
+    def follow(self, version: Version) -> bool:
+        """After an edit. False if that changed what is watched, so that nothing learned still holds."""
+        experiment = version.experiment
+        if sorted(experiment.weights) != self._clusters or experiment.metrics != self._experiment.metrics:
+            return False
+        if signals_of(experiment) != self.signals:
+            return False
+        if version.digest != self.exposure.version.digest:
+            self.exposure, self._experiment = Exposure(version), experiment
+        return True
+
+    def look(self, history: History, reading: Floats, now_us: int) -> Decision:
+        """`reading` is what `Monitor.look` takes. A decision that is not stored is made again."""
+        exposure = self.exposure
+        exposure.advance(history, now_us)
+        for one in history.suspended(now_us):
+            if one.from_us > self._latest_us and one.recovered_us is None and (cell := self._cell(one)):
+                self._latest_us = one.from_us
+                self.monitor.assume_bad(*cell, one.harmed_us / SECOND_US)
+        self.monitor.look(reading, now_us / SECOND_US, exposure.treated, exposure.flipped_us / SECOND_US)
+        suspensions = list(history.suspensions)
+        for index, one in enumerate(suspensions):
+            if one.until_us is None:
+                suspensions[index], proven = self._test(one, suspensions[:index], now_us)
+                if proven:
+                    return Decision(tuple(suspensions), one.trip)
+            elif one.suspect or (one.evidence and self.monitor.unaided.any()):
+                suspensions[index] = self._explained(one, now_us)
+        if new := self._suspicion(suspensions, now_us):
+            suspensions.append(new)
+        return Decision(tuple(suspensions))
+
+    def _cell(self, one: Suspension) -> tuple[int, int] | None:
+        """None if an edit has removed its witness or its metric."""
+        row, column = self.exposure.rows.get(one.witness), self._columns.get(one.trip)
+        return None if row is None or column is None else (row, column)
+
+    def _traffic(self) -> Floats:
+        """Each cluster's share, as measured, or else as the file has it."""
+        measured = self.monitor.requests_per_s
+        weights = np.array([self._experiment.weights[name] for name in self._clusters])
+        chosen = measured if measured.sum() > 0 else weights
+        return np.asarray(chosen / chosen.sum())
+
+    def _share(self, one: Suspension) -> float:
+        return max(float(self._traffic()[self.exposure.covered_by(one)].sum()), 1e-3)
+
+    def _draw(self, instant_us: int) -> Random:
+        return Random(f"{self._experiment.seed} {self._experiment.name} {instant_us}")
+
+    @staticmethod
+    def _earlier(suspensions: list[Suspension], trip: Trip, witness: str) -> list[Suspension]:
+        return [one for one in suspensions if one.until_us and one.trip == trip and one.covers(witness)]
+
+    def _returned(self, earlier: list[Suspension], witness: str, harmed_us: int) -> float:
+        if not (earlier and (last := earlier[-1]).until_us and last.recovered_us):
+            return 0
+        treated_us = self.exposure.scheduled_us(witness, last.until_us, harmed_us)
+        return evidence.of_return(treated_us, harmed_us - last.recovered_us)
+
+    def _test(self, one: Suspension, before: list[Suspension], now_us: int) -> tuple[Suspension, bool]:
+        """Take a suspension that is in force one step on. Also return whether the harm is proven."""
+        monitor = self.monitor
+        if (cell := self._cell(one)) is None:
+            return replace(one, until_us=now_us), False
+        if monitor.bad[cell] and one.recovered_us is not None:
+            return replace(_refuted(one), until_us=now_us), False
+        if monitor.bad[cell]:
+            grave = monitor.grave[cell] and monitor.knows_usual[cell]
+            if now_us - one.from_us < (LONGEST_GRAVE_WAIT_US if grave else LONGEST_WAIT_US):
+                return one, False
+            return replace(one, until_us=now_us, suspect=False), False
+        earlier, share = self._earlier(before, one.trip, one.witness), self._share(one)
+        block_us = self._experiment.block_us
+        if one.recovered_us is None:
+            one = replace(one, recovered_us=max(one.from_us, int(monitor.last_bad_s[cell] * SECOND_US)))
+            returned = self._returned(earlier, one.witness, one.harmed_us)
+            total = evidence.after_recovery(one, earlier, returned, monitor.spells[cell], block_us)
+            prompt = total >= evidence.PROMPT and share >= MUCH_TRAFFIC
+            suspect = prompt or total >= evidence.SUSPICIOUS - math.log(share)
+            one = replace(one, evidence=round(total, 2), suspect=suspect)
+        assert one.recovered_us is not None
+        if self._broke_limit_from_the_start(one, cell[1]):
+            return one, True
+        enough = one.evidence >= evidence.ENOUGH - math.log(share)
+        calm_us = now_us - one.recovered_us if monitor.calm[cell] else 0
+        if enough:
+            return one, calm_us >= evidence.calm_to_halt_us(one, earlier, block_us)
+        resumes = calm_us >= evidence.calm_to_resume_us(one, self._draw(one.from_us))
+        return replace(one, until_us=now_us if resumes else None), False
+
+    def _broke_limit_from_the_start(self, one: Suspension, column: int) -> bool:
+        """An experiment starts only once, so harm that comes with it and goes with it is no coincidence."""
+        from_the_start = one.harmed_us <= self._experiment.start_us + BLUR_US
+        return (
+            self.signals[column].limit is not None and from_the_start and evidence.lag_us(one) <= 2 * BLUR_US
+        )
+
+    def _explained(self, one: Suspension, now_us: int) -> Suspension:
+        """By harm that takes no notice of treatment, or by a longer time on treatment that did none."""
+        if (cell := self._cell(one)) is None:
+            return one
+        monitor, exposure, (row, column) = self.monitor, self.exposure, cell
+        shared = not exposure.treated[row] and (monitor.suffering[:, column] & exposure.treated).any()
+        if monitor.unaided[cell] and not shared:
+            return _refuted(one)
+        needed_us = (evidence.age_us(one) + 5 * MINUTE_US) * max(1.25, one.evidence - 1)
+        outlasted = exposure.treated[row] and now_us - exposure.flipped_us[row] >= needed_us
+        return replace(one, suspect=False) if outlasted and not monitor.suffering[cell] else one
+
+    def _suspicion(self, suspensions: list[Suspension], now_us: int) -> Suspension | None:
+        monitor, treated = self.monitor, self.exposure.treated
+        bad = monitor.still_bad & treated[:, None]
+        if not bad.any():
+            return None
+        traffic = self._traffic()
+        for column in np.flatnonzero(bad.any(axis=0)).tolist():
+            signal, suffering = self.signals[column], monitor.suffering[:, column] & treated
+            if signal.limit is not None and not monitor.together_beyond_limit(treated, column):
+                continue
+            reach = float(traffic[suffering].sum() / max(traffic[treated].sum(), 1e-300))
+            row = int(np.where(bad[:, column], traffic, -1).argmax())
+            treated_us, harmed_us = (
+                int(self.exposure.flipped_us[row]),
+                monitor.began_s[row, column] * SECOND_US,
+            )
+            if now_us < self._experiment.start_us + FIRST_MINUTES_US and not monitor.knows_usual[row, column]:
+                harmed_us = 0  # It has never been seen well, though this server may have begun to watch late.
+            one = Suspension(
+                trip=signal.trip,
+                from_us=now_us,
+                clusters=self._scope(suffering, reach),
+                witness=self._clusters[row],
+                treated_us=treated_us,
+                harmed_us=max(treated_us, int(harmed_us)),
+            )
+            if now_us - one.harmed_us >= self._patience_us(one, suspensions, (row, column), reach):
+                return replace(one, suspect=self._share(one) >= MUCH_TRAFFIC)
+        return None
+
+    def _scope(self, suffering: Flags, reach: float) -> tuple[str, ...]:
+        """An incident in a few clusters does not interrupt the others."""
+        return () if reach > 0.5 else tuple(self._clusters[row] for row in np.flatnonzero(suffering))
+
+    def _patience_us(
+        self, one: Suspension, suspensions: list[Suspension], cell: tuple[int, int], reach: float
+    ) -> float:
+        monitor, signal, washout_us = self.monitor, self.signals[cell[1]], self._experiment.washout_us
+        earlier = self._earlier(suspensions, one.trip, one.witness)
+        returned = self._returned(earlier, one.witness, one.harmed_us)
+        draw = self._draw(earlier[-1].from_us + 1 if earlier else 0)
+        wait_us = evidence.patience_us(earlier, returned, washout_us, draw)
+        habit_us = 1.5 * float(monitor.habit_s[cell]) * SECOND_US
+        least_us = LEAST_HARM_US if reach >= MUCH_TRAFFIC else LEAST_LOCAL_HARM_US
+        if signal.is_traffic:
+            wait_us = (
+                wait_us if returned >= evidence.PROMPT_RETURN else min(wait_us, MOST_PATIENCE_FOR_TRAFFIC_US)
+            )
+            return max(wait_us, habit_us, least_us)
+        if signal.limit is not None:
+            least_us = 0
+        elif one.from_us < one.treated_us + washout_us:
+            # A cold cache is what a washout is for. It is bad at first, and then steadily less so.
+            least_us = LEAST_LOCAL_HARM_US
+            if monitor.fading[cell] or not monitor.grave[cell]:
+                return math.inf
+        return max(wait_us, habit_us, least_us)
+
+
+def _refuted(one: Suspension) -> Suspension:
+    left = round(max(one.evidence - evidence.REFUTED, 0), 2)
+    return replace(one, evidence=left, suspect=left >= evidence.SUSPICIOUS)

@@ -1,0 +1,204 @@
+"""Suspensions, in a fleet that obeys them. Each node reports every ten seconds, as a real one does."""
+
+import math
+from dataclasses import dataclass, field
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from switchback.analysis.halting.suspending import Suspender
+from switchback.schedule.assignment import arms
+from switchback.schedule.experiment import Metric
+from switchback.schedule.versions import History
+from switchback.server.halting.growth import Differences, ShardTotals
+from tests.schedule.world import T0, S, experiment
+
+PLAIN, LIMITED = Metric("lower"), Metric("lower", halt_above=0.05)
+DAY_S = 86400
+
+
+@dataclass
+class Run:
+    history: History
+    trip: object = None
+    ended_s: float = 0
+    treated_s: list = field(default_factory=list)
+    """Each second at which the first cluster ran treatment."""
+
+    @property
+    def spans_s(self):
+        return [
+            ((one.from_us - T0) / S, one.until_us and (one.until_us - T0) / S)
+            for one in self.history.suspensions
+        ]
+
+
+def live(metric, mean, seconds, requests=lambda *_: 100, clusters=1, every_s=10, takeover_s=None, **changes):
+    """Day-long blocks, which begin with treatment in even clusters.
+
+    `mean` and `requests` a second take the second, the time on treatment (or None), and the cluster.
+    """
+    weights = {f"c{number:02}": 1.0 for number in range(clusters)}
+    usual = {
+        "block_us": DAY_S * S,
+        "washout_us": 0,
+        "coin": "matched",
+        "metrics": {"x": metric},
+        "primary": "x",
+    }
+    plans = (experiment(weights=weights, seed=seed, **usual | changes) for seed in range(999))
+    plan = next(p for p in plans if all(arms(p.design, name, 0, 1)[0] for name in list(weights)[::2]))
+    run, random = Run(History.begin(plan)), np.random.default_rng(1)
+    suspender = Suspender(run.history.versions[0], T0)
+    ages_s, unsent = [None] * clusters, np.zeros((clusters, 2))
+    for second in range(0, seconds, 5):
+        for row, name in enumerate(weights):
+            off = row % 2 or any(one.covers(name) for one in run.history.suspended(T0 + second * S))
+            ages_s[row] = None if off else 0 if ages_s[row] is None else ages_s[row] + 5
+            count, level = (
+                random.poisson(5 * requests(second, ages_s[row], row)),
+                mean(second, ages_s[row], row),
+            )
+            unsent[row] += count, random.binomial(count, level) if 0 <= level <= 1 else count * level
+        run.treated_s += [second] * (ages_s[0] is not None)
+        sent = unsent * ((second + 5) % every_s == 0)
+        unsent -= sent
+        reading = np.array([[each.read({"x": row}, 5) for each in suspender.signals] for row in sent])
+        run.ended_s = second + 5
+        if second == takeover_s:
+            suspender = Suspender(run.history.versions[0], T0 + second * S)
+        suspensions, run.trip = suspender.look(run.history, reading.transpose(2, 0, 1), T0 + run.ended_s * S)
+        run.history = replace(run.history, suspensions=suspensions)
+        if run.trip:
+            break
+    return run
+
+
+def melts(after_s, healthy=0.01, harmed=0.5):
+    return lambda second, age_s, _: harmed if age_s is not None and age_s >= after_s else healthy
+
+
+def from_second(onset_s, healthy=0.01, harmed=0.5):
+    return lambda second, age_s, _: harmed if age_s is not None and second >= onset_s else healthy
+
+
+def incident(from_s, to_s, level=0.2):
+    return lambda second, *_: level if from_s <= second < to_s else 0.01
+
+
+@pytest.mark.parametrize(("metric", "rule"), [(PLAIN, "twice_as_bad"), (LIMITED, "halt_above")])
+def test_harm_that_follows_treatment_is_suspended_within_a_minute_and_then_halted(metric, rule):
+    run = live(metric, from_second(600), 3600)
+    assert 600 < run.spans_s[0][0] <= 645 and run.trip.rule == rule
+    assert 5 * sum(second >= 600 for second in run.treated_s) <= 150
+
+
+def test_a_meltdown_that_takes_half_an_hour_halts_after_a_few_returns():
+    run = live(PLAIN, melts(1800), 6 * 3600)
+    assert run.trip and 3 <= len(run.spans_s) <= 6
+
+
+@pytest.mark.parametrize("metric", [PLAIN, LIMITED])
+def test_an_incident_is_suspended_and_then_resumed(metric):
+    run = live(metric, incident(600, 1200), 3000)
+    ((began_s, ended_s),) = run.spans_s
+    assert run.trip is None and 600 < began_s < 650 and 1200 < ended_s < 1320
+    assert run.history.suspicion() is None
+
+
+def test_a_lasting_change_becomes_usual_and_hides_no_later_harm():
+    def latency(second, age_s, _):
+        return 10 if second < 600 else 300 if second >= 3000 and age_s is not None else 30
+
+    run = live(PLAIN, latency, 6000)
+    assert run.spans_s[0][1] < 1600 and 3000 < run.spans_s[1][0] < 3050 and run.trip
+
+
+def test_a_grave_meltdown_that_is_slow_to_drain_does_not_get_its_cause_back():
+    run = live(PLAIN, incident(600, 4000, 0.5), 4500)
+    assert not [second for second in run.treated_s if 650 < second < 4000] and run.spans_s[0][1]
+
+
+@pytest.mark.parametrize("every_s", [10, 30])
+@pytest.mark.parametrize("onset_s", [5, 600])
+def test_a_service_that_hangs_is_back_on_control_within_two_minutes(every_s, onset_s):
+    run = live(PLAIN, lambda *_: 20, 3600, from_second(onset_s, 100, 0), every_s=every_s)
+    assert run.spans_s[0][0] < onset_s + 120 and run.trip.rule == "traffic_vanished"
+
+
+def test_an_incident_in_one_cluster_interrupts_no_other():
+    run = live(
+        PLAIN, lambda second, _, row: 0.3 if row == 2 and 600 <= second < 900 else 0.01, 1200, clusters=6
+    )
+    assert [one.clusters for one in run.history.suspensions] == [("c02",)] and len(run.treated_s) == 240
+
+
+def test_harm_from_the_first_moment_is_judged_by_the_other_clusters():
+    assert live(PLAIN, melts(0), 1800, clusters=2).trip
+
+
+def test_a_limit_that_is_broken_from_the_start_halts_within_a_minute():
+    assert live(LIMITED, melts(0), 600).ended_s <= 60
+    assert live(LIMITED, lambda *_: 0.3, 3600).trip is None
+
+
+def test_a_server_that_takes_over_a_suspension_carries_on():
+    run = live(LIMITED, from_second(600), 3600, takeover_s=630)
+    assert run.spans_s[0][0] < 630 < run.spans_s[0][1] and run.trip
+
+
+def test_one_recovery_stands_in_the_way_of_shipping_until_treatment_has_outlasted_it():
+    once = incident(600, 645, 0.5)
+    assert live(PLAIN, once, 1500).history.suspicion()
+    assert live(PLAIN, once, 2400).history.suspicion() is None
+
+
+@pytest.mark.parametrize(
+    ("metric", "mean", "changes"),
+    [
+        (PLAIN, from_second(600), {"auto_halt": False, "metrics": {"x": Metric("lower", halt_above=0.9)}}),
+        (Metric("lower", halt_above=0.9), from_second(600), {}),
+        (LIMITED, incident(600, 610, 1), {}),
+        (PLAIN, from_second(600, 10, 18), {}),
+        (PLAIN, from_second(600, -5, 5), {}),
+        (PLAIN, from_second(600, 0.0001, 0.001), {}),
+        (PLAIN, from_second(600, 0.9, 0.3), {}),
+        (
+            PLAIN,
+            lambda _, age_s, __: 10 if age_s is None else 10 + 900 * math.exp(-age_s / 60),
+            {"washout_us": 400 * S, "clusters": 2},
+        ),
+    ],
+    ids=["off", "has-a-limit", "one-moment", "not-twice", "negative", "rare", "better", "cold-cache"],
+)
+def test_what_is_never_suspended(metric, mean, changes):
+    assert not live(metric, mean, 1800, **changes).spans_s
+
+
+def test_a_success_rate_is_judged_by_its_failures():
+    assert live(Metric("higher"), from_second(600, 0.999, 0.9), 3600).trip
+
+
+def test_traffic_that_comes_in_bursts_is_learned():
+    run = live(PLAIN, lambda *_: 20, 4 * 3600, lambda second, *_: 100 * (second % 120 < 20))
+    assert run.trip is None and all(began_s < 3600 for began_s, _ in run.spans_s)
+
+
+def test_growth_adds_up_shards_and_skips_one_that_has_moved():
+    def totals(shard, epoch, second, count):
+        return ShardTotals(shard, epoch, second * S, {"x": (count, [1e99, count / 2])})
+
+    differences = Differences()
+    assert differences.take([totals("a", 1, 0, 10), totals("a/80", 1, 0, 10)]) == {}
+    assert differences.take([totals("a", 1, 4, 30), totals("a/80", 1, 4, 20)]) == {"a": ({"x": (30, 15)}, 4)}
+    moved = [totals("a", 1, 8, 40), totals("a/80", 2, 8, 900), totals("a/80", 1, 8, 30)]
+    assert differences.take(moved) == {"a": ({"x": (10, 5)}, 2)}
+    assert differences.take([totals("a", 1, 8, 40)]) == {"a": ({"x": (0, 0)}, 0)}, "its disks are full"
+
+
+def test_turning_the_rule_off_lifts_its_suspension():
+    run = live(PLAIN, from_second(600), 650)
+    edited = run.history.extended(replace(run.history.experiment, auto_halt=False), T0)
+    (one,), _ = Suspender(edited.versions[1], T0).look(edited, np.zeros((3, 1, 0)), T0 + 700 * S)
+    assert one.until_us == T0 + 700 * S
