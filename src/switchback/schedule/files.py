@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import msgspec
 
 from switchback.errors import InputError
-from switchback.schedule import rules
+from switchback.schedule import halt_limits, rules
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import format_duration, format_instant, instant_us, parse_duration_us
 from switchback.schedule.experiment import (
@@ -94,6 +94,8 @@ def parse_experiment(content: bytes, source: str) -> ExperimentFile:
         fields = _load(content)
         experiment = _experiment(fields)
         rules.check(experiment)
+        for name, metric in experiment.metrics.items():
+            halt_limits.check(name, metric)
         if webhook := _typed("webhook", fields.get("webhook", ""), str):
             rules.check_webhook(webhook)
     except InputError as error:
@@ -181,7 +183,7 @@ def _notes(experiment: Experiment, duration_us: int) -> list[str]:
             f"{format_duration(runs_us)} and ends at {format_instant(experiment.end_us)}. "
             f"For one more pair, use {format_duration(runs_us + 2 * experiment.block_us)}."
         )
-    return notes
+    return [*notes, *(note for each in experiment.metrics.items() for note in halt_limits.notes(*each))]
 
 
 def _check_known(prefix: str, table: dict[str, Any], known: Collection[str]) -> None:
@@ -331,21 +333,25 @@ def _metric(field: str, value: Any) -> Metric:
     absent = [key for key in ("numerator", "denominator") if key not in table]
     if len(absent) == 1:
         raise refuse(f"{field}.{absent[0]}", f"a ratio needs it too. Add it: {METRIC_EXAMPLES[absent[0]]}")
-    return Metric(
+    percents = {key: _percent(table.get(key)) for key in ("halt_above", "halt_below")}
+    metric = Metric(
         better=_choice(f"{field}.better", table["better"], ("lower", "higher")),
         quantiles=tuple(sorted({_number(f"{field}.quantiles", q, example) for q in quantiles})),
         margin=number("margin") if percent is None else None,
         margin_percent=percent,
         unit=text("unit"),
         ratio=None if absent else (text("numerator"), text("denominator")),
-        halt_above=number("halt_above"),
-        halt_below=number("halt_below"),
         precision_percent=precision,
         series=text("series"),
         per=text("per"),
         scale=number("scale"),
         gauge=_choice(f"{field}.gauge", table["gauge"], ("mean", "sum")) if "gauge" in table else None,
     )
+    limits = {
+        key: number(key) if given is None else halt_limits.from_percent(field, key, metric, given)
+        for key, given in percents.items()
+    }
+    return msgspec.structs.replace(metric, **limits)
 
 
 def _percent(value: Any) -> float | None:

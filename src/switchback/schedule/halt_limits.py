@@ -12,8 +12,9 @@ from switchback.schedule.selectors import parse_selectors
 _UNIT_IN_NAME = re.compile(r"[_.](ns|us|ms|s|seconds|bytes)\Z")
 
 
-def from_percent(name: str, field: str, metric: Metric, percent: float) -> float:
-    """In the metric's units."""
+def from_percent(path: str, field: str, metric: Metric, percent: float) -> float:
+    """In the metric's units. `path` is the metric's place in the file."""
+    name = path.removeprefix("metrics.")
     if not _may_be_share(name, metric):
         raise refuse(
             f"metrics.{name}.{field}",
@@ -61,7 +62,8 @@ def _whole(metric: Metric) -> float:
 
 def _may_be_share(name: str, metric: Metric) -> bool:
     has_unit = metric.unit not in ("", "%") or _UNIT_IN_NAME.search(name)
-    return _is_share(metric) or not (has_unit or metric.quantiles or (metric.series and not metric.per))
+    is_histogram = metric.series and not (metric.per or metric.gauge)
+    return not (has_unit or metric.quantiles or is_histogram)
 
 
 def _is_share(metric: Metric) -> bool:

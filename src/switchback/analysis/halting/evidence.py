@@ -43,7 +43,7 @@ def lag_us(one: Suspension) -> float:
 
 def age_us(one: Suspension) -> int:
     """The time on treatment before the harm began."""
-    return one.harmed_us - one.treated_us
+    return max(one.harmed_us - one.treated_us, 0)
 
 
 def of_return(treated_us: float, calm_us: float) -> float:

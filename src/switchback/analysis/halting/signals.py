@@ -43,7 +43,10 @@ class Signal(NamedTuple):
 
 
 def signals_of(experiment: Experiment) -> list[Signal]:
-    """A limit on a metric's bad side takes the place of the default rule."""
+    """A limit on a metric's bad side takes the place of the default rule.
+
+    A gauge has a row for each source, so its count is not traffic, and the mean of its rows is not its sum.
+    """
     signals = []
     for name, metric in experiment.metrics.items():
         parts, worse = metric.ratio or (name, ""), 1 if metric.better == "lower" else -1
@@ -51,10 +54,12 @@ def signals_of(experiment: Experiment) -> list[Signal]:
             signals.append(Signal(Trip(metric=name, rule="halt_above"), 1, *parts, metric.halt_above))
         if metric.halt_below is not None:
             signals.append(Signal(Trip(metric=name, rule="halt_below"), -1, *parts, metric.halt_below))
-        if experiment.auto_halt and (metric.halt_above if worse == 1 else metric.halt_below) is None:
+        limited = (metric.halt_above if worse == 1 else metric.halt_below) is not None
+        if experiment.auto_halt and not limited and metric.gauge != "sum":
             signals.append(Signal(Trip(metric=name, rule="twice_as_bad"), worse, *parts))
-    if experiment.auto_halt:
-        name = experiment.primary_metric
+    counting = [name for name, metric in experiment.metrics.items() if not metric.gauge]
+    if experiment.auto_halt and counting:
+        name = experiment.primary_metric if experiment.primary_metric in counting else counting[0]
         counted = (experiment.metrics[name].ratio or (name,))[-1]
         signals.append(Signal(Trip(metric=name, rule="traffic_vanished"), -1, counted))
     return signals

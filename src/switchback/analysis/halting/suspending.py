@@ -173,27 +173,30 @@ class Suspender:
                 continue
             reach = float(traffic[suffering].sum() / max(traffic[treated].sum(), 1e-300))
             row = int(np.where(bad[:, column], traffic, -1).argmax())
-            treated_us, harmed_us = (
-                int(self.exposure.flipped_us[row]),
-                monitor.began_s[row, column] * SECOND_US,
-            )
-            if now_us < self._experiment.start_us + FIRST_MINUTES_US and not monitor.knows_usual[row, column]:
-                harmed_us = 0  # It has never been seen well, though this server may have begun to watch late.
             one = Suspension(
                 trip=signal.trip,
                 from_us=now_us,
                 clusters=self._scope(suffering, reach),
                 witness=self._clusters[row],
-                treated_us=treated_us,
-                harmed_us=max(treated_us, int(harmed_us)),
+                treated_us=int(self.exposure.flipped_us[row]),
+                harmed_us=self._harmed_us(row, column, now_us),
             )
             if now_us - one.harmed_us >= self._patience_us(one, suspensions, (row, column), reach):
                 return replace(one, suspect=self._share(one) >= MUCH_TRAFFIC)
         return None
 
+    def _harmed_us(self, row: int, column: int, now_us: int) -> int:
+        start_us, began_us = self._experiment.start_us, int(self.monitor.began_s[row, column] * SECOND_US)
+        if self.signals[column].is_traffic:
+            return max(began_us, int(self.exposure.flipped_us[row]))  # Silence on control is only silence.
+        if now_us < start_us + FIRST_MINUTES_US and not self.monitor.knows_usual[row, column]:
+            return start_us  # It has never been seen well, though this server may have begun to watch late.
+        return began_us
+
     def _scope(self, suffering: Flags, reach: float) -> tuple[str, ...]:
         """An incident in a few clusters does not interrupt the others."""
-        return () if reach > 0.5 else tuple(self._clusters[row] for row in np.flatnonzero(suffering))
+        most = reach > 0.5 and suffering.sum() > max(1, self.exposure.treated.sum() / 4)
+        return () if most else tuple(self._clusters[row] for row in np.flatnonzero(suffering))
 
     def _patience_us(
         self, one: Suspension, suspensions: list[Suspension], cell: tuple[int, int], reach: float

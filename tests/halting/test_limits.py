@@ -1,0 +1,44 @@
+"""A limit in a file means what its writer meant, or is refused."""
+
+import pytest
+
+from switchback.errors import InputError
+from switchback.schedule.files import parse_experiment
+
+FILE = """
+name = "x"
+clusters = ["a"]
+start = 2100-01-01T00:00:00Z
+duration = "14d"
+seed = 1
+primary = "error"
+metrics.error = {{ better = "lower", {} }}
+"""
+RATE = """series = 'requests_total{code=~"5.."}', per = "requests_total", """
+
+
+def parsed(fields):
+    return parse_experiment(FILE.format(fields).encode(), "x.toml")
+
+
+@pytest.mark.parametrize(
+    ("fields", "limit"),
+    [
+        ('halt_above = "5%"', 0.05),
+        (RATE + 'halt_above = "5%"', 0.05),
+        (RATE + 'scale = 100, halt_above = "5%"', 5),
+        (RATE + "scale = 100, halt_above = 5", 5),
+        ('unit = "%", halt_above = "5%"', 5),
+        ('unit = "retries", halt_above = 5', 5),
+    ],
+)
+def test_a_limit_is_read_in_the_metrics_units(fields, limit):
+    file = parsed(fields)
+    assert file.experiment.metrics["error"].halt_above == limit and not file.notes
+
+
+def test_a_rate_cannot_have_a_limit_that_it_never_reaches():
+    with pytest.raises(InputError, match='write halt_above = "5%"'):
+        parsed(RATE + "halt_above = 5")
+    (note,) = parsed("halt_above = 5").notes
+    assert 'write halt_above = "5%"' in note
