@@ -6,9 +6,10 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from switchback.analysis.report import Interval
 from switchback.ledger.seal import Missing
+from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History, Loss
+from switchback.web import overview
 from tests.analysis.worlds import experiment, seals
 from tests.web.served import only_chromium
 from tests.web.worlds import HISTORY, LAPTOP, PHONE, PLAN, SEALS, opened, view_of, with_guardrails, withheld
@@ -85,7 +86,7 @@ def test_a_restore_and_a_verdict_from_the_long_holds_are_named(page, tmp_path):
     )
     history = replace(HISTORY, horizon=32, halted_us=at_us, loss=loss)
     view = view_of([seal for seal in SEALS if seal.plan.block < 30], history)
-    held = replace(view.results.metrics[0], basis="long_holds", long_holds=Interval(-1, -2, -0.5))
+    held = replace(view.results.metrics[0], basis="long_holds", effect=1.0, low=0.5, high=1.5)
     results = replace(view.results, basis="long_holds", metrics=(held, *view.results.metrics[1:]))
     opened(page, replace(view, results=results), tmp_path)
     expect(page.locator(".title .badge")).to_have_text("Ended by a restore")
@@ -163,3 +164,26 @@ def test_paper_gets_every_block_and_section_in_the_wide_layout(page, tmp_path):
     assert page.evaluate(FITS)
     page.evaluate("dispatchEvent(new Event('afterprint'))")
     expect(page.locator("details[open]")).to_have_count(0)
+
+
+def test_trouble_is_walked_a_patch_at_a_time_and_both_ways(page, tmp_path):
+    def sealed(seal):
+        empty = seal.plan.block < 6 or (seal.cluster == "cache-02" and 20 <= seal.plan.block < 30)
+        return replace(seal, roster=(), confirmed=(0,) * SLICES, metrics={}) if empty else seal
+
+    opened(page, view_of(list(map(sealed, SEALS))), tmp_path)
+    for button, place in [("Next", "00, block 0:"), ("Next", "02, block 20:"), ("Previous", "00, block 0:")]:
+        page.get_by_role("button", name=f"{button} trouble").click()
+        expect(page.locator(".readout")).to_contain_text(place)
+
+
+def test_a_grid_that_is_cut_short_says_so(page, tmp_path, monkeypatch):
+    monkeypatch.setattr(overview, "MAX_GRID_CELLS", 100)
+    opened(page, view_of([], block=0), tmp_path)
+    expect(page.locator("#grid-span")).to_contain_text("the grid has blocks 0 to 24")
+
+
+def test_on_a_phone_the_grid_tells_long_names_apart(page, tmp_path):
+    names = {f"production-eu-west-{number}-search-cache-primary": 1.0 for number in range(4)}
+    opened(page, view_of(*with_guardrails(1, weights=names)), tmp_path, PHONE)
+    assert page.locator("block-grid").evaluate("grid => grid.names") == [f"…west-{n}…" for n in range(4)]

@@ -17,7 +17,8 @@ from playwright.sync_api import expect
 import switchback
 from switchback.cli.client import Client
 from switchback.schedule.experiment import Experiment, Metric
-from tests.web.served import planned, refresh, sign_in, until_shown
+from tests.web.served import only_chromium, planned, refresh, sign_in, until_shown
+from tests.web.worlds import PHONE
 
 MARKUP = '<img src=x onerror="alert(1)">'
 SLEEPER = """
@@ -187,6 +188,9 @@ def test_the_front_page_puts_what_needs_someone_first_and_can_be_searched(one_se
     until_shown(page, "#attention", "switchback halt slower")
     expect(page.locator(".experiments li:visible")).to_contain_text("No nodes")
     expect(page.get_by_label("Search")).to_be_focused()
+    for words, count in (("ship it", 0), ("do not ship", 1), ("worse running", 1)):
+        page.get_by_label("Search").fill(words)
+        expect(page.locator("#row-slower:visible")).to_have_count(count)
     page.get_by_label("Search").fill("")
     until_shown(page, "#row-refused", "Losing blocks")
     first = page.locator(".experiments li b").all_inner_texts()[:3]
@@ -211,6 +215,7 @@ def test_the_front_page_puts_what_needs_someone_first_and_can_be_searched(one_se
     expect(page.locator(".legend")).not_to_contain_text("lost")
 
 
+@only_chromium  # It is mostly about the servers, and slow.
 def test_an_open_page_never_goes_on_looking_healthy(three_servers, page, cli):
     page.goto(three_servers.config.api[0] + "/#/fleet")
     sign_in(page, three_servers.config.reader_token)
@@ -253,6 +258,19 @@ def test_the_page_command_needs_no_certificate_and_no_token(one_server, page):
             page.goto(address)
             expect(page.locator("main")).to_contain_text("There is no experiment yet.")
             assert key not in page.url
+            other = page.context.new_page()
+            other.goto(f"{origin}/#/fleet")
+            expect(other.locator("#totals")).to_contain_text("1 of 1")
+            other.set_viewport_size(PHONE)
+            assert other.locator(".scroll").evaluate_all(
+                "all => all.every(e => e.scrollWidth <= e.clientWidth)"
+            )
+            other.get_by_role("button", name="Sign out").click()
+            other.close()
+            sign_in(page, "mistyped")
+            expect(page.get_by_role("alert")).to_contain_text("unknown, revoked or expired")
+            sign_in(page, one_server.config.reader_token)
+            expect(page.locator("main")).to_contain_text("There is no experiment yet.")
             assert page.request.get(f"{origin}/v1/pages/fleet").status == 401
             assert (
                 page.request.get(f"{origin}/v1/status", headers={"Authorization": f"Bearer {key}"}).status

@@ -24,9 +24,13 @@ def view_of(sealed, history=HISTORY, block=PLAN.blocks, late=None, **more):
     return msgspec.json.decode(msgspec.json.encode(view), type=Overview)
 
 
-def with_guardrails(error_factor, **changes):
+def with_guardrails(error_factor, error=None, **changes):
     """Treatment lowers the latency by a tenth, and multiplies the errors."""
-    metrics = {"latency_ms": PLAN.metrics["latency_ms"], "hit": Metric("higher"), "error": Metric("lower")}
+    metrics = {
+        "latency_ms": PLAN.metrics["latency_ms"],
+        "hit": Metric("higher"),
+        "error": error or Metric("lower"),
+    }
     arms = {"control": {"policy": "allkeys-lru"}, "treatment": {"policy": "allkeys-lfu"}}
     plan, random, found = experiment(metrics=metrics, **arms | changes), np.random.default_rng(1), []
     for seal in seals(plan, factor=0.9):

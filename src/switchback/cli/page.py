@@ -2,7 +2,7 @@
 
 It checks the servers' certificates against the client configuration, and passes on only requests for pages.
 Other users of the machine can reach the port, so it takes a key that is made for this run, and never shows
-the reader's token.
+the reader's token. Any other token is passed on, for the servers to judge.
 """
 
 import contextlib
@@ -56,14 +56,14 @@ def _handler(config: ClientConfig, token: str, key: str) -> type[BaseHTTPRequest
             if self.path in fixed:
                 kind, text = fixed[self.path]
                 return self._send(HTTPStatus.OK, kind, text.encode())
-            if not secrets.compare_digest(
-                self.headers.get("Authorization", "").encode(), f"Bearer {key}".encode()
-            ):
+            scheme, _, given = self.headers.get("Authorization", "").partition(" ")
+            if scheme != "Bearer" or not re.fullmatch("[!-~]+", given):
                 return self._fail(HTTPStatus.UNAUTHORIZED, "Open the address that `switchback page` printed.")
             if not _PAGE_PATH.fullmatch(self.path):
                 return self._fail(HTTPStatus.NOT_FOUND, "There is no such page.")
             try:
-                status, answer = client.ask_any("GET", self.path, None, token)
+                sent = token if secrets.compare_digest(given, key) else given
+                status, answer = client.ask_any("GET", self.path, None, sent)
             except SwitchbackError as error:
                 return self._fail(HTTPStatus.SERVICE_UNAVAILABLE, str(error).partition("\n")[0])
             self._send(status, "text/html" if status == HTTPStatus.OK else "application/json", answer)

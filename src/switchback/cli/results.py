@@ -8,12 +8,12 @@ from pathlib import Path
 import click
 import msgspec
 
-from switchback.analysis.report import Breakdown, Interval, MetricResult, Results, Verdict
+from switchback.analysis.report import Breakdown, LabelEffect, MetricResult, Results, Verdict
 from switchback.api.status import Standing
 from switchback.cli.output import clean, json_option, note, print_json, print_table, say
 from switchback.errors import NotFoundError
-from switchback.wording import concerns, labels
-from switchback.wording.format import percent, signed
+from switchback.wording import concerns, labels, verdicts
+from switchback.wording.format import number, percent, signed
 
 MAX_CLUSTER_ROWS = 10
 EXIT_CODES: dict[Verdict, int] = {
@@ -92,9 +92,11 @@ def show(
         return
     primary = results.metrics[0]
     say(clean(results.headline))
+    if omissions := verdicts.omissions(results):
+        say(omissions)
     if results.effect is not None:
-        line = f"Effect on {results.primary}: {number(results.effect)} {primary.unit}".rstrip()
-        line += f", from {number(results.low)} to {number(results.high)}" if results.low is not None else ""
+        line = f"Effect on {results.primary}: {signed(results.effect)} {primary.unit}".rstrip()
+        line += f", from {signed(results.low)} to {signed(results.high)}" if results.low is not None else ""
         withheld = "Not to be trusted. " if results.verdict == "withheld" else ""
         say(f"{withheld}{clean(line)}. That is treatment minus control.")
     now = [standing.text, *map(concerns.sentence, standing.attention[:MAX_CLUSTER_ROWS])] if standing else []
@@ -105,23 +107,16 @@ def show(
 
     if any(row.effect is not None for row in results.metrics):
         say()
-        headers = ["metric", "statistic", "control", "effect", "interval", "relative", "verdict"]
-        print_table(headers, map(_metric_row, results.metrics))
+        headers = ["metric", "statistic", "control", "effect", "interval", "relative", "margin", "verdict"]
+        print_table(headers, (_metric_row(results, row) for row in results.metrics))
     for row in results.metrics if detail else [] if breakdown else [primary]:
-        _show_breakdown(row, detail)
+        _show_breakdown(row, verdicts.warning_on(results, row), detail)
     if breakdown:
-        _show_by_label(breakdown, results.verdict != "withheld", detail)
+        _show_by_label(breakdown, results, detail)
 
-    design = results.design.replace("_", " ")
-    planned = "" if results.planned_pairs is None else f" of {results.planned_pairs:,}"
-    look = "the planned end" if results.look == "final" else "an interim look"
-    say(f"\nFrom {results.pairs:,}{planned} pairs of blocks ({design}), as {look}.")
+    say(f"\n{verdicts.evidence(results)}")
     if seals := results.seals:
         say(f"Seals: {seals.count:,} in blocks {seals.first_block}-{seals.last_block}, digest {seals.digest}")
-
-
-def number(value: float | None) -> str:
-    return signed(value)
 
 
 def _paragraph(label: str, text: str) -> None:
@@ -129,46 +124,46 @@ def _paragraph(label: str, text: str) -> None:
 
 
 def _range(low: float | None, high: float | None) -> str:
-    return "-" if low is None else f"{number(low)} to {number(high)}"
+    return "-" if low is None else f"{signed(low)} to {signed(high)}"
 
 
-def _relative(interval: Interval) -> str:
-    if interval.effect is None:
-        return "-"
+def _relative(row: MetricResult | LabelEffect) -> str:
+    if (interval := row.relative).effect is None:
+        return "-" if row.effect is None else verdicts.NO_PERCENT
     ends = "" if interval.low is None else f" ({percent(interval.low)} to {percent(interval.high)})"
     return f"{percent(interval.effect)}{ends}"
 
 
-def _metric_row(row: MetricResult) -> list[str]:
-    control = "-" if row.control is None else f"{row.control:.5g} {row.unit}".rstrip()
+def _metric_row(results: Results, row: MetricResult) -> list[str]:
     role = "" if row.primary else " (guardrail)"
     interval = _range(row.low, row.high)
     return [
         row.metric,
         row.statistic,
-        control,
-        number(row.effect),
+        number(row.control, row.unit),
+        signed(row.effect),
         interval,
-        _relative(row.relative),
-        row.verdict + role,
+        _relative(row),
+        verdicts.margin_of(row) or "-",
+        verdicts.standing(results, row).label.lower() + role,
     ]
 
 
-def _show_by_label(breakdown: Breakdown, trusted: bool, detail: bool) -> None:
+def _show_by_label(breakdown: Breakdown, results: Results, detail: bool) -> None:
     rows = labels.shown(breakdown)
     for index, statistic in enumerate(rows[0].metrics[: None if detail else 1]):
         title = clean(f"Effect on {statistic.metric} ({statistic.statistic}) by {breakdown.label}.")
-        say(f"\n{title}{'' if trusted else ' Not to be trusted.'}")
+        say(f"\n{title} {verdicts.warning_on(results, statistic)}".rstrip())
         print_table(
             [breakdown.label, "requests", "control", "effect", "interval", "relative"],
             (
                 [
                     labels.value_name(row),
                     labels.share(row),
-                    "-" if one.control is None else f"{one.control:.5g} {one.unit}".rstrip(),
-                    number(one.effect),
+                    number(one.control, one.unit),
+                    signed(one.effect),
                     _range(one.low, one.high),
-                    _relative(one.relative),
+                    _relative(one),
                 ]
                 for row in rows
                 for one in [row.metrics[index]]
@@ -179,10 +174,10 @@ def _show_by_label(breakdown: Breakdown, trusted: bool, detail: bool) -> None:
         _paragraph("" if index else "Note:", line)
 
 
-def _show_breakdown(row: MetricResult, detail: bool) -> None:
+def _show_breakdown(row: MetricResult, warning: str, detail: bool) -> None:
     name = clean(row.metric)
     if slices := [each for each in row.slices if each.effect is not None]:
-        say(f"\nEffect on {name} through the block. It should be flat after the washout.")
+        say(f"\nEffect on {name} through the block. It should be flat after the washout. {warning}".rstrip())
         largest = max(abs(each.effect or 0) for each in slices) or 1
         print_table(
             ["slice", "window", "effect", "interval", ""],
@@ -190,7 +185,7 @@ def _show_breakdown(row: MetricResult, detail: bool) -> None:
                 [
                     each.slice,
                     "washout" if each.washout else "kept",
-                    number(each.effect),
+                    signed(each.effect),
                     _range(each.low, each.high),
                     ("-" if (each.effect or 0) < 0 else "+") * round(20 * abs(each.effect or 0) / largest),
                 ]
@@ -200,11 +195,11 @@ def _show_breakdown(row: MetricResult, detail: bool) -> None:
     if len(row.clusters) > 1:
         clusters = sorted(row.clusters, key=lambda each: -each.share)
         shown = clusters if detail else clusters[:MAX_CLUSTER_ROWS]
-        say(f"\nEffect on {name} by cluster, in the short blocks.")
+        say(f"\nEffect on {name} by cluster, in the short blocks. {warning}".rstrip())
         print_table(
             ["cluster", "traffic", "effect", "interval"],
             (
-                [each.cluster, f"{each.share:.1%}", number(each.effect), _range(each.low, each.high)]
+                [each.cluster, f"{each.share:.1%}", signed(each.effect), _range(each.low, each.high)]
                 for each in shown
             ),
         )

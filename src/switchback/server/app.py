@@ -101,7 +101,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *history.routes(core.catalog, meta),
             *backup.routes(core.catalog, meta, segments, settings.install),
             *pages.routes(core.catalog, meta, reader, owners, survey),
-            *status.routes(core, owners, forecaster),
+            *status.routes(core, owners, survey),
             *status.peer_routes(owners),
             *totals_source.routes(),
         ]

@@ -24,6 +24,7 @@ from switchback.metadata.audit_trail import Event
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary, schedule_view
 from switchback.wording import states
+from switchback.wording.verdicts import pairs_set_aside
 
 MAX_GRID_CELLS = 1_000_000
 """Past this, the grid has only the latest blocks."""
@@ -56,10 +57,9 @@ class Findings(msgspec.Struct, frozen=True):
 
 def findings(panel: Panel, history: History) -> Findings:
     found = results(panel, history)
-    aside = both.pairs if (both := found.set_aside) and both.without.effect == found.effect else ()
     return Findings(
         found,
-        past_looks(read_run(panel, history, aside)[0]),
+        past_looks(read_run(panel, history, pairs_set_aside(found))[0]),
         _grid(panel, history),
         breakdowns(panel, history),
     )

@@ -17,7 +17,7 @@ from markupsafe import Markup, escape
 
 from switchback.api.overview import Overview
 from switchback.web import charts
-from switchback.wording import concerns, labels, states
+from switchback.wording import concerns, labels, states, verdicts
 from switchback.wording import format as words
 
 ASSETS = {
@@ -67,6 +67,7 @@ _templates.globals.update(
     charts=charts,
     labels=labels,
     states=states,
+    verdicts=verdicts,
     concerns=concerns,
     period=words.period,
 )

@@ -11,20 +11,18 @@ from switchback.segments.replicated.https import ROOT
 from switchback.server.core import Core
 from switchback.server.http.base import caller, open_to_halt_role, read_json, works_offline
 from switchback.server.http.routes import get, post
-from switchback.server.results.disk_forecast import Forecaster
 from switchback.server.results.exposure import exposures
 from switchback.server.results.owners import Owners, nodes_of, served_clusters
-from switchback.server.results.status import status_of
+from switchback.server.results.survey import Survey
 from switchback.service.http import json_response
 from switchback.wire.vouch import MAX_QUESTION_BYTES, CacheFinding
 
 
-def routes(core: Core, owners: Owners, forecaster: Forecaster) -> list[web.RouteDef]:
+def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
     @works_offline
     async def status(_: web.Request) -> Status:
-        """The servers, the experiments, and the blocks that wait."""
-        reports = await owners.reports()
-        return status_of(core.catalog, reports, forecaster.as_it_stands(reports))
+        """The servers, the experiments, and what needs attention."""
+        return (await survey.look(survey.recent(), survey.recent())).status
 
     async def nodes(request: web.Request) -> list[Node]:
         """A cluster's roster."""

@@ -8,6 +8,7 @@
   const TIMEOUT_MS = 20_000;
   const [main, nav, form, problem] = ["main", "nav", "#sign-in", "#problem"].map((s) => document.querySelector(s));
   const listView = { search: "", order: "rank" };
+  const tabs = new BroadcastChannel("token");
   let loading, timer, shownPath, shownAt;
 
   // With a page on show, any trouble means that it is out of date.
@@ -72,6 +73,7 @@
   function show(path, html) {
     const fresh = Object.assign(document.createElement("template"), { innerHTML: html }).content;
     arrangeList(fresh);
+    labelCells(fresh);
     if (path === shownPath) patch(main, fresh);
     else {
       scrollTo(0, 0);
@@ -85,15 +87,25 @@
     document.title = `${main.querySelector("h1").textContent} · Switchback`;
   }
 
+  // On a phone, a wide table has no head, and each cell says what it is.
+  function labelCells(root) {
+    for (const table of root.querySelectorAll(".stacked")) {
+      const names = [...table.tHead.rows[0].cells].map((cell) => cell.textContent);
+      for (const cell of table.querySelectorAll("td")) cell.dataset.label = names[cell.cellIndex];
+    }
+  }
+
   function arrangeList(root) {
     const list = root.querySelector(".experiments");
     if (!list) return;
-    const words = listView.search.toLowerCase().split(/\s+/);
+    const phrase = listView.search.toLowerCase().trim().replace(/\s+/g, " ");
     const by = (row) => row.dataset[listView.order];
     const rows = [...list.children].sort((a, b) => by(a).localeCompare(by(b), "en", { numeric: true }));
     for (const row of rows) {
-      const text = `${row.textContent} ${row.dataset.clusters}`.toLowerCase();
-      row.hidden = !words.every((word) => text.includes(word));
+      // Nearly every headline has "ship" and "it" somewhere, so it must have the words together.
+      const tags = [row.dataset.name, row.dataset.clusters, ...[...row.querySelectorAll(".badge")].map((badge) => badge.textContent)];
+      const tagged = phrase.split(" ").every((word) => tags.join(" ").toLowerCase().includes(word));
+      row.hidden = !tagged && !row.querySelector("p").textContent.toLowerCase().includes(phrase);
     }
     list.replaceChildren(...rows);
     root.querySelector("#no-match").hidden = rows.some((row) => !row.hidden);
@@ -157,7 +169,21 @@
     if (new Date() - shownAt > REFRESH_MS + SLOW_MS) say("Refreshing.");
     load();
   });
-  document.querySelector("#sign-out").addEventListener("click", () => signOut(""));
+  // A link that is opened in a new tab has no token, so that tab asks the others.
+  tabs.addEventListener("message", ({ data }) => {
+    const token = sessionStorage.getItem("token");
+    if (data.asks && token) tabs.postMessage({ token });
+    else if (data.signsOut) signOut("");
+    else if (data.token && !token) {
+      sessionStorage.setItem("token", data.token);
+      load();
+    }
+  });
+  if (!sessionStorage.getItem("token")) tabs.postMessage({ asks: true });
+  document.querySelector("#sign-out").addEventListener("click", () => {
+    tabs.postMessage({ signsOut: true });
+    signOut("");
+  });
   addEventListener("hashchange", load);
   load();
 }

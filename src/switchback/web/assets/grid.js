@@ -34,7 +34,17 @@
     return parent.appendChild(Object.assign(document.createElement(tag), { className }, fields));
   }
 
-  // Names often differ only at their ends, so the middle goes.
+  // What all the names share at either end tells none of them apart.
+  function distinct(names) {
+    const shared = (parts) => parts[0].findIndex((part, at) => parts.some((other) => other[at] !== part || at === other.length - 1));
+    const parts = names.map((name) => name.split(/(?<=[-_.:])/));
+    // The last word of the shared start stays, since a bare number says little.
+    const [head, tail] = [Math.max(shared(parts) - 1, 0), shared(parts.map((each) => each.toReversed()))];
+    const middle = (each) => each.slice(head, Math.max(head + 1, each.length - tail)).join("");
+    return parts.map((each) => `${head ? "…" : ""}${tail ? middle(each).replace(/[-_.:]?$/, "…") : middle(each)}`);
+  }
+
+  // The rest often differs at its ends, so the middle goes.
   function shortened(pen, name, room) {
     let text = name;
     for (let kept = name.length >> 1; kept > 0 && pen.measureText(text).width > room; kept--) {
@@ -50,14 +60,14 @@
       const bar = add(this, "div", "grid-bar");
       this.readout = add(bar, "p", "readout", { ariaLive: "polite" });
       const button = (textContent, ariaLabel, onclick) => add(bar, "button", "", { type: "button", textContent, ariaLabel, onclick });
-      this.seeker = button("Next trouble", null, () => this.seek());
+      this.seekers = [button("‹", "Previous trouble", () => this.seek(-1)), button("Next trouble", null, () => this.seek(1))];
       this.zoomers = [button("−", "Zoom out", () => this.zoom(-1)), button("+", "Zoom in", () => this.zoom(1, place.cursor))];
       this.viewport = add(this, "div", "viewport", { tabIndex: 0, role: "application", ariaLabel: "Blocks" });
       this.sheet = add(this.viewport, "div");
       this.canvas = add(this.sheet, "canvas");
       this.legend = add(this, "ul", "legend");
       add(this, "p", "keys").textContent =
-        "Arrow keys move, ten cells with Shift. Home and End go to a row's ends, and N to the next trouble.";
+        "Arrow keys move, ten cells with Shift. Home and End go to a row's ends, and N and P to the next and the previous trouble.";
 
       const { signal } = (this.listening = new AbortController());
       const on = (target, name, handle) => target.addEventListener(name, handle, { signal });
@@ -100,6 +110,7 @@
       this.clusters = data.clusters.split(" ");
       this.rows = data.rows.split(" ");
       this.blocks = this.rows[0].length;
+      this.leftOut = JSON.parse(data.leftOut);
       this.first = Number(data.firstBlock);
       this.present = Number(data.present) - this.first;
       this.place.cursor &&= this.within(this.place.cursor);
@@ -136,30 +147,37 @@
         }
       });
       this.dots = marked.map((cells, state) => (counts[state] <= MAX_DOTS ? cells : []));
-      this.seeker.hidden = !STATES.some(({ mark }, state) => mark && counts[state]);
+      for (const seeker of this.seekers) seeker.hidden = !STATES.some(({ mark }, state) => mark && counts[state]);
       this.bitmap = new OffscreenCanvas(image.width, image.height);
       this.bitmap.getContext("2d").putImageData(image, 0, 0);
 
       this.legend.replaceChildren();
       const entry = (code, text) => {
         const item = add(this.legend, "li");
-        this.cell(Object.assign(add(item, "canvas"), { width: 28, height: 28 }).getContext("2d"), code, 0, 0, 28, 28);
+        const pen = Object.assign(add(item, "canvas"), { width: 28, height: 28 }).getContext("2d");
+        this.cell(pen, code, 0, 0, 28, 28);
         item.append(text);
+        return pen;
       };
       ARMS.forEach((arm, index) => entry(2 * SEALED + index, arm));
       STATES.forEach(({ name, key }, state) => {
         if (state !== SEALED && counts[state]) entry(2 * state + 1, `${key ?? name} (${counts[state].toLocaleString("en")})`);
       });
+      for (const why of new Set(this.leftOut.map(([, , why]) => why))) {
+        const pen = entry(2 * SEALED + 1, `left out: ${why}`);
+        this.hatch(pen, 0, 0, 28, 28, 10);
+      }
     }
 
     // What depends on the size and the zoom. Zoom 0 fits everything.
     arrange() {
       const pen = this.canvas.getContext("2d");
       pen.font = FONT;
-      const widest = Math.max(...this.clusters.map((name) => pen.measureText(name).width));
       const named = this.rows.length <= ALL_NAMED ? AXIS + LABELLED * this.rows.length : 0;
       const [roomWidth, roomHeight] = this.printing ? PRINT : [this.clientWidth, Math.max(MAX_HEIGHT, named)];
-      this.gutter = Math.ceil(Math.min(widest + 10, roomWidth / 3));
+      const widest = (names) => Math.max(...names.map((name) => pen.measureText(name).width)) + 10;
+      this.names = widest(this.clusters) > roomWidth / 3 ? distinct(this.clusters) : this.clusters;
+      this.gutter = Math.ceil(Math.min(widest(this.names), roomWidth / 3));
       const fitWidth = (roomWidth - this.gutter - 1) / this.blocks;
       const fitHeight = (roomHeight - AXIS) / this.rows.length;
       const zoom = this.printing ? 0 : this.place.zoom;
@@ -215,6 +233,23 @@
       pen.fill();
     }
 
+    // Over blocks that the verdict does not use. Their arms and marks still show through.
+    hatch(pen, x, y, width, height, gap) {
+      pen.save();
+      pen.beginPath();
+      pen.rect(x, y, width, height);
+      pen.clip();
+      Object.assign(pen, { globalAlpha: 0.65, fillStyle: this.colours.card, strokeStyle: this.colours.text, lineWidth: gap / 8 });
+      pen.fill();
+      pen.beginPath();
+      for (let at = x - height; at < x + width; at += gap) {
+        pen.moveTo(at, y + height);
+        pen.lineTo(at + height, y);
+      }
+      pen.stroke();
+      pen.restore();
+    }
+
     draw() {
       const { width, height, gutter, colours, view } = this;
       const pen = this.canvas.getContext("2d");
@@ -250,6 +285,10 @@
           }
         }
       }
+      for (const [from, end] of this.leftOut) {
+        const [x, right] = [from, end].map((block) => clamp(left + clamp(block - this.first, 0, this.blocks) * width, 0, view[0]));
+        if (right > x) this.hatch(pen, x, AXIS, Math.max(right - x - 1, 2), view[1] - AXIS, 7);
+      }
       const chosen = this.hovered ?? this.place.cursor;
       if (chosen && !this.printing) {
         Object.assign(pen, { strokeStyle: colours.text, lineWidth: 2 });
@@ -261,7 +300,7 @@
       pen.clearRect(0, 0, gutter - 2, view[1]);
       const rowStep = Math.ceil(LABELLED / height - 0.01);
       for (let row = Math.ceil(firstRow / rowStep) * rowStep; row < endRow; row += rowStep) {
-        pen.fillText(shortened(pen, this.clusters[row], gutter - 9), 0, top + row * height + Math.max(height / 2, 6));
+        pen.fillText(shortened(pen, this.names[row], gutter - 9), 0, top + row * height + Math.max(height / 2, 6));
       }
       pen.clearRect(0, 0, view[0], AXIS - 2);
       const columnStep = every(width, 44);
@@ -315,7 +354,8 @@
       const [code, block] = [this.code(cell), this.first + cell.column];
       const start = new Date((Number(this.dataset.startUs) + block * this.dataset.blockUs) / 1000);
       const what = code < 0 ? "not in the experiment" : `${ARMS[code & 1]}, ${STATES[code >> 1].name}`;
-      return `${this.clusters[cell.row]}, block ${block}: ${what} · ${start.toISOString().slice(0, 19).replace("T", " ")} UTC`;
+      const why = this.leftOut.find(([from, end]) => from <= block && block < end)?.[2];
+      return `${this.clusters[cell.row]}, block ${block}: ${what}${why ? `, left out (${why})` : ""} · ${start.toISOString().slice(0, 19).replace("T", " ")} UTC`;
     }
 
     // A finger cannot hover, so its first tap only chooses.
@@ -347,14 +387,17 @@
       scrollBy(0, y - clamp(y, this.readout.parentNode.offsetHeight + 60, innerHeight - this.height - 20));
     }
 
-    // To the next marked cell, in order of time.
-    seek() {
+    // To where the next patch of trouble begins, in order of time. A step of -1 goes back.
+    seek(step) {
       const [rows, cursor] = [this.rows.length, this.place.cursor];
-      const [from, cells] = [cursor ? cursor.column * rows + cursor.row + 1 : 0, rows * this.blocks];
-      for (let step = 0; step < cells; step++) {
-        const at = (from + step) % cells;
-        const cell = { row: at % rows, column: Math.floor(at / rows) };
-        if (STATES[this.code(cell) >> 1]?.mark) return this.moveTo(cell);
+      const [from, cells] = [cursor ? cursor.column * rows + cursor.row : Math.min(-step, 0), rows * this.blocks];
+      const state = (row, column) => (row < 0 || column < 0 ? -1 : this.code({ row, column }) >> 1);
+      for (let moved = 1; moved <= cells; moved++) {
+        const at = (from + step * moved + cells) % cells;
+        const [row, column] = [at % rows, Math.floor(at / rows)];
+        const own = state(row, column);
+        const goesOn = own === state(row, column - 1) || (own === state(row - 1, column) && own !== state(row - 1, column - 1));
+        if (STATES[own]?.mark && !goesOn) return this.moveTo({ row, column });
       }
     }
 
@@ -368,7 +411,8 @@
       }[event.key];
       if (move) this.moveTo({ row: row + move[0], column: column + move[1] });
       else if (event.key === "Enter") this.open();
-      else if (event.key.toLowerCase() === "n") this.seek();
+      else if (event.key.toLowerCase() === "n") this.seek(1);
+      else if (event.key.toLowerCase() === "p") this.seek(-1);
       else return;
       event.preventDefault();
     }

@@ -1,0 +1,121 @@
+"""How a verdict's parts read: each metric's standing, the evidence, and which numbers not to trust."""
+
+from typing import NamedTuple
+
+from switchback.analysis.report import Check, LabelEffect, MetricResult, Results
+from switchback.wording.format import count, label, number
+
+NO_PERCENT = "no percent: control is near 0"
+WITHHELD = "Not to be trusted: a check failed."
+OVERRULED = "These are the short blocks, which the long holds overruled."
+
+
+class Standing(NamedTuple):
+    tone: str
+    """The verdict whose colour it takes."""
+    label: str
+
+
+class LeftOut(NamedTuple):
+    first_block: int
+    end_block: int
+    why: str
+
+
+def is_withheld(results: Results, row: MetricResult) -> bool:
+    """Harm stands whatever a check doubts."""
+    return row.verdict == "withheld" or (results.verdict == "withheld" and row.verdict != "harmful")
+
+
+def standing(results: Results, row: MetricResult) -> Standing:
+    """No row may look like a reason to ship while the verdict as a whole is open."""
+    if is_withheld(results, row):
+        return Standing("withheld", "Withheld")
+    if row.verdict == "harmful":
+        return Standing("harmful", "Harmful")
+    if not row.primary:
+        return _of_guardrail(results, row)
+    if results.verdict == "undecided" and row.verdict in ("better", "no_difference"):
+        return Standing("undecided", "Undecided")
+    return Standing(row.verdict, label(row.verdict))
+
+
+def _of_guardrail(results: Results, row: MetricResult) -> Standing:
+    if row.low is None or row.high is None:
+        return Standing("undecided", "Undecided")
+    least, most = (row.low, row.high) if row.better == "lower" else (-row.high, -row.low)
+    safe = row.margin is not None and most <= row.margin
+    if least > 0:
+        return Standing("suspect", "Worse, within its margin") if safe else Standing("worse", "Worse")
+    if most < 0 and results.verdict != "undecided":
+        return Standing("better", "Better")
+    return Standing("no_difference", "Within its margin") if safe else Standing("undecided", "Undecided")
+
+
+def margin_of(row: MetricResult) -> str:
+    """Such as `20%`. Empty if it has none."""
+    if row.margin and row.control and row.relative.effect is not None:
+        return f"{number(float(f'{100 * row.margin / abs(row.control):.2g}'))}%"
+    return "" if row.margin is None else number(row.margin, row.unit)
+
+
+def doubts(results: Results) -> list[tuple[MetricResult, Check]]:
+    """Every metric's checks that did not pass, the failed ones first. One that they share is given once."""
+    found: dict[tuple[str, str], tuple[MetricResult, Check]] = {}
+    for row in results.metrics:
+        for check in row.checks:
+            if check.status in ("failed", "suspect") or (row.primary and check.status == "untested"):
+                found.setdefault((check.name, check.finding), (row, check))
+    return sorted(found.values(), key=lambda each: each[1].status)
+
+
+def warning_on(results: Results, part: MetricResult | LabelEffect) -> str:
+    """For any view of that metric's short blocks: by time, by cluster or by label. Empty if there is none."""
+    for row in results.metrics:
+        if (row.metric, row.statistic) == (part.metric, part.statistic):
+            return WITHHELD if is_withheld(results, row) else OVERRULED if _is_overruled(row) else ""
+    return ""
+
+
+def _is_overruled(row: MetricResult) -> bool:
+    if row.basis != "long_holds" or (short := row.short_blocks.effect) is None or row.effect is None:
+        return False
+    outside = row.low is not None and row.high is not None and not row.low <= short <= row.high
+    return outside or short * row.effect < 0
+
+
+def left_out(results: Results) -> list[LeftOut]:
+    """The sealed blocks that the numbers do not use."""
+    spans = []
+    if results.seals and results.seals.first_block:
+        spans.append(LeftOut(0, results.seals.first_block, "before an edit"))
+    for pair in pairs_set_aside(results):
+        if spans and spans[-1][1:] == (2 * pair, "set aside"):
+            spans[-1] = spans[-1]._replace(end_block=2 * pair + 2)
+        else:
+            spans.append(LeftOut(2 * pair, 2 * pair + 2, "set aside"))
+    return spans
+
+
+def pairs_set_aside(results: Results) -> tuple[int, ...]:
+    """None are, if the verdict is one that setting hours aside cannot clear."""
+    both = results.set_aside
+    return both.pairs if both and both.without.effect == results.effect else ()
+
+
+def omissions(results: Results) -> str:
+    """It goes under the headline. Empty if nothing is left out."""
+    parts = []
+    if results.seals and results.seals.first_block:
+        parts.append(f"the {count(results.seals.first_block, 'block')} before an edit")
+    if aside := len(pairs_set_aside(results)):
+        parts.append(f"{count(aside, 'pair')} that {'was' if aside == 1 else 'were'} set aside")
+    return f"This leaves out {', and '.join(parts)}." if parts else ""
+
+
+def evidence(results: Results) -> str:
+    used = results.pairs - len(pairs_set_aside(results))
+    pairs = count(used, "pair")
+    if results.planned_pairs is not None:
+        pairs = f"{used:,} of {count(results.planned_pairs, 'pair')}"
+    return f"From {pairs} of blocks, at {'the planned end' if results.look == 'final' else 'an early look'}."
