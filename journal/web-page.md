@@ -88,4 +88,39 @@ It also moves to another server when one dies, which a browser cannot do.
 | Percentages had three significant digits, so "10%" stood above "10.1%". | They have one decimal from 1% to 100%. |
 | The checks' sentences still said `4.07e-06`. | They use the headline's way of writing numbers. |
 
-The tests use Chromium. Firefox was only looked at, in a screenshot of the report.
+## A false "all is well", a second time
+
+The next review found five more ways to be told that nothing needed attention. Sharing the sentences had not been enough, because
+the page and `status` still gathered different facts. `status` asked only the servers, so that it would work without a quorum. The
+page added seals and verdicts, and the list had a third rule of its own for what "needs someone".
+
+| Option | Why, or why not |
+|---|---|
+| Add the missing cases to each of the three | That is how they came to differ. |
+| Let `status` read the verdicts that were last announced | It costs nothing, but lags `results` by up to 20 s, so the two would disagree. |
+| **One survey for both, which waits 1.5 s at most for seals and verdicts** | Chosen. A verdict that is not ready in time becomes a notice that says so. So "Nothing needs attention" is printed only when everything was looked at. |
+
+The other faults had two causes. A report was believed whoever sent it: a server without a quorum hears from no node, so it
+blamed them all, and offered a `mark` that would have made their data late. Only working servers now speak for nodes, and `mark`
+is offered only for a node that has been cut off and silent for longer than a batch's interval. And each line described a wait, so
+it ended when the wait did, though the cluster was still dead. A cluster is now judged by its liveliest app, marked or not.
+
+A frozen etcd member went unseen because every check asked whether the server could reach *some* member. The survey asks each
+member about itself, and `wait` asks each launcher about its own.
+
+We first had `status` call an absent server down, and offer `up`, while the launchers waited for a quorum. An existing test
+refused that, rightly: the launcher's own advice, `recover`, is the only one that helps when that server is gone for good.
+
+| Seen in the screenshots | Changed |
+|---|---|
+| With intervals, a metric took four ragged lines on a phone, and the fifth metric left the first screen. | It takes three: name and standing, percent and interval, then the amounts in grey. |
+| The notes on a breakdown were ten lines of grey above its table. | One sentence stays above. A warning is amber, and the rest goes below. |
+| With their common parts cut, cluster names read "…0-…". | The last common word stays: "…west-0…". |
+| Blocks that were set aside could have had a state of their own in the grid, which would hide that they were lost. | They are hatched over. |
+
+## Firefox
+
+Playwright normally drives its own patched Firefox, which it downloads from its own site. It can also drive an ordinary one through
+WebDriver BiDi, so the tests use Debian's. Playwright 1.66 opens every page with a command that neither Firefox 153 nor 157 has,
+and 1.64 does not, so it is held below 1.65. It can neither tap nor switch to the styles for print there, so those two tests run in
+Chromium alone, as do the slow ones that are about the servers. Firefox showed no fault of its own.
