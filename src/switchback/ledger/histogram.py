@@ -11,6 +11,11 @@ from numpy.typing import NDArray
 _SHIFT = 52 - 5
 
 
+def bucket_of(value: float) -> int:
+    key = int(np.float64(abs(value)).view(np.int64)) >> _SHIFT
+    return -key if value < 0 else key
+
+
 def bucket_bounds(keys: NDArray[np.int64]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     """The lower and the upper edge of each bucket."""
     inner = (np.abs(keys) << _SHIFT).view(np.float64)

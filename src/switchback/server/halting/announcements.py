@@ -17,9 +17,9 @@ from switchback.schedule.versions import History, Trip
 
 ANNOUNCEMENTS = "announcements/"
 MAX_UNDELIVERED = 32
-"""Past this, the oldest change of verdict that is not being sent is dropped."""
+"""Past this, the oldest suspension or change of verdict that is not being sent is dropped."""
 
-Kind = Literal["halted", "verdict", "finished"]
+Kind = Literal["suspended", "halted", "verdict", "finished"]
 
 
 class WebhookEvent(msgspec.Struct, frozen=True, kw_only=True):
@@ -47,6 +47,17 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
     tries: int = 0
     """Of the first undelivered event."""
     next_try_us: int = 0
+    suspended_us: int = 0
+    """The start of the last suspension that was announced."""
+
+    def after_suspension(self, history: History, now_us: int) -> "Announced":
+        """One that is too small to stand in the way of a verdict is not worth a message."""
+        news = [one for one in history.suspended(now_us) if one.suspect and one.from_us > self.suspended_us]
+        if not news:
+            return self
+        text = f"{history.name} is suspended, because {news[-1].trip}. It will resume or halt by itself."
+        after = msgspec.structs.replace(self, suspended_us=news[-1].from_us)
+        return after._owing("suspended", history, now_us, text, news[-1].trip)
 
     def after_halt(self, history: History, now_us: int) -> "Announced":
         if self.halted or history.halted_us is None:
@@ -74,7 +85,9 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
             return after._owing("verdict", history, now_us, f"{history.name}: {headline}")
         return after
 
-    def _owing(self, kind: Kind, history: History, now_us: int, text: str) -> "Announced":
+    def _owing(
+        self, kind: Kind, history: History, now_us: int, text: str, trip: Trip | None = None
+    ) -> "Announced":
         if not history.webhook:
             return self
         event = WebhookEvent(
@@ -83,12 +96,12 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
             experiment=history.name,
             at=format_instant(now_us),
             verdict=self.verdict,
-            trip=history.trip,
+            trip=trip or history.trip,
             text=html.escape(text, quote=False),
         )
         owed = [*self.undelivered, event]
         if len(owed) > MAX_UNDELIVERED:
-            owed.remove(next(old for old in owed[1:] if old.event == "verdict"))
+            owed.remove(next(old for old in owed[1:] if old.event in ("verdict", "suspended")))
         return msgspec.structs.replace(self, events=self.events + 1, undelivered=tuple(owed))
 
 

@@ -79,6 +79,9 @@ class Announcer:
             if history.halted_us is not None and not self._announcements.of(name).halted:
                 halted = partial(Announced.after_halt, history=history, now_us=self._now_us())
                 await self._announcements.change(name, halted)
+            suspended = partial(Announced.after_suspension, history=history, now_us=self._now_us())
+            if suspended(self._announcements.of(name)) != self._announcements.of(name):
+                await self._announcements.change(name, suspended)
             announced = self._announcements.of(name)
             if (
                 announced.undelivered

@@ -34,6 +34,7 @@ async def basis_of(history: History, reader: Reader) -> Basis:
     key = f"{len(history.versions)} {history.halted_us} {end} {recent.late}" + " aside" * len(
         history.set_asides
     )
+    key += " suspected" * bool(history.suspicion())
     return Basis(key, bool(recent.sealed_until), end == history.blocks)
 
 
