@@ -47,6 +47,8 @@ class SealedBlock(msgspec.Struct, frozen=True):
     roster_size: int
     late: int
     """Beside the seal: it is not in the digest, and can grow."""
+    gone: int = 0
+    """How many streams left the roster without closing, in the day before the block."""
 
 
 class BlockPage(msgspec.Struct, frozen=True):
@@ -116,6 +118,8 @@ class SealDetail(msgspec.Struct, frozen=True):
     unlisted: int = 0
     """How many more streams reported and closed in order, for which `roster` had no room."""
     by_label: list[LabelDetail] = []
+    unlisted_gone: int = 0
+    """How many more streams were gone, for which `gone` had no room."""
 
 
 class Node(msgspec.Struct, frozen=True):

@@ -154,13 +154,14 @@ def _print_sealed(sealed: Sequence[SealedBlock]) -> None:
             "LATE",
             "NODES",
             "MISSING",
+            "GONE",
             "DIGEST",
         ),
         (
             (
                 *(b.cluster, b.block, b.arm, format_instant(b.start_us)),
                 *(b.counts.included, b.counts.washout, b.counts.excluded, b.late),
-                *(b.roster_size, len({gap.stream for gap in b.missing}), b.digest[:12]),
+                *(b.roster_size, len({gap.stream for gap in b.missing}), b.gone, b.digest[:12]),
             )
             for b in sealed
         ),
@@ -222,6 +223,8 @@ def _print_story(story: Story) -> None:
         if rows:
             say()
             print_table(headers, rows)
+    if story.detail.unlisted_gone:
+        say(f"{story.detail.unlisted_gone:,} more streams are gone, and are not listed.")
     if story.detail.unlisted:
         say(f"{story.detail.unlisted:,} more streams reported everything, and are not listed.")
 

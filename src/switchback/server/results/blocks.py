@@ -110,6 +110,7 @@ def _shown(line: Line, missing: Iterable[Missing], late: int) -> SealedBlock:
         metrics={name: Totals(*totals) for name, totals in line.totals.items()},
         roster_size=line.roster_size,
         late=late,
+        gone=seal.gone_count,
     )
 
 
@@ -124,6 +125,7 @@ def detail(seal: Seal) -> SealDetail:
         doubts=[Unconfirmed(doubt.cache, doubt.from_us, doubt.to_us) for doubt in seal.doubts],
         gone=[GoneStream(gone.stream, gone.node, gone.since_us) for gone in seal.gone],
         unlisted=seal.unlisted,
+        unlisted_gone=seal.unlisted_gone,
         by_label=[
             LabelDetail(
                 **msgspec.structs.asdict(_metric_detail(summary)),

@@ -26,7 +26,7 @@ from switchback.wire.frames import decode
 
 T = TypeVar("T")
 
-FORMAT = 1
+FORMAT = 2
 SUMMARIES = f"summaries/{FORMAT}.{panel_parts.FORMAT}"
 INDEX_CHUNKS = 64
 
@@ -52,6 +52,7 @@ class Line(msgspec.Struct, frozen=True, array_like=True):
         brief = msgspec.structs.replace(
             seal, plan=plan, roster=(), missing=(), gone=(), metrics={}, excluded_metrics={}, by_label={}
         )
+        brief = msgspec.structs.replace(brief, unlisted_gone=seal.gone_count)
         totals = {
             name: (m.count, m.sum, sum(m.slice_counts), math.fsum(m.slice_sums), sum(m.slice_invalid))
             for name, m in seal.metrics.items()

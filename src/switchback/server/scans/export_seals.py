@@ -47,6 +47,7 @@ def sealed_schema() -> Any:
             "roster": pa.list_(pa.struct({"stream": text, "node": text, "role": text})),
             "unlisted": _INT,
             "gone": pa.list_(pa.struct({"stream": text, "node": text, "since_us": _INT})),
+            "unlisted_gone": _INT,
             "versions_seen": pa.list_(_INT),
             "slice_edges_us": pa.list_(_INT),
             "slice_confirmed": pa.list_(_INT),
