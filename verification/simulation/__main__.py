@@ -31,13 +31,20 @@ def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -
 @click.option("--counts", is_flag=True, help="Show how often each fault and outcome happened.")
 @click.option("--crash-at", type=click.Choice(STEPS), metavar="STEP", help="Also keep crashing there.")
 @click.option("--long", is_flag=True, help="Run larger fleets through long outages, with small segments.")
-def main(seeds: range, jobs: int, trace: bool, counts: bool, crash_at: str | None, long: bool) -> None:
+@click.option(
+    "--races", is_flag=True, help="Race splits with marks, halts and expiry, and reboot with bad clocks."
+)
+def main(
+    seeds: range, jobs: int, trace: bool, counts: bool, crash_at: str | None, long: bool, races: bool
+) -> None:
     """Run the production code under seeded faults, and check the five promises."""
     began_s = time.monotonic()
     total: Counter[str] = Counter()
     failed = []
     with ProcessPoolExecutor(min(jobs, len(seeds))) as pool:
-        for result in pool.map(partial(run_seed, trace=trace, crash_at=crash_at, long=long), seeds):
+        for result in pool.map(
+            partial(run_seed, trace=trace, crash_at=crash_at, long=long, racing=races), seeds
+        ):
             total.update(result.counts)
             if trace:
                 click.echo("\n".join([*result.trace, f"seed {result.seed}: history {result.fingerprint}"]))
@@ -54,7 +61,9 @@ def main(seeds: range, jobs: int, trace: bool, counts: bool, crash_at: str | Non
         f"{total['seals']:,} seals"
     )
     if failed:
-        raise SystemExit(f"To see why, run it again with --seeds {failed[0]} --trace{' --long' * long}")
+        raise SystemExit(
+            f"To see why, run it again with --seeds {failed[0]} --trace{' --long' * long}{' --races' * races}"
+        )
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from switchback.api.blocks import Marked
 from switchback.clock import SECOND_US, Fix, Interval
 from switchback.ledger.seal import Seal
 from switchback.node.stream import Stats
@@ -103,6 +104,13 @@ class Asked(NamedTuple):
     refused: bool
 
 
+class AskedMarks(NamedTuple):
+    cluster: str
+    asked_us: int
+    answered_us: int
+    answer: Marked
+
+
 class Evidence:
     def __init__(self) -> None:
         self.requests: list[Served] = []
@@ -112,6 +120,7 @@ class Evidence:
         self.asked: list[Asked] = []
         self.halts: list[tuple[int, str]] = []
         """Those that were answered, and when."""
+        self.marks: list[AskedMarks] = []
         self.seen: list[tuple[int, Seal]] = []
         self.syncs: dict[Ref, int] = {}
         """On how many disks each segment had been synced when its put returned."""

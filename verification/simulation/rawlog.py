@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 import zstandard
 
-from switchback.ledger.records import Deliver, Join, Open, PartClosed, Record, Sealed, Step
+from switchback.ledger.records import Deliver, Dropped, Join, Open, PartClosed, Record, Sealed, Step
 from switchback.ledger.seal import LateNote, Seal
 from switchback.log.chain import Head, Reports, Segment
 from switchback.schedule.versions import History
@@ -75,6 +75,11 @@ class Log:
     opened: dict[tuple[str, str, int], int] = field(default_factory=dict)
     closed: dict[tuple[str, int], dict[str, int]] = field(default_factory=dict)
     sealed: dict[tuple[str, int], int] = field(default_factory=dict)
+    dropped: dict[tuple[str, str, int], int] = field(default_factory=dict)
+
+    def left_open(self) -> list[tuple[str, str, int]]:
+        """By shard, experiment and block."""
+        return [key for key in self.opened if key[1:] not in self.sealed and key not in self.dropped]
 
     def closed_at(self, seal: Seal, stream: str) -> int:
         """The position of the record that closed its block in the shard that then held the stream."""
@@ -138,6 +143,8 @@ class Stored:
                     log.agents.add(record.stream)
                 elif isinstance(record, Open):
                     log.opened[start, record.plan.experiment, record.plan.block] = position
+                elif isinstance(record, Dropped):
+                    log.dropped[start, record.experiment, record.block] = position
                 elif isinstance(record, PartClosed | Sealed):
                     log.closed.setdefault((record.experiment, record.block), {}).setdefault(start, position)
                     if isinstance(record, Sealed):

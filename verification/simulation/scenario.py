@@ -18,7 +18,7 @@ from switchback.log import archive, chain
 from switchback.schedule.experiment import DEFAULT_LEASE_US, DEFAULT_MISSING_AFTER_US, Experiment, Metric
 from switchback.segments.replicated import repair, writer
 from switchback.server.ingest import limits
-from verification.simulation import checkers
+from verification.simulation import audits, checkers, races
 from verification.simulation.clocks import EPOCH_US, true_us
 from verification.simulation.evidence import Evidence
 from verification.simulation.faults import Faults
@@ -28,7 +28,7 @@ from verification.simulation.network import LONGEST_DELAY_S
 from verification.simulation.nodes import EXPERIMENTS
 from verification.simulation.rawlog import Stored
 from verification.simulation.story import story
-from verification.simulation.world import StuckError, World
+from verification.simulation.world import SEALS_WITHIN_S, StuckError, World
 
 FAULTS_LAST_S = 22
 
@@ -39,29 +39,37 @@ PRECISIONS_PERCENT = {"alpha": 1.0, "gamma": 0.1}
 class Result(NamedTuple):
     seed: int
     failures: dict[str, list[str]]
-    """By promise, or `progress`, or `bounds`, or `crash` for an exception in the production code."""
+    """By promise, or `progress`, `bounds`, `audit`, or `crash` for an exception in the production code."""
     counts: Counter[str]
     fingerprint: str
     """Of the whole history."""
     trace: list[str]
 
 
-def run_seed(seed: int, *, trace: bool = False, crash_at: str | None = None, long: bool = False) -> Result:
+def run_seed(
+    seed: int, *, trace: bool = False, crash_at: str | None = None, long: bool = False, racing: bool = False
+) -> Result:
     """`crash_at` is a step at which servers keep dying, on top of the seed's own faults."""
     gc.collect()
     with patch.object(logging, "lastResort", logging.NullHandler()):  # Nodes warn while the loop unwinds.
-        return simulate(_run(seed, trace, crash_at, long))
+        return simulate(_run(seed, trace, crash_at, long, racing))
 
 
-async def _run(seed: int, trace: bool, crash_at: str | None, long: bool) -> Result:
-    world = World(seed, servers=(3, 3, 3, 1, 3, 3, 3, 3, 3, 5)[seed % 10])
+async def _run(seed: int, trace: bool, crash_at: str | None, long: bool, racing: bool) -> Result:
+    world = World(seed, (3, 1)[seed % 4 == 0] if racing else (3, 3, 3, 1, 3, 3, 3, 3, 3, 5)[seed % 10])
     evidence, failures = world.evidence, {}
-    with _patched(world, _long_limits(seed) if long else _small_limits(world)), _logs(evidence, trace):
+    small = races.SMALL_LIMITS if racing else _long_limits(seed) if long else _small_limits(world)
+    with _patched(world, small), _logs(evidence, trace):
         try:
-            await (long_storm(world) if long else _storm(world, crash_at))
+            await (races.races(world) if racing else long_storm(world) if long else _storm(world, crash_at))
             await world.all_seal()
             if not world.install.oversized:
                 await world.settle()
+                await _nothing_stays_open(world)
+            if racing and (
+                problems := await audits.problems(world.install, Stored(world.install), world.random)
+            ):
+                failures["audit"] = problems
         except* StuckError as stuck:
             failures["progress"] = list(map(str, stuck.exceptions))
     if errors := virtual_loop().errors:
@@ -76,6 +84,15 @@ async def _run(seed: int, trace: bool, crash_at: str | None, long: bool) -> Resu
     history = evidence.trace if not trace else [note for note in evidence.trace if note[1][0] != " "]
     fingerprint = blake3(msgspec.msgpack.encode([history, world.install.metadata.writes])).hexdigest(8)
     return Result(seed, failures, evidence.counts, fingerprint, story(evidence, stored) if trace else [])
+
+
+async def _nothing_stays_open(world: World) -> None:
+    """Not even a block that a halt has taken out of the schedule."""
+
+    def settled() -> bool:
+        return not any(log.left_open() for log in Stored(world.install).logs.values())
+
+    await world.until("every block that was opened is sealed or dropped", settled, SEALS_WITHIN_S, 5)
 
 
 def _long_limits(seed: int) -> list[tuple[Any, str, float]]:
@@ -221,6 +238,8 @@ def _count(evidence: Evidence, stored: Stored) -> None:
         counts["measurements.late"] += sum(note.count for note in one.late)
         counts["seals"] += len(one.seals)
         counts["seals.merged"] += sum(len(parts) > 1 for parts in one.closed.values())
+        counts["blocks.dropped"] += len(one.dropped)
+        counts["gone.unlisted"] += sum(seal.unlisted_gone for seal in one.seals)
         counts["splits"] += len(one.born_us) - 1
         for seal in one.seals:
             counts.update({f"tally.{name}": count for name, count in seal.counts.items()})

@@ -176,7 +176,7 @@ class Retention:
             if (head := decode_head(entry.value)).frozen:
                 periods = tuple(replace(period, needs_from=period.number) for period in periods)
                 continue
-            plans, names = await _needs(self._store, cluster_of(key.removeprefix(HEADS)), head, expiry)
+            plans, names = await needs(self._store, cluster_of(key.removeprefix(HEADS)), head, expiry)
             needed |= {name for name in names if packs.kind_of(name) == "raw" and not expiry.covers(name)}
             running = (plan for plan in plans if not is_overdue(plan, periods[-1].began_us))
             needs_from = min([needs_from, *(policy.period_at(plan.start_us) for plan in running)])
@@ -191,7 +191,7 @@ class Retention:
         )
 
 
-async def _needs(
+async def needs(
     store: SegmentStore, cluster: str, head: Head, expiry: Expiry
 ) -> tuple[list[BlockPlan], set[str]]:
     """The unsealed blocks, and the packs that a takeover or a replay of them reads."""

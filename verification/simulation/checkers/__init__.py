@@ -1,6 +1,14 @@
 """One checker for each promise. Each yields what is wrong, and calls none of the logic that it judges."""
 
-from verification.simulation.checkers import confirmation, counting, labels, one_shard, schedule, sealing
+from verification.simulation.checkers import (
+    confirmation,
+    counting,
+    labels,
+    marks,
+    one_shard,
+    schedule,
+    sealing,
+)
 from verification.simulation.evidence import Evidence
 from verification.simulation.rawlog import Stored
 
@@ -11,6 +19,7 @@ PROMISES = {
     "promise 4": schedule.check,
     "promise 5": sealing.check,
     "one shard": one_shard.check,
+    "marks": marks.check,
 }
 
 

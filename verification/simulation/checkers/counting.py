@@ -7,11 +7,13 @@ from collections.abc import Iterator
 
 from switchback.ledger.records import Open, Totalled
 from switchback.ledger.seal import Seal
-from switchback.schedule.plan import KEPT, SLICES
+from switchback.schedule.plan import KEPT, SLICES, BlockPlan
 from switchback.wire.stamp import Status
 from verification.simulation.evidence import Client, Evidence
 from verification.simulation.rawlog import Log, Row, Stored, identity
 from verification.simulation.story import seconds
+
+_NO_JUMP_US = 250_000
 
 
 def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
@@ -25,6 +27,7 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
             if copies > 1:
                 yield f"measurement {n} is in the log of {cluster} {copies} times"
         yield from _times(evidence, log)
+        yield from _doubts(evidence, log)
         yield from _totals(cluster, log)
         late: list[tuple[Row, Seal]] = []
         for seal in log.seals:
@@ -44,11 +47,28 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
                 yield from _answers(client, log, [pair for pair in late if pair[0].stream == client.stream])
 
 
+def _doubts(evidence: Evidence, log: Log) -> Iterator[str]:
+    """No fault of a server excludes rows from a clock that was right, unless fleet time itself has jumped."""
+    for row in log.rows if evidence.time_spread_us < _NO_JUMP_US else ():
+        client = evidence.requests[row.n].client
+        if row.clock_in_doubt and not (
+            client.clock_lied or client.rebooted or client.copied_away or client.lineage
+        ):
+            yield f"measurement {row.n} of {client.name} is excluded for its clock, which was right"
+
+
 def _totals(cluster: str, log: Log) -> Iterator[str]:
     """A measurement outside every block is in its minute's total, once. No other goes without its row."""
-    plans = [record.plan for record, _, _ in log.records if isinstance(record, Open)]
-    spans_us = {(plan.start_us, plan.end_us) for plan in plans}
-    outside = [row for row in log.rows if not any(start <= row.time_us < end for start, end in spans_us)]
+    plans = {record.plan for record, _, _ in log.records if isinstance(record, Open)}
+    dropped = {key[1:] for key in log.dropped}
+
+    def holds(plan: BlockPlan, row: Row) -> bool:
+        """A block that was dropped held only what came while its shard had it."""
+        key = log.shards[row.position], plan.experiment, plan.block
+        had = key[1:] not in dropped or log.opened.get(key, math.inf) < row.position < log.dropped.get(key, 0)
+        return had and plan.start_us <= row.time_us < plan.end_us
+
+    outside = [row for row in log.rows if not any(holds(plan, row) for plan in plans)]
     for n in {row.n for row in log.only_totalled} - {row.n for row in outside}:
         yield f"measurement {n} is in a block, and only its total was kept"
     totalled: defaultdict[int, list[float]] = defaultdict(lambda: [0, 0])

@@ -4,13 +4,16 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from switchback.clock import Interval
+from switchback.clock import SECOND_US, Interval
 from switchback.ledger.records import Join, Mark, Sealed
 from switchback.ledger.seal import Seal
 from switchback.wire.stamp import Status
 from verification.simulation.evidence import Evidence, Served
 from verification.simulation.rawlog import Log, Row, Stored
 from verification.simulation.story import seconds
+
+_CLOCKS_AHEAD_US = 60 * SECOND_US
+"""More than the steps of most servers' clocks add up to in any run. Fleet time may follow those."""
 
 
 def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
@@ -33,7 +36,11 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
         yield from (f"{cluster}: {problem}" for problem in _gone_fairly(evidence, log, recorded))
         rows = {row.n: row for row in log.rows}
         for seal in log.seals:
-            problems = *_complete(evidence, log, seal, recorded, rows), *_justified(evidence, log, seal)
+            problems = (
+                *_complete(evidence, log, seal, recorded, rows),
+                *_justified(evidence, log, seal),
+                *_gone_are_counted(log, seal),
+            )
             yield from (f"{_name(seal)}: {problem}" for problem in problems)
 
 
@@ -53,9 +60,12 @@ def _complete(
     for closed in log.closed.get((plan.experiment, plan.block), {}).values():
         if evidence.fleet_time(log.records[closed].committed_us).high_us < plan.end_us:
             yield "it was sealed before its end"
+        if log.records[closed].committed_us < plan.end_us - _CLOCKS_AHEAD_US:
+            yield "it was sealed long before its end by the true time"
         if closed > log.sealed.get((plan.experiment, plan.block), closed):
             yield "it was sealed before every part of it was closed"
     roster = {member.stream for member in seal.roster}
+    unlisted = set[str]()
     until_us: dict[str, float] = {}
     for position, (record, at_us, _) in enumerate(log.records):
         if not isinstance(record, Join | Mark) or position > log.closed_at(seal, record.stream):
@@ -75,7 +85,7 @@ def _complete(
             row = rows.get(n)
             if row and log.in_time(seal, row):
                 if plan.start_us <= row.time_us < plan.end_us and stream not in roster:
-                    yield f"it counts measurement {n} of {served.client.name}, which is not on its roster"
+                    unlisted.add(served.client.name)
                 continue
             when = evidence.finished(served)
             if row and evidence.time_was_steady and (when or served.client.clock_lied):
@@ -88,6 +98,22 @@ def _complete(
                     f"it lacks measurement {n} of {served.client.name} (finished at "
                     f"{seconds(served.finished_us)}, {how}), and does not say so"
                 )
+    if len(unlisted) > seal.unlisted:
+        yield f"it counts measurements of {sorted(unlisted)}, and only {seal.unlisted} streams off its roster"
+
+
+def _gone_are_counted(log: Log, seal: Seal) -> Iterator[str]:
+    """Each stream that was gone when the block began, and had not returned in time, is listed or counted."""
+    gone = set[str]()
+    for position, (record, at_us, _) in enumerate(log.records):
+        if isinstance(record, Join | Mark) and position < log.closed_at(seal, record.stream):
+            if isinstance(record, Join) and not record.courier:
+                gone.discard(record.stream)
+            elif isinstance(record, Mark) and record.gone and at_us <= seal.plan.start_us:
+                gone.add(record.stream)
+    listed = {each.stream for each in seal.gone}
+    if not listed <= gone or len(seal.gone) + seal.unlisted_gone != len(gone):
+        yield f"{len(gone)} were gone, and it lists {len(listed)} and counts {seal.unlisted_gone} more"
 
 
 def _justified(evidence: Evidence, log: Log, seal: Seal) -> Iterator[str]:

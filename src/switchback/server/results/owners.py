@@ -94,17 +94,7 @@ class LocalShards:
         return self._shard(name).view()
 
     async def mark(self, name: str, request: MarkRequest, by: str) -> ShardMarks:
-        shard, wanted = self._shard(name), set(request.streams)
-        nodes = [node for node in nodes_of(shard.view()) if node.stream in wanted]
-        marked: list[Node] = []
-
-        async def mark(node: Node) -> None:
-            with contextlib.suppress(NotFoundError):  # It has closed meanwhile, or left in a split.
-                await shard.mark(node.stream, request.gone, by)
-                marked.append(node)
-
-        await asyncio.gather(*map(mark, nodes))
-        return ShardMarks(marked, shard.view().end)
+        return await mark_in(self._shard(name), request, by)
 
     async def check(self, name: str, request: CheckRequest) -> ClusterCheck:
         question = CacheQuestion(secrets.token_hex(8), request.control, request.treatment, request.rules)
@@ -316,6 +306,21 @@ def _footprint(data_dir: str) -> tuple[str, list[int]]:
             case [_, "-m", "switchback.deploy", _, str(folder), *_] if parent:
                 root, data_dir = parent, folder
     return data_dir, sorted(process.pid for process in (root, *root.children(recursive=True)))
+
+
+async def mark_in(shard: OwnedShard, request: MarkRequest, by: str) -> ShardMarks:
+    """Only a commit shows who is on the roster, since this process may have lost the shard unawares."""
+    before, marked = nodes_of(shard.view()), set[str]()
+
+    async def mark(stream: str) -> None:
+        with contextlib.suppress(NotFoundError):
+            await shard.mark(stream, request.gone, by)
+            marked.add(stream)
+
+    await asyncio.gather(*map(mark, dict.fromkeys(request.streams)))
+    after = shard.view()
+    nodes = {node.stream: node for node in (*nodes_of(after), *before) if node.stream in marked}
+    return ShardMarks(list(nodes.values()), after.end)
 
 
 def nodes_of(view: ShardView) -> list[Node]:
