@@ -3,16 +3,14 @@
 import sys
 from collections import Counter
 from collections.abc import AsyncIterator
-from functools import partial
 from typing import Literal
 
 import msgspec
 
 from switchback.api.scans import Expired
-from switchback.ledger.lost import first_open
-from switchback.ledger.records import PartClosed
+from switchback.ledger.records import PartClosed, Sealed, Split
 from switchback.ledger.seal import LateNote, Seal
-from switchback.ledger.shards import FIRST
+from switchback.ledger.shards import END, FIRST
 from switchback.log.chain import Head, read_cluster_heads, read_ledger, read_reports, read_since
 from switchback.log.expiry import whole_part
 from switchback.metadata.store import MetaStore
@@ -64,8 +62,18 @@ async def unexpired(store: SegmentStore, scan: Scan) -> tuple[Scan, Expired | No
     last = await anext(published_seals(store, scan), None)
     since_us, heads = scan.since_us, {}
     for start, head in scan.heads.items():
-        heads[start], whole_us = await _whole_through(store, scan, head, start == FIRST, last)
+        # The seal has the first shard's time. By its own, another may have been done with the block sooner.
+        until_us = (last.sealed_us if start == FIRST else last.plan.end_us) if last else sys.maxsize
+        heads[start], whole_us = await whole_part(store, head, scan.since_us, until_us, scan.expiry)
         since_us = max(since_us, whole_us)
+    cut_short = scan.others and heads != scan.heads
+    if (
+        last
+        and cut_short
+        and since_us <= last.plan.start_us
+        and not await _have_every_part(store, scan.cluster, heads, last.plan)
+    ):
+        since_us = last.plan.end_us
     scan = msgspec.structs.replace(scan, head=heads.pop(FIRST), others=heads)
     if since_us == scan.since_us:
         return scan, None
@@ -80,32 +88,30 @@ async def unexpired(store: SegmentStore, scan: Scan) -> tuple[Scan, Expired | No
     return rest, Expired(scan.cluster, min(gone), max(gone), len(gone)) if gone else None
 
 
-async def _whole_through(
-    store: SegmentStore, scan: Scan, head: Head, is_first: bool, last: Seal | None
-) -> tuple[Head, int]:
-    """`whole_part`, for a replay that must reach the shard's closing of the last block.
-
-    The seal has the first shard's time. Only its own log says when another shard was done with the block.
-    """
-    whole_until = partial(whole_part, store, head, scan.since_us, expiry=scan.expiry)
-    if last is None or is_first:
-        return await whole_until(last.sealed_us if last else sys.maxsize)
-    cut, whole_us = await whole_until(last.plan.end_us)
-    if cut == head or whole_us > last.plan.start_us:
-        return cut, whole_us
-    if cut.tail is None:  # All that is left is its birth, which may have come too late to matter.
-        return await whole_until(last.sealed_us)
-    return cut, whole_us if await _has_closed(store, scan.cluster, cut, last.plan) else last.plan.end_us
+async def _have_every_part(
+    store: SegmentStore, cluster: str, heads: dict[str, Head], plan: BlockPlan
+) -> bool:
+    """A shard may close its part long after the block's end, in a stretch of its log that has expired."""
+    start: str | None = FIRST
+    while start is not None and start != END:
+        start = await _end_of_part(store, cluster, heads[start], plan)
+    return start == END
 
 
-async def _has_closed(store: SegmentStore, cluster: str, head: Head, plan: BlockPlan) -> bool:
+async def _end_of_part(store: SegmentStore, cluster: str, head: Head, plan: BlockPlan) -> str | None:
+    """Of the shard's range when it closed the block. None if the head stops before that."""
     checkpoint, steps = await read_since(store, head, plan.end_us)
-    if first_open(await read_ledger(store, cluster, checkpoint), plan.experiment) > plan.block:
-        return True
+    end = (await read_ledger(store, cluster, checkpoint)).state.end
     async for step in steps:
-        if PartClosed(plan.experiment, plan.block) in step.records:
-            return True
-    return False
+        for record in step.records:
+            if isinstance(record, Split):
+                end = record.end
+            elif isinstance(record, PartClosed | Sealed) and (record.experiment, record.block) == (
+                plan.experiment,
+                plan.block,
+            ):
+                return end
+    return None
 
 
 async def published_seals(store: SegmentStore, scan: Scan) -> AsyncIterator[Seal]:
