@@ -123,4 +123,5 @@ refused that, rightly: the launcher's own advice, `recover`, is the only one tha
 Playwright normally drives its own patched Firefox, which it downloads from its own site. It can also drive an ordinary one through
 WebDriver BiDi, so the tests use Debian's. Playwright 1.66 opens every page with a command that neither Firefox 153 nor 157 has,
 and 1.64 does not, so it is held below 1.65. It can neither tap nor switch to the styles for print there, so those two tests run in
-Chromium alone, as do the slow ones that are about the servers. Firefox showed no fault of its own.
+Chromium alone, as do the slow ones that are about the servers. Firefox showed no fault in the page. But its first
+screenshot had a box for every letter, with all the tests passing: its sandbox could not read the unpacked fonts.

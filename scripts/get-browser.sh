@@ -36,8 +36,9 @@ from_debian() {
     echo "<fontconfig><dir>$root/usr/share/fonts</dir><cachedir>$root/fonts</cachedir></fontconfig>" >"$root/fonts.conf"
     program=$root/usr/lib/$debian_program
     libraries=$(printf '%s:' "$root"/usr/lib/*-linux-* "$root"/usr/lib/*-linux-*/pulseaudio "$root"/lib/*-linux-*)
-    printf '#!/bin/sh\nFONTCONFIG_FILE="%s" LD_LIBRARY_PATH="%s" exec "%s" "$@"\n' "$root/fonts.conf" \
-        "$libraries$(dirname "$program")" "$program" >"$name"
+    # Firefox's sandbox lets a page read fonts only from the usual places, of which XDG_DATA_HOME is one.
+    printf '#!/bin/sh\nXDG_DATA_HOME="%s" FONTCONFIG_FILE="%s" LD_LIBRARY_PATH="%s" exec "%s" "$@"\n' \
+        "$root/usr/share" "$root/fonts.conf" "$libraries$(dirname "$program")" "$program" >"$name"
     chmod +x "$name" && "./$name" --version >/dev/null
 }
 

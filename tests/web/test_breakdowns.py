@@ -12,7 +12,7 @@ from switchback.wording import verdicts
 from tests.analysis import test_by_label
 from tests.analysis.test_set_aside import aside, times
 from tests.analysis.worlds import experiment, seals
-from tests.web.worlds import PHONE, opened, view_of, with_guardrails
+from tests.web.worlds import LAPTOP, PHONE, opened, view_of, with_guardrails
 
 PLAN = replace(test_by_label.PLAN, seed=2)
 SEALS = test_by_label.labelled(PLAN)
@@ -108,7 +108,9 @@ def test_every_view_of_overruled_short_blocks_says_so(page, tmp_path, printed):
 
 def test_a_guardrail_that_is_surely_worse_says_so_with_its_margin(page, tmp_path, printed):
     view = view_of(
-        *with_guardrails(1.08, error=Metric("lower", margin_percent=20.0, unit="errors a request"))
+        *with_guardrails(
+            1.08, error=Metric("lower", margin_percent=20.0, unit="errors for every request served")
+        )
     )
     view = with_row(view, 3, relative=Interval())
     opened(page, view, tmp_path, PHONE)
@@ -117,5 +119,7 @@ def test_a_guardrail_that_is_surely_worse_says_so_with_its_margin(page, tmp_path
     for words in ("margin 20%", "% to +"):
         expect(row.get_by_text(words)).to_be_visible()
     expect(page.locator("#effects").get_by_text(verdicts.NO_PERCENT)).to_be_visible()
-    assert "20% worse, within its margin" in (text := printed(view)) and verdicts.NO_PERCENT in text
     assert page.locator("tbody :is(th, td)").evaluate_all(CLIPPED) == 0
+    page.set_viewport_size(LAPTOP)
+    assert page.locator("#effects .scroll").evaluate("each => each.scrollWidth <= each.clientWidth")
+    assert "20% worse, within its margin" in (text := printed(view)) and verdicts.NO_PERCENT in text

@@ -18,7 +18,7 @@ Phase = Literal["not_started", "running", "suspended", "sealing", "finished", "h
 
 
 class Concern(msgspec.Struct, frozen=True):
-    kind: Literal["server", "install", "wait", "nodes", "cache", "exclusions", "verdict"]
+    kind: Literal["server", "install", "wait", "nodes", "blind", "denied", "cache", "exclusions", "verdict"]
     text: str
     command: str = ""
     """That mends it."""

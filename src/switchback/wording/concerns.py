@@ -13,7 +13,13 @@ from switchback.wording.format import NAMED, count, listed, size, span
 from switchback.wording.states import suspensions
 
 ALL_WELL = "Nothing needs attention."
-LABELS = {"wait": "Stuck", "nodes": "No nodes", "exclusions": "Losing blocks"}
+LABELS = {
+    "wait": "Stuck",
+    "nodes": "No nodes",
+    "blind": "Misconfigured",
+    "denied": "Nodes refused",
+    "exclusions": "Losing blocks",
+}
 """For a list of experiments, by kind."""
 FIX_RECORDING = "Fix the recording."
 _STOPPED = (

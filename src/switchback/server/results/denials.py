@@ -40,4 +40,4 @@ def of_denials(denials: Sequence[Denial], catalog: Catalog) -> Iterator[Concern]
             for history in catalog.histories.values()
             if history.state(now.middle_us) == "running" and not clusters.isdisjoint(history.clusters())
         ]
-        yield Concern("nodes", text, "switchback credentials list", True, held_up)
+        yield Concern("denied", text, "switchback credentials list", True, held_up)
