@@ -35,7 +35,7 @@ def test_a_gain_with_an_unharmed_guardrail_ships():
     found = guarded(0.01, 0.01)
     assert found.verdict == "better"
     assert found.headline.startswith("Ship it. Treatment is better: it lowers latency_ms by 4.")
-    assert " ms, from 2" in found.headline and found.headline.endswith("no guardrail shows harm.")
+    assert " ms, from 2" in found.headline and found.headline.endswith("is within its margin.")
 
 
 def test_a_gain_with_ninefold_errors_is_harmful():

@@ -44,9 +44,20 @@ def test_an_export_may_begin_and_end_in_the_middle_of_a_pair_and_a_hold() -> Non
     assert blocks == slice(1, 323) and (found.short == ours.short[:, 4:-3])[:, 8:].all()
 
 
+@pytest.mark.parametrize("lost", [0, 0.05])
+@pytest.mark.parametrize(("clusters", "pairs"), [(1, 168), (4, 168), (40, 168), (9, 77), (3, 400), (12, 16)])
+def test_the_ramp_and_uneven_rounds_are_recognised(clusters: int, pairs: int, lost: float) -> None:
+    for seed in range(5):
+        ours = scheduled(clusters, pairs, seed, coin="staged")
+        found, _ = infer_design(losing(ours.arms, lost))
+        assert found.paired and len(found.rounds) == len(ours.rounds)
+        assert (found.arms == ours.arms).mean() >= 1 - lost / 2 and (lost or found.rounds == ours.rounds)
+
+
+@pytest.mark.parametrize("coin", ["staged", "mixed"])
 @pytest.mark.parametrize("clusters", [1, 4, 40])
-def test_a_file_of_the_default_schedule_may_end_at_any_time(clusters: int) -> None:
-    ours = scheduled(clusters, 504, coin="mixed", block_us=20 * 60 * 10**6)
+def test_a_file_of_the_default_schedule_may_end_at_any_time(clusters: int, coin: str) -> None:
+    ours = scheduled(clusters, 504, coin=coin, block_us=20 * 60 * 10**6)
     for pairs in range(12, 504, 7):
         found, _ = infer_design(ours.arms[:, : 2 * pairs])
         assert found.paired and (found.arms == ours.arms[:, : 2 * pairs]).all()

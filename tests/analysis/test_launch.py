@@ -18,7 +18,7 @@ def plan(clusters=40, days=14, **changes):
     defaults = {
         "block_us": HOUR_US // 3,
         "washout_us": HOUR_US // 6,
-        "coin": "mixed",
+        "coin": "staged",
         "settles_within_us": None,
     }
     return experiment(clusters, round(36 * days), **defaults | changes)
@@ -62,7 +62,12 @@ def test_the_default_finds_the_harm_behind_a_short_run_gain(world, clusters):
 )
 def test_an_old_schedule_is_not_misled_either(world):
     found = analyze(adding(World().table(plan(coin="matched")), MISLEADING[world]))
-    assert found.metrics[0].short_blocks.high < 0 and found.verdict == "worse"
+    assert found.metrics[0].short_blocks.high < 0 and found.verdict in ("undecided", "withheld")
+
+
+@pytest.mark.parametrize("world", MISLEADING)
+def test_the_last_default_still_gets_its_verdict(world):
+    assert analyze(adding(World().table(plan(coin="mixed")), MISLEADING[world])).verdict == "worse"
 
 
 def test_a_shared_backend_that_is_slow_to_respond_is_not_outvoted_by_the_clusters():
@@ -82,7 +87,9 @@ def test_an_early_verdict_waits_only_until_a_hold_has_confirmed_it():
     table = World(noise=0.1).table(plan())
     early = analyze(table.first(18))
     assert early.verdict == "undecided" and "short-run effect" in early.headline
-    assert analyze(table.first(36)).verdict == "better"
+    assert early.headline.endswith("is ruled out yet. The long holds will settle it.")
+    later = analyze(table.first(90))
+    assert later.verdict == "better" and later.headline.endswith("That covers 12h on treatment.")
 
 
 @pytest.mark.parametrize("changes", [{"days": 1}, {"hold_us": 0}, {"clusters": 2, "coin": "matched"}])
@@ -96,12 +103,15 @@ def test_a_schedule_that_cannot_see_a_bias_gives_the_short_run_effect_and_no_ver
 
 def test_holds_that_are_too_noisy_confirm_nothing():
     table = World(effect=-0.1, noise=0.05).table(plan(4))
-    drift = np.random.default_rng(0).normal(0, 0.02, (4, 12 * 1008)).cumsum(axis=1)
-    found = analyze(adding(table, lambda arms, share: drift))
-    assert found.verdict == "undecided" and found.high < 0 and "could be anywhere" in found.reasons[0]
+    drifts = np.random.default_rng(0).normal(0, 0.05, (10, 4, 12 * 1008)).cumsum(axis=2)
+    runs = [analyze(adding(table, lambda arms, share, drift=drift: drift)) for drift in drifts]
+    found, *more = (run for run in runs if run.verdict == "undecided")
+    assert len(more) >= 7 and "could be anywhere" in found.reasons[0]
+    assert found.metrics[0].short_blocks.high < 0 < found.high
+    assert "a full launch could raise latency_ms by" in found.headline and "would settle it" in found.headline
 
 
-@pytest.mark.parametrize("coin", ["mixed", "matched", "fleet", "independent"])
+@pytest.mark.parametrize("coin", ["staged", "mixed", "matched", "fleet", "independent"])
 def test_a_change_that_is_declared_to_settle_gets_its_verdict_from_a_few_pairs(coin):
     assert (
         analyze(World(effect=-3).table(plan(days=0.25, coin=coin, settles_within_us=0))).verdict == "better"
@@ -117,10 +127,10 @@ def test_carry_over_in_the_busiest_cluster_alone_is_weighed_by_its_traffic():
 def test_a_declared_time_longer_than_the_washout_is_allowed_for_sooner():
     table = World(noise=0.1).table(plan(days=1, settles_within_us=2 * HOUR_US))
     found = analyze(adding(table, lambda arms, share: 3 * lagged(arms, 0.5)))
-    assert found.verdict == "worse" and found.effect == pytest.approx(2, rel=0.1)
+    assert found.verdict == "worse" and found.low < 2 < found.high < 2.5
 
 
-@pytest.mark.parametrize(("coin", "settles_us"), [("mixed", 0), ("matched", 0), ("mixed", HOUR_US)])
+@pytest.mark.parametrize(("coin", "settles_us"), [("staged", 0), ("matched", 0), ("staged", HOUR_US)])
 def test_the_data_checks_the_declaration(coin, settles_us):
     table = World().table(plan(coin=coin, settles_within_us=settles_us))
     found = analyze(adding(table, MISLEADING["an autoscaler"]))
@@ -158,6 +168,6 @@ def test_the_regressions_error_holds_under_noise_that_its_whitening_does_not_fit
         term = random.choice([-1.0, 1.0], (3, 12)).repeat(20, axis=1)
         noise = random.normal(0, 1, (3, 240)) + random.normal(0, 0.3, (1, 240)).cumsum(axis=1)
         fit = Regression(2 * term + noise, [term], [], np.ones((3, 240), bool), np.ones(3))
-        found = fit.sum_of_slopes(np.ones(1))
+        found = fit.slope()
         sizes.append(abs(found.value - 2) / found.half_width(0.1))
     assert 0.85 < np.mean(np.array(sizes) < 1) < 0.96

@@ -119,7 +119,7 @@ def test_a_metric_that_only_hits_record_gets_the_true_reason():
     found = drawn(
         lambda random, arm: {"latency_ms": random.lognormal(2 - arm / 9, 0.5, (SLICES, 300 + 22 * arm))}, 400
     )
-    assert failed(found) == {"recorded"} and "changes which requests record it" in found.headline
+    assert failed(found) == {"recorded"} and "changes which requests record latency_ms" in found.headline
     assert "80.50% of requests in treatment and 75.00% in control" in found.reasons[0]
 
 

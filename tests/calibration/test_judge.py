@@ -21,13 +21,13 @@ from verification.calibration.world import Run, World
 PACKAGE = Path(calibration.__file__).parent
 
 
-def test_only_one_module_imports_the_analysis() -> None:
+def test_only_the_doors_import_the_analysis() -> None:
     def imports(path: Path) -> list[str]:
         nodes = ast.walk(ast.parse(path.read_text()))
         return [ast.unparse(node) for node in nodes if isinstance(node, ast.Import | ast.ImportFrom)]
 
     users = [path.name for path in PACKAGE.rglob("*.py") if any("analysis" in line for line in imports(path))]
-    assert users == ["estimator.py"]
+    assert sorted(users) == ["estimator.py", "halting_world.py"]
 
 
 def test_latency_histograms_and_truths_agree_with_single_requests() -> None:
@@ -65,7 +65,7 @@ def test_drawn_histories_are_held_when_the_runs_own_schedule_would_be() -> None:
 
     source = library.Library().experiment((60, 30))
     for seed in range(5):
-        run = layout.experiment(40, (60, 30), 14, seed)
+        run = layout.experiment(40, (60, 30), 14, seed, coin=library.COIN)
         rows = library.draw_rows(source, run, np.random.default_rng(seed))
         arms = layout.scheduled_arms(source)[rows]
         assert len(set(rows)) == 40
@@ -118,12 +118,12 @@ def test_blocks_needed_follow_the_textbook_formula() -> None:
 
 def test_the_command_gives_the_same_figures_on_any_number_of_processes() -> None:
     def figures(jobs: int) -> list[dict[str, object]]:
-        arguments = ["power/1c-60/30", "--seeds", "6", "--jobs", str(jobs), "--json"]
+        arguments = ["nothing/4c-60/30", "--seeds", "6", "--jobs", str(jobs), "--json"]
         command = [sys.executable, "-m", "verification.calibration", *arguments]
         done = subprocess.run(command, cwd=PACKAGE.parents[1], capture_output=True, text=True)
         report = json.loads(done.stdout)
         assert done.returncode == bool(report["missed"])
-        assert "75.0% to 85.0%" in done.stderr
+        assert "at most 5.0%" in done.stderr
         return list(report["figures"])
 
     assert figures(1) == figures(2) != []

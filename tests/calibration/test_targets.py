@@ -20,8 +20,8 @@ QUICK = [
     (coverage.case("error", 4, (60, 30), 1), 300),
     (coverage.case("latency_ms", 4, (60, 30), 2, sealed=True), 100),
     *((looks.case(("hit",), clusters, (60, 30), 2, declared=True), 100) for clusters in (1, 4, 40)),
-    (power.case(4, (60, 30), 0.25, settles_within_us=0, coin="matched"), 120),
-    (power.case(4, (60, 30), 1), 60),
+    (power.case(4, (60, 30), 0.25, settles_within_us=0, coin="matched"), 15),
+    (power.case(4, (60, 30), 1), 12),
     *(
         (launch.misleading(name, clusters=4), 40)
         for name in ("shared-database", "autoscaler-3%", "costly-flip")

@@ -138,3 +138,28 @@ def costly_flip(arms: Floats, share: Floats, random: np.random.Generator) -> Res
     kicks = (flips < 0) + random.uniform(0, 0.4) * (flips > 0)
     minutes = random.uniform(15, 90)
     return Response(0.005 * arms + random.uniform(0.02, 0.05) * minutes * lagged(kicks, minutes), 0.005)
+
+
+def sudden_leak(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """It leaks memory, which any flip frees. After 30 to 48 hours the memory runs out."""
+    return Response(arms * (0.08 * (_minutes_on(arms) > random.uniform(30, 48) * HOUR) - 0.02), 0.06)
+
+
+def steady_leak(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """The same, but it costs a little more every day. The truth is that of a launch's first two weeks."""
+    return Response(arms * (0.015 * _minutes_on(arms) / (24 * HOUR) - 0.02), 0.015 * 7 - 0.02)
+
+
+def late_errors(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """For an error rate. It rises by 30% after four to eight hours."""
+    return Response(np.where(_minutes_on(arms) > random.uniform(4, 8) * HOUR, 0.3, 0.0), 0.3)
+
+
+def steering(arms: Floats) -> Floats:
+    """The load that a balancer moves onto each cluster, as a share of its own, if it is the faster."""
+    return np.asarray(0.1 * lagged(arms - traffic_shares(len(arms)) @ arms, HOUR))
+
+
+def steered_gain(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """A gain of 3%. Where clusters differ, the balancer loads the faster ones until they are nearly alike."""
+    return Response(0.25 * steering(arms) - 0.03 * arms, -0.03)

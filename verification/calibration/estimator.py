@@ -82,9 +82,12 @@ def by_label(runs: Sequence[Run], running: bool = False) -> Breakdown:
     return breakdown(table, "label", by_value, len(runs))
 
 
-def planned_pairs(counts: Ints, sums: Floats, row_us: int, effect: float, experiment: Experiment) -> int:
-    """For 80% power, from untreated history by cluster and row."""
-    return planning.plan(counts.astype(np.float64), sums, row_us, _question(experiment, effect=effect)).pairs
+def planned_pairs(
+    counts: Ints, sums: Floats, row_us: int, effect: float, experiment: Experiment
+) -> tuple[int, float]:
+    """For 80% power, from untreated history by cluster and row. Then the power that it promises."""
+    found = planning.plan(counts.astype(np.float64), sums, row_us, _question(experiment, effect=effect))
+    return found.pairs, found.power or 0.0
 
 
 def detectable(counts: Floats, sums: Floats, row_us: int, experiment: Experiment) -> float:

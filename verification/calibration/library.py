@@ -19,10 +19,13 @@ from numpy.typing import NDArray
 
 from switchback.fleet.cache import Cache, Policy
 from switchback.fleet.traffic import Traffic
+from switchback.schedule.assignment import Coin
 from switchback.schedule.experiment import MINUTE_US, Experiment
 from verification.calibration import layout
 from verification.calibration.layout import DAY_MINUTES, Arms, Floats, Ints, Lengths
 
+COIN: Coin = "mixed"
+"""Its matches have tosses of their own, so one library holds many different histories."""
 FORMAT = 2
 """Raise it when the fleet's caches change their behaviour. Traffic and schedule are in a file's name."""
 FOLDER = Path(__file__).with_name(".library")
@@ -71,7 +74,7 @@ class Library:
     folder: Path = FOLDER
 
     def experiment(self, lengths: Lengths) -> Experiment:
-        return layout.experiment(self.clusters, lengths, self.days, seed=0)
+        return layout.experiment(self.clusters, lengths, self.days, seed=0, coin=COIN)
 
     def path(self, part: int) -> Path:
         digest = blake3(repr((FORMAT, CASES, self.cases, self.parts, self.compiled, part)).encode())

@@ -22,6 +22,7 @@ INCIDENT_LEAST, INCIDENT_TAIL = 2.0, 3.0
 """Sizes are Pareto: they have a variance, and no third moment."""
 
 LOAD_DAILY, LOAD_SLOW, LOAD_MISSTATED = 0.3, 0.04, 0.1
+ZONES_HOURS, WEEKEND_DIP, RELEASE_STEP = (0, 6, 9), 0.25, 0.4
 
 
 def daily_cycle(shape: tuple[int, int], random: np.random.Generator) -> Floats:
@@ -62,6 +63,29 @@ def rough_strain(cycle: Floats, random: np.random.Generator) -> Floats:
     return np.asarray(field + 2 * FAST * random.standard_normal(shape, np.float32))
 
 
+def zoned(
+    shape: tuple[int, int], random: np.random.Generator, releases: bool = False
+) -> tuple[Floats, Floats]:
+    """Load and strain in three time zones, with quiet weekends. Strain follows the load.
+
+    With `releases`, the whole fleet's strain takes a lasting step at noon of every weekday.
+    """
+    clusters, minutes = shape
+    days = np.arange(minutes) / DAY_MINUTES + random.uniform(0, 7)
+    local = days + random.choice(ZONES_HOURS, (clusters, 1)) / 24
+    weekend = np.cos(2 * np.pi * (local - 6) / 7).clip(min=0) ** 2
+    busy = (1 + LOAD_DAILY * np.sin(2 * np.pi * local)) * (1 - WEEKEND_DIP * weekend)
+    busy *= 1 + LOAD_SLOW * (wander(shape, SLOW_MINUTES, random) + wander((1, minutes), 6 * 60, random))
+    shared = 0.6 * wander((1, minutes), 2 * SHARED_MINUTES, random) + incidents((1, minutes), random)
+    if releases:
+        noon = (np.diff(np.floor(days - 0.5), prepend=np.floor(days[0] - 0.5)) > 0) & (days % 7 < 5)
+        shared = shared + (noon * random.normal(0, RELEASE_STEP, minutes)).cumsum()
+    own = wander(shape, 1.5 * SHARED_MINUTES, random) + 0.3 * wander(shape, DAY_MINUTES, random)
+    field = random.normal(0, LEVELS, (clusters, 1)) + DAILY / LOAD_DAILY * (busy - 1) + shared + own
+    field += incidents(shape, random) + FAST * random.standard_normal(shape, np.float32)
+    return busy * random.lognormal(0, LOAD_MISSTATED, (clusters, 1)), field
+
+
 def wander(shape: tuple[int, int], memory_minutes: float, random: np.random.Generator) -> Floats:
     """A stationary first-order autoregression with a standard deviation of 1."""
     kept = math.exp(-1 / memory_minutes)
@@ -70,10 +94,10 @@ def wander(shape: tuple[int, int], memory_minutes: float, random: np.random.Gene
     return np.asarray(lfilter([1.0], [1.0, -kept], steps), np.float64)
 
 
-def incidents(shape: tuple[int, int], random: np.random.Generator) -> Floats:
+def incidents(shape: tuple[int, int], random: np.random.Generator, tail: float = INCIDENT_TAIL) -> Floats:
     field = np.zeros(shape)
     for _ in range(random.poisson(field.size / INCIDENT_EVERY_MINUTES)):
         cluster, start = random.integers(shape[0]), random.integers(shape[1])
         end = start + math.ceil(random.exponential(INCIDENT_MINUTES))
-        field[cluster, start:end] += INCIDENT_LEAST * (1 + random.pareto(INCIDENT_TAIL))
+        field[cluster, start:end] += INCIDENT_LEAST * (1 + random.pareto(tail))
     return field

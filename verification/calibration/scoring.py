@@ -21,8 +21,6 @@ class Answer(NamedTuple):
     verdict: str
     basis: str
     failed_checks: tuple[str, ...] = ()
-    short_run_only: bool = False
-    """It says that it knows only the short-run effect."""
 
     @classmethod
     def of(cls, results: Results, run: Run, statistic: str = "mean") -> "Answer":
@@ -32,8 +30,7 @@ class Answer(NamedTuple):
         low = -math.inf if found.low is None else found.low
         high = math.inf if found.high is None else found.high
         failed = tuple(check.name for check in found.checks if check.status == "failed")
-        short_run_only = any((check.name, check.status) == ("launch", "suspect") for check in found.checks)
-        return cls(run.truths[key], low, high, found.verdict, found.basis, failed, short_run_only)
+        return cls(run.truths[key], low, high, found.verdict, found.basis, failed)
 
     @property
     def withheld(self) -> bool:
@@ -62,7 +59,7 @@ def sound(answers: Sequence[Answer], prefix: str = "") -> list[Figure]:
 
 def misleading(answers: Sequence[Answer]) -> list[Figure]:
     """For experiments that would mislead a plain estimate. The other figures show how the target was met."""
-    honest = share(one.withheld or one.short_run_only or one.comes_within(NEAR) for one in answers)
+    honest = share(one.verdict in ("withheld", "undecided") or one.comes_within(NEAR) for one in answers)
     widths = [(one.high - one.low) / 2 / abs(one.truth) for one in answers if not one.withheld]
     return [
         Figure("no verdict, or near the truth", honest, least=0.90),

@@ -102,8 +102,8 @@ class World:
         run = self.observe(arms, served, truths)
         return self._with_quantiles(run, *outcomes["latency_ms"]) if self._quantiles else run
 
-    def changed_by(self, change: Change, strain: Floats) -> Run:
-        """The change acts on latency. `strain` is by cluster and minute. No other metric is touched."""
+    def changed_by(self, change: Change, strain: Floats, errors: Change | None = None) -> Run:
+        """The change acts on latency, and `errors` on the error rate. `strain` is by cluster and minute."""
         experiment = self.experiment
         arms = layout.scheduled_arms(experiment)
         by_minute = arms.repeat(experiment.block_us // MINUTE_US, axis=1).astype(np.float64)
@@ -112,6 +112,9 @@ class World:
         off = mean("latency_ms", strain)
         means = {name: mean(name, self.strain()) for name in experiment.metrics if name != "latency_ms"}
         means["latency_ms"] = layout.slice_means(off * (1 + served), experiment)
+        if errors:
+            more = errors(by_minute, shares[None] @ by_minute, self.random).served
+            means["error"] *= 1 + layout.slice_means(more, experiment)
         truth = self.average(layout.slice_means(off * launched, experiment))
         return self.observe(arms, means, {("latency_ms", "mean"): truth})
 

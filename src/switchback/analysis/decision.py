@@ -10,14 +10,17 @@ from switchback.analysis.guardrails import as_guardrail, conclude
 from switchback.analysis.headline import announced
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
 from switchback.analysis.measure import Measure
-from switchback.analysis.report import Interval, MetricResult, Results
-from switchback.analysis.rows import Trust, concluded, decide, quantile_result
+from switchback.analysis.report import MetricResult, Results
+from switchback.analysis.rows import Trust, bounds_on_loss, concluded, quantile_result
+from switchback.analysis.rule import decide
 from switchback.analysis.table import Table
 from switchback.analysis.verdict import mean_result, order_is_confounded
-from switchback.schedule.durations import format_duration
+from switchback.schedule.durations import UNITS_US, format_duration
 
 POWER_Z = 2.9
 """An effect of this many standard errors has an 80% chance of a verdict at the planned end."""
+LAUNCH_POWER_Z = 2.0
+"""The same for the bound on a launch."""
 LIMITS = ("carry_over", "long_holds", "shared", "minutes", "silenced")
 """These say what they could not rule out. That is a caveat, unless the check went untested or it `bears`."""
 
@@ -27,22 +30,23 @@ def analyze(table: Table) -> Results:
     statistics = sum(1 + len(series.metric.quantiles) for series in table.series.values())
     guardrail_look = look.with_share(1 / max(statistics - 1, 1))
     measure = Measure(table, table.primary)
-    primary, *rows = _metric(measure, table.primary_quantile, look, guardrail_look)
+    (primary, *rows), covers_us = _metric(measure, table.primary_quantile, look, guardrail_look)
     for name in table.series:
         if name != table.primary:
-            rows += _metric(Measure(table, name, len(table.series) - 1), None, guardrail_look, guardrail_look)
-    primary = replace(primary, primary=True)
-    guardrails = [as_guardrail(row, primary) for row in rows]
+            other = Measure(table, name, len(table.series) - 1)
+            rows += _metric(other, None, guardrail_look, guardrail_look)[0]
+    primary = replace(primary, primary=True, tolerated=None)
+    guardrails = [as_guardrail(row, primary, look.final) for row in rows]
 
     running = table.stage == "running" and not table.halted
-    conclusion = conclude(primary, guardrails, running, look.final)
+    conclusion = conclude(primary, guardrails, running)
     needed = _needed_pairs(measure, primary)
     if conclusion.verdict == "undecided" and _never_recorded(measure):
         conclusion = replace(conclusion, cause=f"no valid value of {table.primary} has been recorded")
     elif conclusion.verdict == "undecided":
-        conclusion = replace(
-            conclusion, next_steps=(*conclusion.next_steps, *_waiting_steps(table, primary, needed))
-        )
+        steps = (*conclusion.next_steps, *_waiting_steps(table, primary, needed))
+        remedy = conclusion.remedy or _remedy(table, primary, needed)
+        conclusion = replace(conclusion, next_steps=steps, remedy=remedy)
     unblocking = [check for check in primary.checks if check.status in ("passed", "untested")]
     bearing = [c for c in unblocking if c.bears or (c.name in LIMITS and c.status == "untested")]
     if conclusion.verdict not in ("better", "worse", "no_difference"):
@@ -63,13 +67,19 @@ def analyze(table: Table) -> Results:
         planned_pairs=table.planned_pairs,
         needed_pairs=needed,
         needed_us=needed * 2 * table.block_us if needed and table.block_us else None,
+        covers_us=covers_us,
         metrics=(primary, *guardrails),
     )
     return announced(results, conclusion)
 
 
-def _metric(measure: Measure, first: float | None, first_look: Look, other_look: Look) -> list[MetricResult]:
-    """A row for each statistic. The mean comes first, unless `first` is one of the quantiles."""
+def _metric(
+    measure: Measure, first: float | None, first_look: Look, other_look: Look
+) -> tuple[list[MetricResult], int | None]:
+    """A row for each statistic, and the time on treatment that they cover.
+
+    The mean comes first, unless `first` is one of the quantiles.
+    """
     metric, name = measure.series.metric, measure.name
     blank = MetricResult(
         metric=name,
@@ -94,11 +104,10 @@ def _metric(measure: Measure, first: float | None, first_look: Look, other_look:
                 f"exactly {names}. `switchback blocks` counts what they sent, and what was excluded."
             )
             blank = replace(blank, next_steps=(step,))
-        mean = concluded(replace(blank, checks=trust.checks, reasons=(few,)), trust)
+        mean = concluded(replace(blank, checks=trust.checks, reasons=(few,)), trust.checks)
     others = [quantile_result(measure, blank, q, other_look, trust) for q in metric.quantiles if q != first]
-    if first is None:
-        return [mean, *others]
-    return [_primary_quantile(measure, blank, first, first_look, trust), mean, *others]
+    leading = [] if first is None else [_primary_quantile(measure, blank, first, first_look, trust)]
+    return [*leading, mean, *others], trust.biases.covers_us if trust.biases else None
 
 
 def _primary_quantile(
@@ -107,13 +116,9 @@ def _primary_quantile(
     """It takes the mean's checks, but what the lost data could hide is measured against its own interval."""
     trust = dataclasses.replace(trust, checks=tuple(c for c in trust.checks if c.name not in BOUND_CHECKS))
     row = quantile_result(measure, blank, q, look, trust)
-    trust = dataclasses.replace(trust, checks=(*trust.checks, *row.checks))
-    interval = Interval(row.effect, row.low, row.high)
-    if (verdict := decide(interval, row)) != "undecided":
-        bounds = DataLoss(measure).check_bounds(interval, verdict, row.control)
-        trust = dataclasses.replace(trust, checks=(*trust.checks, *bounds))
-        row = concluded(replace(row, reasons=(), next_steps=()), trust)
-    return replace(row, checks=trust.checks)
+    bounds = bounds_on_loss(DataLoss(measure), row)
+    row = replace(row, checks=(*trust.checks, *row.checks, *bounds))
+    return concluded(replace(row, reasons=(), next_steps=()), row.checks) if bounds else row
 
 
 def _never_recorded(measure: Measure) -> bool:
@@ -126,17 +131,44 @@ def _needed_pairs(measure: Measure, row: MetricResult) -> int | None:
         return None
     if row.effect is None:
         return MIN_PAIRS - measure.contrast.pairs
-    if decide(Interval(row.effect, row.low, row.high), row) != "undecided":
-        return None
-    if row.low is None or row.high is None:
+    if row.low is None or row.high is None or decide(row.interval, row) != "undecided":
         return None
     distance = max(abs(row.effect), (row.margin or 0) - abs(row.effect))
-    # The row's standard error, taking its interval to have as many of them as the short blocks' has.
-    unit = Look(final=measure.table.stage == "planned_end").interval(Estimate(0.0, 1.0, measure.effect.df))
-    error = POWER_Z * (row.high - row.low) / 2 / (unit.high or math.inf)
+    # Each interval's standard error, taking it to have as many of them as one with the short blocks' freedom.
+    look, unit = Look(final=measure.table.stage == "planned_end"), Estimate(0.0, 1.0, measure.effect.df)
+    error = max(
+        z * ((each.high or 0) - (each.low or 0)) / 2 / (one.high or math.inf)
+        for z, each, one in (
+            (POWER_Z, row.likeliest, look.interval(unit)),
+            (LAUNCH_POWER_Z, row.launch, look.bound(unit, abs(row.control or 0) / (2 * distance or 1))),
+        )
+    )
     if error >= 1000 * distance:
         return None
     return max(math.ceil(pairs * (error / distance) ** 2) - pairs, 1)
+
+
+def _remedy(table: Table, row: MetricResult, needed: int | None) -> str:
+    """What would settle the primary metric's verdict, if its interval is all that stands in the way."""
+    running = table.stage == "running" and not table.halted
+    if row.effect is None or row.verdict != "undecided":
+        return ""
+    if row.launch.low is None and row.low is not None and not table.settles_in_washout:
+        holds = running and table.schedule.rounds
+        return (
+            "The long holds will settle it." if holds else "Long holds or `settles_within` would settle it."
+        )
+    if not needed:
+        return ""
+    pairs = needed if running else table.pairs + needed
+    time = _about(2 * pairs * table.block_us) if table.block_us else f"{pairs:,} pairs of blocks"
+    return f"If the estimate is right, about {time} {'more' if running else 'in a new run'} would settle it."
+
+
+def _about(time_us: int) -> str:
+    """Rounded up to whole days, hours or minutes."""
+    unit_us = next((UNITS_US[each] for each in "dhm" if time_us > 2 * UNITS_US[each]), 1)
+    return format_duration(-(-time_us // unit_us) * unit_us)
 
 
 def _waiting_steps(table: Table, row: MetricResult, needed: int | None) -> list[str]:

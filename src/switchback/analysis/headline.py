@@ -5,13 +5,17 @@ from msgspec.structs import replace
 
 from switchback.analysis.report import (
     DO_NOT_SHIP,
+    FIX_RECORDING,
     HALT,
     KEEP_RUNNING,
     MIN_PAIRS,
     Conclusion,
+    Interval,
     MetricResult,
     Results,
 )
+from switchback.analysis.rule import harm
+from switchback.schedule.durations import format_duration
 
 _LOST_UNEVENLY = "one arm lost more data than the other"
 _CARRY_OVER = "the effect had not settled when it was measured"
@@ -25,14 +29,14 @@ _CAUSES = {
     "silenced": "data was lost just when the fleet was under strain",
     "contamination": "too many requests may have run the wrong arm",
     "traffic": "the two arms did not serve the same requests",
-    "recorded": "treatment changes which requests record it",
+    "recorded": "treatment changes which requests record {}",
     "uncounted_harm": "treatment did harm in requests that the estimate leaves out",
     "carry_over": _CARRY_OVER,
     "previous_arm": _CARRY_OVER,
     "long_holds": _CARRY_OVER,
     "shared": "it may also act through something that the clusters share",
     "minutes": "its effect may differ in the minutes that the washout drops",
-    "launch": "that is only the short-run effect, and a full launch could differ",
+    "launch": "that is only the short-run effect",
 }
 
 
@@ -40,7 +44,7 @@ def announced(results: Results, conclusion: Conclusion) -> Results:
     return replace(
         results,
         verdict=conclusion.verdict,
-        headline=_headline(results, conclusion),
+        headline=_headline(results, conclusion).strip(),
         reasons=tuple(dict.fromkeys(conclusion.reasons)),
         next_steps=tuple(dict.fromkeys(conclusion.next_steps)),
     )
@@ -58,17 +62,32 @@ def _headline(results: Results, conclusion: Conclusion) -> str:
             return f"Do not ship on these numbers. The verdict is withheld because {cause}."
         case "undecided":
             action = KEEP_RUNNING if results.running else "Do not ship on this evidence."
-            action = "Fix the recording." if results.pairs and not primary.count else action
-            return f"{action} The verdict is undecided: {_open_question(results, cause)}."
+            action = FIX_RECORDING if results.pairs and not primary.count else action
+            return f"{action} The verdict is undecided: {_open_question(results, cause)}. {conclusion.remedy}"
     worse = " and ".join(change_of(row) for row in results.metrics[1:] if row.verdict == "worse")
     if conclusion.verdict == "no_difference":
         margin = amount(primary.margin or 0, primary.unit)
         moves = f"treatment moves {primary.name} by less than {margin}{worse and f', though it {worse}'}"
-        return f"Choose on other grounds. There is no difference that matters: {moves}."
-    if worse:
-        return f"Ship it if you accept that it {worse}. Treatment is better: it {change_of(primary)}."
-    unharmed = ", and no guardrail shows harm" if results.metrics[1:] else ""
-    return f"Ship it. Treatment is better: it {change_of(primary)}{unharmed}."
+        return f"Choose on other grounds. There is no difference that matters: {moves}. {_reach(results)}"
+    action = f"Ship it if you accept that it {worse}." if worse else "Ship it."
+    return f"{action} Treatment is better: it {change_of(primary)}. {_reach(results)}"
+
+
+def _reach(results: Results) -> str:
+    """What a verdict for shipping covers, and the harm that it leaves open."""
+    guardrails = results.metrics[1:]
+    covers = f"That covers {format_duration(results.covers_us or 0)} on treatment"
+    if left_open := [worst_case_of(row) for row in guardrails if row.guard != "safe"]:
+        return f"{covers}. A launch could still {', or '.join(left_open)}."
+    return f"{covers}, and every guardrail is within its margin." if guardrails else f"{covers}."
+
+
+def worst_case_of(row: MetricResult, interval: Interval | None = None) -> str:
+    """Such as `raise error by 9.1%`. It is the end of the launch's bound, unless told otherwise."""
+    most, verb = harm(interval or row.launch, row)[1], "raise" if row.better == "lower" else "lower"
+    if row.relative.effect is None or not row.control:
+        return f"{verb} {row.name} by {amount(most, row.unit, digits=2)}"
+    return f"{verb} {row.name} by {amount(100 * most / abs(row.control), digits=2)}%"
 
 
 def cause_of(row: MetricResult) -> str:
@@ -77,7 +96,8 @@ def cause_of(row: MetricResult) -> str:
         for check in row.checks:
             if check.status == status:
                 first_sentence = check.finding.partition(". ")[0].removesuffix(".")
-                return _CAUSES.get(check.name, first_sentence[0].lower() + first_sentence[1:])
+                cause = _CAUSES.get(check.name, "").format(row.metric)
+                return cause or first_sentence[0].lower() + first_sentence[1:]
     return ""
 
 
@@ -94,7 +114,8 @@ def change_of(row: MetricResult, verbs: tuple[str, str] = ("lowers", "raises")) 
 def amount(value: float, unit: str = "", digits: int = 3) -> str:
     text = f"{value:.{digits}g}"
     if 1e-9 < abs(value) < 1e12:
-        text = np.format_float_positional(float(text), trim="-")
+        rounded = float(text)
+        text = f"{rounded:,.0f}" if abs(rounded) >= 1e4 else np.format_float_positional(rounded, trim="-")
     return f"{text} {unit}".rstrip()
 
 
@@ -113,4 +134,12 @@ def _open_question(results: Results, cause: str) -> str:
     if primary.verdict in ("better", "no_difference"):
         return f"treatment {change_of(primary)}, but {cause}"
     seems = f"treatment seems to {change_of(primary, ('lower', 'raise'))}"
-    return f"{seems}, but {cause or 'that could be chance'}"
+    return f"{seems}, but {cause or 'that could be chance'}{_loss_left_open(primary)}"
+
+
+def _loss_left_open(row: MetricResult) -> str:
+    if row.low is None or row.launch.low is None:
+        return ", and no loss in a full launch is ruled out yet"
+    if harm(row.interval, row)[1] <= 0:
+        return ""
+    return f", and a full launch could {worst_case_of(row, row.interval)}"

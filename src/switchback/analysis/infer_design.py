@@ -42,7 +42,9 @@ def infer_design(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, 
     windows = [slice(start, start + max(arms.shape[1] - start, 0) // 2 * 2) for start in starts]
     for blocks in windows:
         part = arms[:, blocks]
-        if (rounds := _find_rounds(part)) is not None:
+        after_ramp = _without_ramp(part)
+        rounds = _find_rounds(after_ramp)
+        if (rounds := _fleet_rounds(after_ramp) if rounds is None else rounds) is not None:
             together = on_one_arm(part)
             matches = _matches(part[:, ~together.repeat(2)])
             schedule = Schedule(
@@ -140,6 +142,51 @@ def _find_rounds(arms: Arms) -> tuple[Round, ...] | None:
         if not unexplained.any() and (whole or not _flat(arms[:, : 2 * MIN_PAIRS]).any()):
             return tuple(each for each in rounds if each.start >= 0 and _held_signs(arms, each).any())
     return None
+
+
+def _without_ramp(arms: Arms) -> Arms:
+    """Clusters may sit out the first pair on control, while others meet the treatment."""
+    waiting = (arms[:, :2] == 0).all(axis=1) & (arms[:, 2:4] != NO_ARM).any()
+    if not (waiting.any() and (arms[:, :2] != 0).any()):
+        return arms
+    arms = arms.copy()
+    arms[waiting, :2] = NO_ARM
+    return arms
+
+
+def _fleet_rounds(arms: Arms) -> tuple[Round, ...] | None:
+    """Rounds of any lengths that hold the whole fleet. None if they do not explain every flat pair."""
+    signs = np.sign(_signs(arms).sum(axis=0))
+    flipping = (arms[:, 0::2] + arms[:, 1::2] == 1).any(axis=0)
+    flat = np.flatnonzero(_flat(arms).any(axis=0))
+    stretch = np.cumsum(flipping)[flat]
+    runs = np.split(flat, np.flatnonzero((np.diff(signs[2 * flat]) != 0) | (np.diff(stretch) != 0)) + 1)
+    spans, rounds = [(2 * int(run[0]), 2 * int(run[-1]) + 2) for run in runs], list[Round]()
+    while spans:
+        (start, stop), *spans = spans
+        if spans and not flipping[start // 2 : spans[0][0] // 2].any():
+            (resumed, end), *spans = spans
+            holds = {middle: max(middle - start, end - middle) for middle in range(stop, resumed + 1, 2)}
+            tried = [
+                Round(middle - holds[middle], holds[middle])
+                for middle in sorted(holds, key=holds.__getitem__)
+            ]
+        elif spans or flipping[start // 2 :].any():
+            tried = [Round(-stop, stop)] * (not start)
+        else:
+            tried = [Round(start, max(arms.shape[1] - start, MIN_HOLD))]
+        fits = (
+            each
+            for each in tried
+            if each.hold >= MIN_HOLD
+            and not flipping[max(each.start, 0) // 2 : each.blocks.stop // 2].any()
+            and np.ptp(held := _held_signs(arms, each)) < 2
+            and held.any()
+        )
+        if (found := next(fits, None)) is None:
+            return None
+        rounds.append(found)
+    return tuple(each for each in rounds if each.start >= 0)
 
 
 def _likely_grids(arms: Arms) -> Iterator[tuple[int, int, int]]:

@@ -19,6 +19,12 @@ FINAL_ERROR = 0.04
 INTERIM_ERROR = 0.01
 MIXTURE_PAIRS = 6
 """Within 7% of the best boundary from 20 pairs to 1,000, so no edit of the duration has to move it."""
+SLIGHT = 0.005
+"""Of control."""
+FINAL_BOUND, INTERIM_BOUND = (0.2, 0.06), (0.06, 0.015)
+"""The chance that a launch's effect lies beyond one end of its bound, and that it lies more than SLIGHT
+beyond. A fleet's noise over days is about as large as the effects that people look for, so a bound that was
+strict about the slightest loss would hardly ever be met."""
 
 
 @dataclass(frozen=True)
@@ -83,6 +89,13 @@ class Look:
             half = estimate.half_width(FINAL_ERROR * self.share)
         else:
             half = estimate.sequence_half_width(INTERIM_ERROR * self.share)
+        return Interval(estimate.value, estimate.value - half, estimate.value + half)
+
+    def bound(self, estimate: Estimate, control: float, watched: float = 1.0) -> Interval:
+        """For a launch. It shares no error with other metrics, since a verdict needs all their bounds."""
+        errors = FINAL_BOUND if self.final else [watched * each for each in INTERIM_BOUND]
+        any_size, beyond_slight = (estimate.half_width(2 * each) for each in errors)
+        half = max(any_size, beyond_slight - SLIGHT * abs(control))
         return Interval(estimate.value, estimate.value - half, estimate.value + half)
 
 

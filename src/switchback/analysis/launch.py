@@ -2,10 +2,6 @@
 
 Short blocks can miss three things, and each has an estimate here: an effect through something that the
 clusters share, an effect in the minutes that the washout drops, and carry-over that is slower than a block.
-
-Carry-over is measured by how far each block is from having settled: its arm, smoothed over the past, less the
-arm itself. The smoothing has several time constants, whose mixtures fit most ways of settling. If there are
-holds, the short blocks get a term of their own, so that the settled effect comes from the holds.
 """
 
 import math
@@ -13,32 +9,21 @@ from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
-from scipy.fft import rfft
-from scipy.signal import lfilter
 
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, norm
 from switchback.analysis.measure import Measure
 from switchback.analysis.regression import Gaps, Regression
-from switchback.analysis.table import ASSUMED_BLOCK_US, Floats, over_slices, ratio
+from switchback.analysis.settling import Settled, Settling, daily_waves, unsettled
+from switchback.analysis.table import ASSUMED_BLOCK_US, Floats, over_slices, ran_its_arm, ratio
 from switchback.schedule.assignment import DEFAULT_HOLD_US
 from switchback.schedule.durations import UNITS_US
 
-SETTLING_CONSTANTS = 4
-"""A change has settled after this many of the longest time constant."""
-CONSTANT_RATIO = 2.5
-"""From one time constant to the next."""
-MAX_CONSTANTS = 3
-SHORTEST_CONSTANT = 0.4
-"""In blocks."""
-LONG_STAY = 1 / 3
-"""Of the time to settle."""
-MIN_LONG_STAYS = 0.01
-"""Of all blocks. Fewer are accidents of the coin."""
+TELLING_LAG = 0.1
+"""Of the time to settle. A lag of this length shows best that an effect moves at all."""
 GROUPED_WASHOUTS = 6
 """So many in a row count as one in the error, since neighbours share a kept window and an hour."""
-HARMONICS = 3
 MIN_DAYS = 4
-"""In a shorter run, a daily cycle cannot be told from a round of holds. It then counts as noise."""
+"""In a shorter run, the clusters' daily cycles count as noise."""
 
 NOTHING = Estimate(0.0, 0.0, math.inf)
 
@@ -46,30 +31,31 @@ NOTHING = Estimate(0.0, 0.0, math.inf)
 class Launch:
     """Each estimate is in the metric's units, and None if this schedule cannot show it."""
 
-    def __init__(self, measure: Measure, settles_us: int = DEFAULT_HOLD_US) -> None:
-        """`settles_us` is how long the change may take to settle."""
-        self.settles_us = settles_us
+    def __init__(self, measure: Measure) -> None:
         self._measure, self._table, self._contrast = measure, measure.table, measure.contrast
         self._schedule, self._seen = measure.table.schedule, measure.contrast.seen
         self._treated, self._gaps = measure.contrast.treated, Gaps(self._seen)
         self._fleet_share = measure.contrast.shares[None] @ self._treated
         self._differ = not self._schedule.together.all()
+        self._declared_us = None if self._table.settles_in_washout else self._table.settles_within_us
+        self.block_us = self._table.block_us or ASSUMED_BLOCK_US
 
     @cached_property
     def horizon(self) -> float:
         """The time to settle, in blocks."""
+        blocks = (self._declared_us or DEFAULT_HOLD_US) / self.block_us
         if self._table.block_us:
-            return self.settles_us / self._table.block_us
+            return blocks
         # Holds are no shorter than the time to settle, so a hold of few blocks means long blocks.
-        return min([self.settles_us / ASSUMED_BLOCK_US, *(each.hold for each in self._schedule.ended_rounds)])
+        return min([blocks, *(each.hold for each in self._schedule.ended_rounds)])
 
     @cached_property
     def shared(self) -> Estimate | None:
         """From how the clusters respond to the share of the fleet's traffic that is treated."""
         if not self._differ or self._schedule.only_together:
             return NOTHING
-        fit = self._by_cluster(self._values, [self._fleet_share], [self._treated])
-        return fit.sum_of_slopes(np.array([self._shown(self._treated) - self._shown(self._fleet_share)]))
+        fit = self._by_cluster(self._values, self._fleet_share, [self._treated])
+        return fit.slope(self._shown(self._treated) - self._shown(self._fleet_share))
 
     @cached_property
     def minutes(self) -> Estimate | None:
@@ -105,94 +91,54 @@ class Launch:
         return Estimate(value, se, df).times(dropped)
 
     @cached_property
-    def slow(self) -> Estimate | None:
-        """Carry-over, if it is the same whether one cluster changes arm or all do. Weighted by precision."""
-        return _pooled_by_precision(self.slow_apart, self.slow_in_fleet)
+    def settling(self) -> Settling:
+        measure, table = self._measure, self._table
+        applied = self._treated * ran_its_arm(measure.confirmed, measure.excluded)
+        applied = applied if table.suspended is None else applied * ~table.suspended
+        requests = (measure.confirmed + measure.excluded) * self._seen
+        usual = ratio(requests.sum(axis=1), self._seen.sum(axis=1))
+        load = ratio(requests.sum(axis=0), usual @ self._seen)
+        short, declared = self._schedule.short.repeat(2, axis=1), self._declared_us is not None
+        return Settling(applied, short, measure.counts * self._seen, load, self.horizon, self._day, declared)
 
     @cached_property
-    def slow_apart(self) -> Estimate | None:
-        """Each cluster's own carry-over, from how clusters on different arms move apart."""
-        return self._fit_apart.sum_of_slopes(self._to_settled) if self._differ else None
+    def mean_by_block(self) -> Floats:
+        """Of the fleet. Each cluster's own level is left out, so that losing one moves nothing."""
+        return self.settling.of_fleet(self._measure.values - self._levels[:, None])
 
-    @cached_property
-    def slow_by_traffic(self) -> tuple[Estimate, Estimate] | None:
-        """The same with each cluster counted by its traffic, and how far that is from `slow_apart`."""
-        fit = self._fit_apart
-        pooled, by_traffic = (fit.weights(self._to_settled, each) for each in (None, self._contrast.shares))
-        if pooled is None or by_traffic is None:
+    def settled(self, by_block: Floats) -> Settled | None:
+        """None until the whole fleet has been on treatment for the time to settle."""
+        if self._table.settles_in_washout or self.settling.longest_stay < self.horizon:
             return None
-        slow, gap = fit.estimate(by_traffic), fit.estimate(by_traffic - pooled)
-        return (slow, gap) if slow and gap else None
-
-    @cached_property
-    def slow_in_fleet(self) -> Estimate | None:
-        """All carry-over, in whatever the clusters share too, from the fleet as one. It is far noisier."""
-        if self._differ and not (self._schedule.together & ~self._schedule.short.any(axis=0)).any():
-            return None
-        return self._fit_fleet.sum_of_slopes(self._to_settled)
+        return self.settling.settled(by_block, 1 if self._measure.series.metric.better == "lower" else -1)
 
     @cached_property
     def sign_of_carry_over(self) -> Estimate | None:
-        own = self._fit_apart.sum_of_slopes(self._sharpest(self._fit_apart)) if self._differ else None
-        return _pooled_by_precision(own, self._fit_fleet.sum_of_slopes(self._sharpest(self._fit_fleet)))
+        """How far one lag moves the effect, in the fleet as one and between its clusters.
 
-    @cached_property
-    def sign_of_slow_sharing(self) -> Estimate | None:
-        """How much more the fleet as one carries over than its clusters do apart."""
-        multiples = self._sharpest(self._fit_fleet)
-        own, whole = (fit.sum_of_slopes(multiples) for fit in (self._fit_apart, self._fit_fleet))
-        return own and whole and whole.plus(own.times(-1))
+        It cannot tell where the effect ends. It checks the user's word that there is no carry-over.
+        """
+        lag = min(self.horizon, self._seen.shape[1]) * TELLING_LAG
+        term = unsettled(self._treated, lag)
+        moves = -self._shown(term)
+        own = self._fit_apart(term).slope(moves) if self._differ else None
+        whole = self._fit_fleet(term, lag).slope(moves)
+        return own.pooled_with(whole) if own and whole and own.se and whole.se else own or whole
 
-    def _sharpest(self, fit: Regression) -> Floats:
-        """One time constant cannot tell where an effect ends, but it best shows that it moves at all."""
-        middle = len(self._decays) // 2
-        return np.asarray(fit.alone(middle)[: len(self._unsettled)] * self._to_settled[middle])
-
-    @cached_property
-    def _to_settled(self) -> Floats:
-        """The multiples of the slopes that lead from the short blocks' effect to the settled one."""
-        return np.array([-self._shown(term) for term in self._unsettled])
-
-    @cached_property
-    def _fit_apart(self) -> Regression:
+    def _fit_apart(self, term: Floats) -> Regression:
         # Holds and short pairs may cover the hours unequally, and the effect may differ by hour.
-        by_hour = [self._treated * wave for wave in self._day]
-        values, *terms = map(self._apart, (self._values, *self._unsettled, *self._in_short_pairs, *by_hour))
-        nuisances = [self._treated, self._pooled(self._treated), self._treated * self._load]
-        nuisances += [self._pooled(self._values), *self._day[:2]]
-        return self._by_cluster(values, terms, nuisances)
+        treated, pooled = self._treated, self._pooled(self._values)
+        by_hour = [self._apart(each) for each in (*self._in_short_pairs, *(treated * w for w in self._waves))]
+        nuisances = [treated, self._pooled(treated), treated * self._load, pooled, *self._waves[:2]]
+        return self._by_cluster(self._apart(self._values), self._apart(term), nuisances, by_hour)
 
-    @cached_property
-    def _fit_fleet(self) -> Regression:
-        share, *terms = (self._weights[None] @ each for each in (self._treated, *self._unsettled))
+    def _fit_fleet(self, term: Floats, lag: float) -> Regression:
+        share, term, *short = (self._weights[None] @ a for a in (self._treated, term, *self._in_short_pairs))
         seen = self._weights[None] @ self._seen > 0.5
         # No toss decided that control came before the start, so what fades from then on is no evidence.
-        fading = [kept ** np.arange(seen.shape[1])[None] for kept in self._decays]
-        short = [self._weights[None] @ each for each in self._in_short_pairs]
-        nuisances = [share, share * self._load, *fading, *self._day, *short]
-        return Regression(self._pooled(self._left), terms, nuisances, seen, np.ones(1))
-
-    @cached_property
-    def has_held(self) -> bool:
-        """Whether clusters have stayed on treatment for long enough to show where its effect is going."""
-        clock = np.arange(self._treated.shape[1])
-        stayed = clock - np.maximum.accumulate(np.where(self._treated, -1, clock), axis=1)
-        long = (stayed >= self.horizon * LONG_STAY) & self._seen
-        return bool(self._contrast.shares @ long.mean(axis=1) >= MIN_LONG_STAYS)
-
-    @cached_property
-    def _decays(self) -> list[float]:
-        """For each time constant, the share of a change that is still to come after one block."""
-        longest = min(self.horizon, self._seen.shape[1]) / SETTLING_CONSTANTS
-        count = min(1 + int(math.log(max(longest / SHORTEST_CONSTANT, 1), CONSTANT_RATIO)), MAX_CONSTANTS)
-        return [math.exp(-(CONSTANT_RATIO**step) / longest) for step in range(count)]
-
-    @cached_property
-    def _unsettled(self) -> list[Floats]:
-        """Terms that are all zero once a cluster has long been on one arm."""
-        treated = self._treated
-        terms: list[Floats] = [lfilter([0, 1 - kept], [1, -kept], treated) - treated for kept in self._decays]
-        return terms + [short * (treated - 0.5) for short in self._in_short_pairs]
+        fading = np.exp(-np.arange(seen.shape[1]) / lag)[None]
+        nuisances = [share, share * self._load, fading, *self._waves, *short]
+        return Regression(self._pooled(self._left), [term], nuisances, seen, np.ones(1))
 
     @cached_property
     def _in_short_pairs(self) -> list[Floats]:
@@ -204,8 +150,10 @@ class Launch:
         """How much of a term with a slope of 1 the short blocks' effect holds."""
         return self._contrast.mean(self._contrast.differences(term * self._scales))
 
-    def _by_cluster(self, values: Floats, terms: Sequence[Floats], nuisances: Sequence[Floats]) -> Regression:
-        terms, nuisances = ([self._gaps.filled(each) for each in group] for group in (terms, nuisances))
+    def _by_cluster(
+        self, values: Floats, term: Floats, nuisances: Sequence[Floats], common: Sequence[Floats] = ()
+    ) -> Regression:
+        terms, nuisances = ([*map(self._gaps.filled, group)] for group in ((term, *common), nuisances))
         return Regression(values, terms, nuisances, self._seen, self._weights)
 
     def _pooled(self, array: Floats) -> Floats:
@@ -215,10 +163,14 @@ class Launch:
         return self._gaps.filled(array) - self._pooled(array)
 
     @cached_property
+    def _levels(self) -> Floats:
+        measure = self._measure
+        return ratio((measure.values * measure.counts).sum(axis=1), measure.counts.sum(axis=1))
+
+    @cached_property
     def _scales(self) -> Floats:
         """A column. Where every cluster's level is positive, effects are taken to be in proportion to it."""
-        measure, shares = self._measure, self._contrast.shares
-        levels = ratio((measure.values * measure.counts).sum(axis=1), measure.counts.sum(axis=1))
+        levels, shares = self._levels, self._contrast.shares
         if (levels[shares > 0] <= 0).any():
             return np.ones((len(levels), 1))
         return np.where(shares > 0, levels / (shares @ levels), 1.0)[:, None]
@@ -248,20 +200,11 @@ class Launch:
         counts = self._gaps.filled(self._measure.counts).sum(axis=0, keepdims=True)
         return np.asarray(counts / counts.mean() - 1)
 
+    @property
+    def _day(self) -> float | None:
+        """In blocks."""
+        return UNITS_US["d"] / self._table.block_us if self._table.block_us else None
+
     @cached_property
-    def _day(self) -> list[Floats]:
-        """Waves that add up to a daily cycle. With no block length, the day is the strongest cycle."""
-        blocks = self._seen.shape[1]
-        if self._table.block_us:
-            days = blocks * self._table.block_us / UNITS_US["d"]
-        else:
-            fine = 16
-            strength = np.abs(rfft(self._pooled(self._left)[0], fine * blocks))
-            days = float((strength * (np.arange(len(strength)) >= fine * MIN_DAYS)).argmax()) / fine
-        angles = 2 * np.pi * days * np.arange(blocks)[None] / blocks
-        harmonics = [n for n in range(1, HARMONICS + 1) if MIN_DAYS <= days < blocks / (8 * n)]
-        return [wave(n * angles) for n in harmonics for wave in (np.sin, np.cos)]
-
-
-def _pooled_by_precision(own: Estimate | None, whole: Estimate | None) -> Estimate | None:
-    return own.pooled_with(whole) if own and whole and own.se and whole.se else own or whole
+    def _waves(self) -> list[Floats]:
+        return [wave[None] for wave in daily_waves(self._pooled(self._left)[0], self._day, MIN_DAYS)]

@@ -65,10 +65,25 @@ class Measure:
 
     @cached_property
     def effect(self) -> Estimate:
-        """Never more precise than one measurement allows, even if every block gave the same value."""
+        return self.contrast.estimate(*self._adjusted).at_least(self.least_error)
+
+    @cached_property
+    def least_error(self) -> float:
+        """What one measurement allows, even if every block gave the same value."""
         one_measurement = (self.spread or float(not self.values.any())) * 2 / float(self.counts.sum())
-        floor = max(self.contrast.rounding(self.values), one_measurement)
-        return self.contrast.estimate(*self._adjusted).at_least(floor)
+        return max(self.contrast.rounding(self.values), one_measurement)
+
+    @cached_property
+    def counts_events(self) -> bool:
+        """Its values are whole numbers from zero, as for errors, and less is better."""
+        sums = self.values * self.counts
+        whole = np.allclose(sums, np.rint(sums), rtol=1e-9, atol=1e-6)
+        return self.series.metric.better == "lower" and self.never_negative and whole
+
+    @cached_property
+    def never_negative(self) -> bool:
+        histograms = self.series.histograms
+        return bool(self.values.min(initial=0) >= 0 and not (histograms and (histograms.keys < 0).any()))
 
     @cached_property
     def _control_cells(self) -> Floats:

@@ -179,7 +179,7 @@ class Panel:
 
     def _metric(self, name: str, fields: int = METRIC_FIELDS) -> tuple[_Grid, PairHistograms]:
         if name not in self._metrics:
-            self._metrics[name] = _Grid(fields, self._room), PairHistograms()
+            self._metrics[name] = _Grid(fields, self._room), PairHistograms(fields == METRIC_FIELDS)
         return self._metrics[name]
 
     def _view(self, grid: _Grid, clusters: Sequence[str], blocks: range) -> NDArray[Any]:

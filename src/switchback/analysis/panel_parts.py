@@ -13,13 +13,14 @@ import msgspec
 import numpy as np
 
 from switchback.analysis.absences import Absences, absences_of
+from switchback.analysis.halting.verdicts import as_scheduled
 from switchback.analysis.quantiles import pair_scales
 from switchback.analysis.table import Floats, Histograms, Integers, ran_its_arm
 from switchback.ledger.seal import CACHE_UNCONFIRMED, ExcludedSummary, MetricSummary, Seal
 from switchback.schedule.plan import KEPT
 from switchback.wire.stamp import Arm, Status
 
-FORMAT = 2
+FORMAT = 3
 """Servers store parts, so a release that derives anything else from a seal must raise this."""
 
 SLICES_USED = KEPT.stop
@@ -38,7 +39,7 @@ _STUCK = (
 """Reasons that may mean treatment in a control block. Every other unconfirmed node runs control."""
 _COUNT_UNITS = 1024
 """Scaled counts are rounded to whole 1,024ths, so that their sums are exact in any order."""
-_NO_BUCKETS = np.zeros((2, 0))
+_NO_BUCKETS = np.zeros((0, 0))
 
 _Buckets = tuple[Integers, Floats]
 
@@ -73,7 +74,7 @@ class MetricPart(msgspec.Struct, frozen=True, array_like=True):
     rows: Rows
     buckets: list[int]
     pairs: dict[int, bytes]
-    """Counts by arm, and the first so many of `buckets`."""
+    """Counts by row of `PairHistograms`, and the first so many of `buckets`."""
 
 
 class PanelPart(msgspec.Struct, frozen=True, array_like=True):
@@ -87,9 +88,13 @@ class PanelPart(msgspec.Struct, frozen=True, array_like=True):
 
 
 class PairHistograms:
-    """One metric's histograms by short pair and arm. A bucket gets a column when first seen."""
+    """One metric's histograms by pair. A bucket gets a column when first seen.
 
-    def __init__(self) -> None:
+    Two rows hold the short pairs by arm. If it is kept `by_block`, two more hold each block of the pair.
+    """
+
+    def __init__(self, by_block: bool) -> None:
+        self._rows = 4 if by_block else 2
         self._columns: dict[int, int] = {}
         self._pairs: dict[int, Floats] = {}
 
@@ -101,6 +106,10 @@ class PairHistograms:
             return np.array([columns.setdefault(key, len(columns)) for key in buckets], np.int64)
 
     def add(self, pair: int, blocks: list[tuple[Arm, _Buckets | None]]) -> None:
+        """The blocks are in order."""
+        for row, (_, buckets) in zip(range(2, self._rows), blocks, strict=False):
+            if buckets:
+                self._of(pair)[row][buckets[0]] += buckets[1]
         if blocks[0][0] == blocks[1][0]:
             return
         merged = self._of(pair)
@@ -112,7 +121,7 @@ class PairHistograms:
     def merge(self, part: MetricPart, sign: int) -> None:
         columns = self.columns(part.buckets)
         for pair, data in part.pairs.items():
-            counts = np.frombuffer(data, "<f8").reshape(2, -1)
+            counts = np.frombuffer(data, "<f8").reshape(self._rows, -1)
             self._of(pair)[:, columns[: counts.shape[1]]] += sign * counts
 
     def as_part(self, rows: Rows) -> MetricPart:
@@ -121,19 +130,19 @@ class PairHistograms:
 
     def over(self, pairs: range) -> Histograms:
         keys = np.array(list(self._columns), np.int64)
-        counts = np.zeros((len(pairs), 2, len(keys)))
+        counts = np.zeros((len(pairs), self._rows, len(keys)))
         for row, pair in enumerate(pairs):
             if (merged := self._pairs.get(pair)) is not None:
                 counts[row, :, : merged.shape[1]] = merged
         used = np.flatnonzero(counts.any(axis=(0, 1)))
         order = used[np.argsort(keys[used])]
-        return Histograms(keys[order], counts[:, :, order])
+        return Histograms(keys[order], counts[:, :2, order], counts[:, 2:, order] if self._rows > 2 else None)
 
     def _of(self, pair: int) -> Floats:
         merged = self._pairs.setdefault(pair, _NO_BUCKETS)
-        if merged.shape[1] < len(self._columns):
-            self._pairs[pair] = np.zeros((2, len(self._columns)))
-            self._pairs[pair][:, : merged.shape[1]] = merged
+        if merged.shape != (self._rows, len(self._columns)):
+            self._pairs[pair] = np.zeros((self._rows, len(self._columns)))
+            self._pairs[pair][: len(merged), : merged.shape[1]] = merged
         return self._pairs[pair]
 
 
@@ -163,6 +172,7 @@ class PartBuilder:
         self._unpaired: dict[tuple[str, int], tuple[Arm, dict[str, _Buckets]]] = {}
 
     def add(self, seal: Seal, digest: str) -> None:
+        seal = as_scheduled(seal)
         place = self._clusters.setdefault(seal.cluster, len(self._clusters)), seal.plan.block
         confirmed = sum(seal.confirmed[KEPT])
         by_reason = {reason: sum(counts[KEPT]) for reason, counts in seal.excluded.items()}
@@ -182,6 +192,7 @@ class PartBuilder:
 
     def add_histograms(self, seal: Seal) -> None:
         """By itself, this is for a seal whose row is in an earlier part, and whose pair is completed here."""
+        seal = as_scheduled(seal)
         excluded = sum(sum(counts[KEPT]) for counts in seal.excluded.values())
         pair, buckets = seal.plan.block // 2, dict[str, _Buckets]()
         if ran_its_arm(sum(seal.confirmed[KEPT]), excluded):
@@ -191,7 +202,7 @@ class PartBuilder:
         if other := self._unpaired.pop((seal.cluster, pair), None):
             for name in {*buckets, *other[1]}:
                 both = [(seal.plan.arm, buckets.get(name)), (other[0], other[1].get(name))]
-                self._metric(name)[1].add(pair, both)
+                self._metric(name)[1].add(pair, both[::-1] if seal.plan.block % 2 else both)
         else:
             self._unpaired[seal.cluster, pair] = seal.plan.arm, buckets
 
@@ -209,7 +220,8 @@ class PartBuilder:
 
     def _metric(self, name: str, by_label: bool = False) -> tuple[_GrowingRows, PairHistograms]:
         if name not in self._metrics:
-            self._metrics[name] = _GrowingRows(LABEL_FIELDS if by_label else METRIC_FIELDS), PairHistograms()
+            rows = _GrowingRows(LABEL_FIELDS if by_label else METRIC_FIELDS)
+            self._metrics[name] = rows, PairHistograms(not by_label)
             if by_label:
                 self._label_keys.add(name)
         return self._metrics[name]

@@ -10,6 +10,7 @@ from switchback.analysis.table import Table, ratio
 from switchback.errors import InputError
 
 MAX_BLOCK_GROWTH = 3
+CARRY_OVER = ("carry_over", "previous_arm", "long_holds")
 
 
 class Pilot(msgspec.Struct, frozen=True, kw_only=True):
@@ -26,6 +27,8 @@ class Pilot(msgspec.Struct, frozen=True, kw_only=True):
     washout_us: int
     advice: str
     """Why that block and washout."""
+    settles_within_us: int | None = None
+    """The pilot's own, unless its data spoke against that."""
 
 
 def from_table(table: Table, block_us: int, edges_us: list[int]) -> Pilot:
@@ -39,7 +42,9 @@ def from_table(table: Table, block_us: int, edges_us: list[int]) -> Pilot:
     levels = ratio((measure.values * measure.counts).sum(axis=1), measure.counts.sum(axis=1))[:, None]
     values = contrast.without_arms(measure.values, measure.cells) + levels
     counts = measure.counts * block_us / (edges_us[measure.kept.stop] - edges_us[measure.kept.start])
-    next_block_us, washout_us, advice = _lengths(table, analyze(table).metrics[0], block_us, edges_us)
+    result = analyze(table).metrics[0]
+    next_block_us, washout_us, advice = _lengths(table, result, block_us, edges_us)
+    doubted = any(c.name in CARRY_OVER and c.status in ("suspect", "failed") for c in result.checks)
     return Pilot(
         clusters=table.clusters,
         step_us=block_us,
@@ -49,6 +54,7 @@ def from_table(table: Table, block_us: int, edges_us: list[int]) -> Pilot:
         block_us=next_block_us,
         washout_us=washout_us,
         advice=advice,
+        settles_within_us=None if doubted else table.settles_within_us,
     )
 
 

@@ -28,7 +28,7 @@ def merge_blocks(keys: Integers, counts: Floats, schedule: Schedule) -> Histogra
     sizes = counts.sum(axis=3, dtype=np.float64)
     on_arm = schedule.arms.reshape(clusters, -1, 2, 1) == np.arange(2)
     short = on_arm * (pair_scales(sizes) * schedule.short[:, :, None])[..., None]
-    return Histograms(keys, np.einsum("cpba,cpbk->pak", short, counts, optimize=True))
+    return Histograms(keys, np.einsum("cpba,cpbk->pak", short, counts, optimize=True), counts.sum(axis=0))
 
 
 def pair_scales(sizes: Floats) -> Floats:
@@ -43,6 +43,8 @@ class QuantileEffect(NamedTuple):
     estimate: Estimate
     interval: Interval
     """Wider than the estimate's own, by what the buckets hide."""
+    hidden: tuple[float, float] | None = None
+    """If values came in a source's buckets: how much lower and higher the effect may be, with no noise."""
 
 
 def quantile_effect(
@@ -106,10 +108,20 @@ def across_buckets(
     )
     if not (least and most):
         return None
+    found = found._replace(
+        hidden=(found.estimate.value - least.estimate.value, most.estimate.value - found.estimate.value)
+    )
     own, low, high = found.interval, least.interval.low, most.interval.high
     if own.low is None or own.high is None or low is None or high is None:
         return found._replace(interval=Interval(own.effect))
     return found._replace(interval=Interval(own.effect, min(own.low, low), max(own.high, high)))
+
+
+def quantile_by_block(histograms: Histograms, q: float) -> Floats | None:
+    """Of the whole fleet."""
+    if histograms.blocks is None:
+        return None
+    return _quantiles(histograms.keys, histograms.blocks.reshape(-1, len(histograms.keys)), q)
 
 
 def value_step(sums: Floats) -> float:

@@ -50,10 +50,7 @@ class Regression:
         seen: Flags,
         importance: Floats,
     ) -> None:
-        """A term has one slope for all clusters, unless `weights` is asked otherwise.
-
-        Each cluster has its own level and slope on a nuisance.
-        """
+        """A term has one slope for all clusters. Each cluster has its own level and slope on a nuisance."""
         self._terms = np.stack([np.broadcast_to(each, seen.shape) for each in terms], axis=1)
         self._nuisances = np.stack(
             [np.broadcast_to(each, seen.shape) for each in (np.ones(1), *nuisances)], axis=1
@@ -65,7 +62,7 @@ class Regression:
         self._fit(np.zeros(0))
         self._fit(_autoregression(self._residuals, lags))
         # The estimate is about these very clusters, so that their slopes differ is no error.
-        own = _orthonormal(self._left)
+        own = orthonormal(self._left)
         self._residuals -= (self._residuals[:, None] @ own.mT @ own)[:, 0]
         self._fitted = rfft(np.concatenate([self._bases, own], axis=1))
 
@@ -74,7 +71,7 @@ class Regression:
             _whitened(each, memory) * self._rows for each in (self._values, self._terms, self._nuisances)
         )
         self._sizes = np.sqrt(np.einsum("ckb,ckb->k", terms, terms))
-        self._bases = _orthonormal(nuisances)
+        self._bases = orthonormal(nuisances)
         values, terms = (each - each @ self._bases.mT @ self._bases for each in (values, terms))
         self._left = ratio(terms, self._sizes[:, None])
         self._grams = self._left @ self._left.mT
@@ -82,34 +79,15 @@ class Regression:
         slopes = _inverse(self._grams.sum(axis=0)) @ (self._left @ values.mT).sum(axis=0)[:, 0]
         self._residuals = self._explained - slopes @ self._left
 
-    def alone(self, term: int) -> Floats:
-        """The multiples of the slopes that give the slope which this term would have without the others."""
-        products = self._grams.sum(axis=0)[term] * self._sizes
-        return ratio(products, products[term])
-
-    def sum_of_slopes(self, multiples: Floats) -> Estimate | None:
-        return self.estimate(self.weights(multiples))
-
-    def weights(self, multiples: Floats, shares: Floats | None = None) -> Floats | None:
-        """What `estimate` needs for the sum of the slopes times these. None if the schedule cannot tell it.
-
-        Later terms need no multiple. With `shares`, each cluster has slopes of its own, and they are averaged
-        in those proportions.
-        """
-        wanted: Floats = np.pad(multiples, (0, len(self._sizes) - len(multiples)))
-        if np.abs(wanted[self._sizes == 0]).sum() > 1e-9:
+    def slope(self, multiple: float = 1.0) -> Estimate | None:
+        """Of the first term, times this. None if the schedule cannot tell it, or leaves no residual."""
+        if not (multiple and self._sizes[0]):
             return None
-        wanted = ratio(wanted, self._sizes)
-        grams = self._grams.sum(axis=0, keepdims=True) if shares is None else self._grams
-        solutions = (_inverse(grams) @ wanted)[:, None]
-        told = np.linalg.norm((solutions @ grams)[:, 0] - wanted, axis=1) < 1e-4 * np.linalg.norm(wanted)
-        shares = told * (1.0 if shares is None else shares)
-        return (solutions @ self._left)[:, 0] * (shares / shares.sum())[:, None] if shares.any() else None
-
-    def estimate(self, weights: Floats | None) -> Estimate | None:
-        """Of any sum or difference of what `weights` gives. None if no residual is left to tell its error."""
-        if weights is None or not weights.any():
+        wanted, gram = np.eye(len(self._sizes))[0], self._grams.sum(axis=0)
+        solution = _inverse(gram) @ wanted
+        if np.linalg.norm(gram @ solution - wanted) > 1e-4:
             return None
+        weights = solution @ self._left * multiple / self._sizes[0]
         spectrum = rfft(weights).conj()
         blocks = weights.shape[1]
         both_signs = np.where(np.arange(spectrum.shape[1]) * 2 % blocks == 0, 1.0, 2.0)
@@ -151,9 +129,9 @@ def _inverse(grams: Floats) -> Floats:
     return np.asarray(axes * ((spreads > COLLINEAR) / spreads.clip(min=COLLINEAR))[..., None, :] @ axes.mT)
 
 
-def _orthonormal(vectors: Floats) -> Floats:
+def orthonormal(vectors: Floats) -> Floats:
     """For each cluster, rows that span the same space. Those that are not needed are zero."""
-    vectors = ratio(vectors, np.sqrt(np.einsum("cjb,cjb->cj", vectors, vectors))[..., None])
+    vectors = ratio(vectors, np.sqrt(np.einsum("...b,...b", vectors, vectors))[..., None])
     spreads, axes = np.linalg.eigh(vectors @ vectors.mT)
     scales = (spreads > COLLINEAR) / np.sqrt(spreads.clip(min=COLLINEAR))
-    return np.asarray((axes * scales[:, None]).mT @ vectors)
+    return np.asarray((axes * scales[..., None, :]).mT @ vectors)

@@ -10,10 +10,14 @@ MIN_PAIRS = 6
 KEEP_RUNNING = "Keep it running."
 HALT = "Halt it, and do not ship."
 DO_NOT_SHIP = "Do not ship."
+FIX_RECORDING = "Fix the recording."
 """A headline may start with one of these. The first two hold only until the experiment's time is up."""
 
 Verdict = Literal["better", "worse", "harmful", "no_difference", "undecided", "withheld"]
 Basis = Literal["short_blocks", "long_holds"]
+Guard = Literal["safe", "bounded", "unproven", "coarse", "blind", "harmed"]
+"""`safe` rules out harm beyond the margin. `bounded` has no stated margin, and rules out only `tolerated`.
+The rest stand in the way of shipping."""
 
 
 class Interval(msgspec.Struct, frozen=True):
@@ -61,7 +65,13 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     better: Literal["lower", "higher"]
     unit: str = ""
     margin: float | None = None
-    """In the metric's units, however it was given."""
+    """In the metric's units, however it was given. A guardrail that states none has the default."""
+    guard: Guard | None = None
+    """None for the primary metric."""
+    tolerated: float | None = None
+    """The harm that a guardrail must rule out."""
+    resolution: float | None = None
+    """How much harm the buckets of a quantile's source could hide."""
     count: int = 0
     """Of the measurements behind it."""
     control: float | None = None
@@ -76,7 +86,12 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     next_steps: tuple[str, ...] = ()
     checks: tuple[Check, ...] = ()
     short_blocks: Interval = Interval()
+    likeliest: Interval = Interval()
+    """With only the biases that are clear."""
+    launch: Interval = Interval()
+    """The bound on every answer that the data allows. Empty if the schedule cannot tell."""
     long_holds: Interval = Interval()
+    """The same, if it comes from holds."""
     clusters: tuple[ClusterResult, ...] = ()
     slices: tuple[SliceResult, ...] = ()
 
@@ -84,6 +99,17 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     def name(self) -> str:
         """As `primary` would give it."""
         return self.metric if self.statistic in ("mean", "ratio") else f"{self.metric}.{self.statistic}"
+
+    @property
+    def interval(self) -> Interval:
+        return Interval(self.effect, self.low, self.high)
+
+    def showing(self, interval: Interval) -> "MetricResult":
+        """With this as its interval. `relative` follows, if there is one."""
+        ends, relative = msgspec.structs.astuple(interval), self.relative
+        if relative.effect is not None and (control := self.control):
+            relative = Interval(*(each and each / abs(control) for each in ends))
+        return msgspec.structs.replace(self, effect=ends[0], low=ends[1], high=ends[2], relative=relative)
 
 
 class Conclusion(msgspec.Struct, frozen=True):
@@ -94,6 +120,8 @@ class Conclusion(msgspec.Struct, frozen=True):
     """A clause for the headline, if there is more to say than the primary metric's effect."""
     reasons: tuple[str, ...]
     next_steps: tuple[str, ...]
+    remedy: str = ""
+    """A sentence for the headline, on what would settle it."""
 
 
 class SealsUsed(msgspec.Struct, frozen=True):
@@ -151,6 +179,8 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     needed_pairs: int | None = None
     """When undecided: how many more would give an 80% chance of a verdict, if the estimate is right."""
     needed_us: int | None = None
+    covers_us: int | None = None
+    """The time on treatment after which the effect is known. None if only the short run's is."""
     metrics: tuple[MetricResult, ...] = ()
     """The primary metric, then the guardrails."""
     seals: SealsUsed | None = None

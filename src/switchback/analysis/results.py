@@ -19,6 +19,7 @@ import numpy as np
 
 from switchback.analysis.decision import analyze
 from switchback.analysis.edits import despite_edits, edit_notes
+from switchback.analysis.halting.verdicts import despite_suspicion, touched
 from switchback.analysis.headline import announced
 from switchback.analysis.intervals import MIN_PAIRS
 from switchback.analysis.panel import Panel
@@ -51,6 +52,8 @@ def _judged(panel: Panel, history: History, aside: Collection[int]) -> tuple[Res
     found = despite_edits(analyze(table), seen, verdict_under)
     if history.trip:
         found = announced(found, _after_trip(found, history.trip))
+    elif suspected := despite_suspicion(found, history):
+        found = announced(found, suspected)
     assert table.late is not None
     late = LateCounts(*(int(table.late[table.schedule.arms == arm].sum()) for arm in Arm))
     notes += edit_notes(seen)
@@ -125,6 +128,7 @@ def read_run(
         deaths=tuple(each * kept for each in absences.deaths()),
         late=late * kept,
         exclusion_causes=panel.exclusion_causes(clusters, blocks),
+        suspended=touched(history, clusters, blocks),
         first_block=start,
     )
     seals = SealsUsed(start, end - 1, *panel.seals(clusters, blocks)) if blocks else None

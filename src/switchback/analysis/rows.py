@@ -1,17 +1,33 @@
 """One statistic's interval and checks, turned into its verdict and the reasons for it."""
 
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import astuple, replace
 
+from switchback.analysis.answer import Answer
+from switchback.analysis.checks import biases
 from switchback.analysis.checks.biases import Biases
-from switchback.analysis.checks.evidence import confirm
+from switchback.analysis.checks.data_loss import DataLoss
+from switchback.analysis.checks.evidence import explain
 from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
-from switchback.analysis.quantiles import QuantileEffect, across_buckets, quantile_effect, value_step
-from switchback.analysis.report import Check, Interval, MetricResult, Verdict
+from switchback.analysis.quantiles import (
+    QuantileEffect,
+    across_buckets,
+    quantile_by_block,
+    quantile_effect,
+    value_step,
+)
+from switchback.analysis.report import Check, Interval, MetricResult
+from switchback.analysis.rule import decide, is_large_regression, tolerated, verdict_of
+from switchback.analysis.table import Series
+
+BUCKETED_SHARE = 0.999
+"""Of a metric's values. If fewer came in buckets, it has no quantiles."""
 
 
 @dataclass(frozen=True)
@@ -22,25 +38,47 @@ class Trust:
     biases: Biases | None = None
 
 
-def decide(interval: Interval, row: MetricResult) -> Verdict:
-    low, high = interval.low, interval.high
-    if low is None or high is None:
-        return "undecided"
-    if row.margin is not None and -row.margin < low and high < row.margin:
-        return "no_difference"
-    if low > 0 or high < 0:
-        return "better" if (low > 0) == (row.better == "higher") else "worse"
-    return "undecided"
+def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interval) -> MetricResult:
+    """`short` may be wider than the answer knows, by what buckets hide. Every interval then widens alike."""
+    plain, control = answer.look.interval(answer.short), row.control or 0.0
+    lowest = -control if measure.never_negative and row.relative.effect is not None else -math.inf
+
+    def widened(interval: Interval) -> Interval:
+        ends = zip(astuple(interval), astuple(short), astuple(plain), strict=True)
+        return Interval(
+            *(None if None in each else max(each[0] + each[1] - each[2], lowest) for each in ends)
+        )
+
+    margin, launch = measure.series.metric.margin_at(control), widened(answer.launch)
+    events_in = row.count if measure.counts_events and row.name == row.metric else 0
+    row = replace(
+        row,
+        margin=margin,
+        tolerated=tolerated(margin, control, events_in),
+        basis="long_holds" if answer.from_holds else "short_blocks",
+        short_blocks=widened(plain),
+        likeliest=widened(answer.likeliest),
+        launch=launch,
+        long_holds=launch if answer.settled else Interval(),
+    ).showing(widened(answer.interval))
+    if is_large_regression(row) and decide(row.interval, row) != "worse":
+        return replace(row, basis="short_blocks").showing(row.short_blocks)
+    return row
 
 
-def concluded(row: MetricResult, trust: Trust) -> MetricResult:
-    """`row.relative` says only whether there is to be one."""
-    interval = Interval(row.effect, row.low, row.high)
-    verdict, margin = decide(interval, row), amount(row.margin or 0, row.unit)
-    if row.relative.effect is not None and (control := row.control):
-        row = replace(row, relative=Interval(*(each and each / abs(control) for each in astuple(interval))))
-    failed = [check for check in trust.checks if check.status == "failed"]
-    doubts = failed or [check for check in trust.checks if check.status == "suspect"]
+def bounds_on_loss(loss: DataLoss, row: MetricResult) -> list[Check]:
+    """Whether what was lost could take away the verdict that the row is heading for."""
+    interval = row.interval if is_large_regression(row) else row.likeliest
+    verdict, control = decide(interval, row), None if row.name == row.metric else row.control
+    return [] if verdict == "undecided" else loss.check_bounds(interval, verdict, control)
+
+
+def concluded(row: MetricResult, checks: Sequence[Check]) -> MetricResult:
+    verdict, margin = verdict_of(row), amount(row.margin or 0, row.unit)
+    if is_large_regression(row):
+        checks = [check for check in checks if check.status == "failed" and check.name not in biases.NAMES]
+    failed = [check for check in checks if check.status == "failed"]
+    doubts = failed or [check for check in checks if check.status == "suspect"]
     reasons = [*row.reasons, *(check.finding for check in doubts)]
     if doubts:
         verdict = "withheld" if failed else "undecided"
@@ -63,7 +101,7 @@ def concluded(row: MetricResult, trust: Trust) -> MetricResult:
 def short_quantile(measure: Measure, q: float, look: Look) -> QuantileEffect | None:
     """From the short blocks. None without histograms from enough pairs."""
     series = measure.series
-    if not (histograms := series.histograms):
+    if not (histograms := series.histograms) or _lacks_buckets(series):
         return None
     compared = np.asarray(measure.table.schedule.compared.any(axis=0))
     step, kept_bits = value_step(series.sums[:, :100]), series.metric.kept_bits
@@ -72,32 +110,30 @@ def short_quantile(measure: Measure, q: float, look: Look) -> QuantileEffect | N
 
 
 def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, trust: Trust) -> MetricResult:
-    """A quantile has no slices of its own, so it takes its mean's checks, and its biases in proportion."""
+    """A quantile has no slices of its own, so it takes its mean's checks, and their biases in proportion."""
     row = replace(row, statistic=f"p{100 * q:.10g}")
-    biases = trust.biases
-    found = short_quantile(measure, q, look) if biases else None
-    if not (found and biases):
+    found = short_quantile(measure, q, look) if trust.biases else None
+    if not (found and trust.biases and measure.series.histograms):
         reason = f"A quantile needs histograms from {MIN_PAIRS} pairs of blocks."
-        return concluded(replace(row, reasons=(reason,)), trust)
+        if trust.biases and _lacks_buckets(measure.series):
+            reason = f"A quantile needs buckets, and a source of {row.metric} has none, as a summary has not."
+            row = replace(row, next_steps=(f"Export {row.metric} as a histogram, or drop its `quantiles`.",))
+        return concluded(replace(row, reasons=(reason,)), trust.checks)
     scale = abs(found.control / measure.control) if found.clear_of_zero and measure.relative else 1.0
-    # The biases move each end as far as they move the plain interval's, so what the buckets hide stays in.
-    ends = (found.interval, biases.answer(found.estimate, look, scale), look.interval(found.estimate))
-    effect, low, high = (
-        None if end is None else end + (moved - plain)
-        for end, moved, plain in zip(*map(astuple, ends), strict=True)
-    )
-    row = replace(
-        row,
-        control=found.control,
-        effect=effect,
-        low=low,
-        high=high,
-        relative=found.interval if found.clear_of_zero else Interval(),
-        margin=measure.series.metric.margin_at(found.control),
-        basis="long_holds" if biases.from_holds else "short_blocks",
-        short_blocks=found.interval,
-    )
-    verdict = decide(Interval(effect, low, high), row)
-    if verdict != "undecided" and not measure.guardrails:
-        row = replace(row, checks=(confirm(biases, found.estimate, verdict, row, scale),))
-    return concluded(row, Trust((*trust.checks, *row.checks)))
+    by_block = quantile_by_block(measure.series.histograms, q)
+    settled = None if by_block is None else trust.biases.launch.settled(by_block)
+    answer = Answer(trust.biases, found.estimate, settled, found.control * found.clear_of_zero, look, scale)
+    row = replace(row, control=found.control, relative=found.interval if found.clear_of_zero else Interval())
+    row = answered(measure, row, answer, found.interval)
+    if found.hidden:
+        row = replace(row, resolution=found.hidden[row.better == "lower"])
+    row = replace(row, checks=tuple(filter(None, [explain(answer, row)])))
+    return concluded(row, (*trust.checks, *row.checks))
+
+
+def _lacks_buckets(series: Series) -> bool:
+    """Some of its values come from a source that gives only their mean."""
+    if not (series.metric.edge_names("") and series.histograms):
+        return False
+    bucketed = series.edges[0].short.sum() if series.edges else 0.0
+    return bool(bucketed < BUCKETED_SHARE * series.histograms.short.sum())

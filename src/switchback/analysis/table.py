@@ -20,7 +20,7 @@ NO_ARM = -1
 ASSUMED_BLOCK_US = 20 * MINUTE_US
 """For a file with no stated block length. The shorter the block, the more evidence a verdict needs."""
 MOST_PAIRS = 0.6
-"""Of the short pairs. The default coin runs at least two thirds of them with the whole fleet together."""
+"""Of the short pairs. `staged` and `mixed` run two thirds or more of them with the whole fleet together."""
 MAX_EXCLUDED_SHARE = 0.25
 """A block with more of its measurements excluded did not run its arm, and counts as lost."""
 DEFAULT_HARM_SHARE = 0.01
@@ -58,12 +58,12 @@ class Schedule:
         rows = b"".join(arms(design, cluster, blocks.start, len(blocks)) for cluster in design.weights)
         grid = np.frombuffer(rows, np.int8).reshape(len(design.weights), len(blocks))
         matches = np.array([design.match_of[cluster] for cluster in design.weights])
-        hold, starts = design.hold_blocks, design.round_starts
+        rounds = (each for each in design.rounds(blocks.start) if each.start >= blocks.start)
         return cls(
             arms=grid,
             matches=matches[:, None] * ~np.array(on_fleet_toss(design, blocks.start, blocks.stop), bool),
             paired=design.coin != "independent",
-            rounds=tuple(Round(start - blocks.start, hold) for start in starts if start >= blocks.start),
+            rounds=tuple(Round(each.start - blocks.start, each.hold) for each in rounds),
         )
 
     @cached_property
@@ -106,9 +106,15 @@ class Histograms:
 
     keys: Integers
     short: Floats
+    blocks: Floats | None = None
+    """By pair, block of the pair and bucket, whatever the arms."""
 
     def first(self, pairs: int) -> "Histograms":
-        return Histograms(self.keys, self.short[:pairs])
+        return Histograms(self.keys, self.short[:pairs], None if self.blocks is None else self.blocks[:pairs])
+
+    def only_in(self, pairs: Flags) -> "Histograms":
+        kept = pairs[:, None, None]
+        return Histograms(self.keys, self.short * kept, None if self.blocks is None else self.blocks * kept)
 
 
 class Totals(NamedTuple):
@@ -141,7 +147,7 @@ class Series:
             return self
 
         def kept(merged: Histograms) -> Histograms:
-            return Histograms(merged.keys, merged.short * blocks[0::2, None, None])
+            return merged.only_in(blocks[0::2])
 
         return Series(
             self.counts * blocks[:, None],
@@ -181,6 +187,8 @@ class Table:
     """Measurements of the whole block that came after its seal. `missing` and `off_arm` allow for them."""
     exclusion_causes: NDArray[np.object_] | None = None
     """The main one, as a clause."""
+    suspended: Flags | None = None
+    """A suspension touched the block, and so ended a stay on treatment."""
     first_block: int = 0
     block_us: int | None = None
     washout_us: int | None = None
@@ -242,6 +250,7 @@ class Table:
             deaths=tuple(each[blocks] for each in self.deaths),
             late=cut(self.late),
             exclusion_causes=cut(self.exclusion_causes),
+            suspended=cut(self.suspended),
             planned_pairs=self.planned_pairs or self.pairs,
         )
 

@@ -3,43 +3,50 @@
 import numpy as np
 from msgspec.structs import replace
 
+from switchback.analysis.answer import Answer
 from switchback.analysis.breakdown import by_cluster, by_slice
 from switchback.analysis.checks.biases import Biases
 from switchback.analysis.checks.data_loss import DataLoss
-from switchback.analysis.checks.evidence import confirm
+from switchback.analysis.checks.evidence import explain
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
-from switchback.analysis.report import MetricResult
-from switchback.analysis.rows import Trust, concluded, decide
+from switchback.analysis.report import Interval, MetricResult
+from switchback.analysis.rows import Trust, answered, bounds_on_loss, concluded
+from switchback.analysis.rule import is_large_regression
 
 MIN_UNCONFOUNDED_PAIRS = 12
 
 
 def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[MetricResult, Trust]:
     """The trust leaves out the evidence for a launch, since each statistic needs its own."""
-    biases, short, loss = Biases(measure), measure.effect, DataLoss(measure)
-    interval = biases.answer(short, look)
+    biases, loss = Biases(measure), DataLoss(measure)
+    answer = Answer(biases, measure.effect, biases.settled, measure.control if measure.relative else 0, look)
+    row = replace(row, control=measure.control, relative=look.interval(measure.relative))
+    row = answered(measure, row, answer, look.interval(measure.effect))
+    row = _with_earlier_regression(measure, row)
     checks = [*loss.checks(), *biases.checks]  # Loss comes first, since it can look like a bias.
-    if (verdict := decide(interval, row)) != "undecided":
-        checks += loss.check_bounds(interval, verdict)
+    checks += bounds_on_loss(loss, row)
     trust = Trust(tuple(checks), biases)
-    if verdict != "undecided" and not measure.guardrails:
-        checks.append(confirm(biases, short, verdict, row))
-    row = replace(
-        row,
-        control=measure.control,
-        effect=interval.effect,
-        low=interval.low,
-        high=interval.high,
-        relative=look.interval(measure.relative),
-        basis="long_holds" if biases.from_holds else "short_blocks",
-        checks=tuple(checks),
-        short_blocks=look.interval(short),
-        long_holds=look.interval(biases.settled(short) if biases.follows_holds else None),
-        clusters=by_cluster(measure, look),
-        slices=by_slice(measure),
-    )
-    return concluded(row, Trust(row.checks)), trust
+    checks += filter(None, [explain(answer, row)])
+    row = replace(row, checks=tuple(checks), clusters=by_cluster(measure, look), slices=by_slice(measure))
+    return concluded(row, row.checks), trust
+
+
+def _with_earlier_regression(measure: Measure, row: MetricResult) -> MetricResult:
+    """The intervals of all early looks hold at once, so a large regression that one has proved stays proved.
+
+    A later interval can be the wider one only at first, when the ramp's pairs drop out of it.
+    """
+    table, effect = measure.table, measure.effect.value
+    seems = is_large_regression(replace(row, short_blocks=Interval(effect, effect, effect)))
+    if seems and not is_large_regression(row) and not measure.guardrails:
+        for pairs in range(MIN_PAIRS, min(table.pairs, MIN_UNCONFOUNDED_PAIRS)):
+            then = Measure(table.first(pairs), measure.name)
+            if then.enough and not order_is_confounded(then):
+                earlier = replace(row, short_blocks=Look(final=False).interval(then.effect))
+                if is_large_regression(earlier):
+                    return replace(earlier, basis="short_blocks").showing(earlier.short_blocks)
+    return row
 
 
 def order_is_confounded(measure: Measure) -> bool:

@@ -33,6 +33,8 @@ from switchback.wording.format import size
 
 DEFAULT_BLOCK_US = UNITS_US["h"]
 _HISTORY_MINUTES = 5
+_TELLING_RISES = 12
+"""For each fall of a count."""
 _DEFAULT_ADVICE = (
     "History cannot show carry-over, so these are the default lengths. "
     "Plan again from a pilot before you shorten them."
@@ -53,6 +55,7 @@ class _Past:
     washout_us: int
     advice: str
     coin: Coin = DEFAULT_COIN
+    settles_within_us: int | None = None
 
 
 @click.command("plan")
@@ -119,7 +122,7 @@ class _Past:
 @click.option(
     "--coin",
     type=click.Choice(get_args(Coin)),
-    help="matched is quicker, if the clusters share nothing that the change acts through.",
+    help="With --settles-within, matched is quicker if the clusters share nothing that the change acts on.",
 )
 @click.option(
     "--settles-within",
@@ -191,7 +194,7 @@ def plan_command(
         duration_us=14 * UNITS_US["d"] if effect is None and duration_us is None else duration_us,
         coin=coin or past.coin,
         hold_us=hold_us,
-        settles_within_us=settles_within_us,
+        settles_within_us=past.settles_within_us if settles_within_us is None else settles_within_us,
     )
     chosen, shortest = recommend(past.counts, past.sums, past.step_us, question)
     notes += _notes(chosen, shortest, len(past.clusters))
@@ -224,6 +227,7 @@ def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> 
         return _from_pilot(
             pilot.from_table(table, block_us, [block_us * i // slices for i in range(slices + 1)])
         )
+    _refuse_running_totals(file, grid.counts.reshape(len(grid.clusters), -1))
     if block_us % slices:
         raise InputError(
             f"--history-block {format_duration(block_us)} does not divide into {slices} equal slices."
@@ -232,6 +236,19 @@ def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> 
     counts, sums = (array.reshape(len(grid.clusters), -1) for array in (grid.counts, grid.sums))
     planned_us = -(-DEFAULT_BLOCK_US // step_us) * step_us
     return _Past(grid.clusters, counts, sums, step_us, planned_us, planned_us // 2, _DEFAULT_ADVICE)
+
+
+def _refuse_running_totals(file: Path, counts: Floats) -> None:
+    """Traffic falls about as often as it rises. A counter falls only when it is reset."""
+    for row in counts:
+        steps = np.diff(row[row > 0])
+        if (rises := int((steps > 0).sum())) >= _TELLING_RISES and (
+            steps < 0
+        ).sum() <= rises / _TELLING_RISES:
+            raise InputError(
+                f"`count` in {file.name} hardly ever falls, so it looks like a running total, as Prometheus "
+                "stores a counter. Give each row only its own increase, or use --prometheus."
+            )
 
 
 def _from_totals(totals: TotalsView) -> _Past:
@@ -244,6 +261,11 @@ def _from_totals(totals: TotalsView) -> _Past:
         for from_us, to_us in totals.experiments_us
     )
     first, end = max(minus(union([(1, last)]), busy), key=lambda span: span[1] - span[0], default=(0, 0))
+    if first == end and not busy:
+        raise InputError(
+            f"The servers have too little history yet: not one whole {format_duration(step_us)}. "
+            "Let the nodes record for a day or more."
+        )
     if first == end:
         raise InputError(
             f"The servers have no {format_duration(step_us)} of history in which none of these clusters had "
@@ -267,6 +289,7 @@ def _from_prometheus(
 def _from_pilot(found: pilot.Pilot) -> _Past:
     counts, sums = np.array(found.counts), np.array(found.sums)
     past = _Past(found.clusters, counts, sums, found.step_us, found.block_us, found.washout_us, found.advice)
+    past = replace(past, settles_within_us=found.settles_within_us)
     return replace(past, coin="fleet") if found.fleet_coin else past
 
 
@@ -294,7 +317,7 @@ def _notes(plan: Plan, shortest: Plan | None, clusters: int) -> list[str]:
     if plan.short_run_only:
         notes.append(
             "This plan finds only the short-run effect, so its verdict would be `undecided`. "
-            "Give --settles-within if the change has no memory, or leave room for long holds."
+            "Give --settles-within if you know how soon the change settles, or leave room for long holds."
         )
     if plan.history_pairs < 50:
         notes.append(

@@ -6,39 +6,57 @@ what the whole fleet does at once. The fleet's toss sends every cluster the same
 share feels the change as it would a launch. A round is two long holds, one on each arm in a tossed order, and
 shows what is left once slow carry-over has passed.
 
-The default coin, `mixed`, uses all of these. Stretches of short pairs, most of them on the fleet's toss, take
-turns with rounds in which every cluster is held, by turns on its match's toss and the fleet's. The other
-coins keep to one kind of toss, and hold each match in one round of four.
+The default coin, `staged`, starts with a ramp: in the first pair only the quietest tenth of the traffic
+flips, and the second is on the matches' tosses. After that every toss is the fleet's, since only the whole
+fleet can show what a launch does to something shared. Stretches of short pairs take turns with rounds, and
+every fourth round is much longer, to show harm that takes days.
+
+Under `mixed`, most short pairs are on the fleet's toss, and the rounds take each kind of toss in turn. The
+other coins keep to one kind of toss, and hold each match in one round of four.
 
 Every toss is a byte of a BLAKE3 stream named by the seed, the experiment and the match. A running experiment
 must get the same arms from every later release, so nothing here may change what it returns.
 """
 
 from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
 from functools import cached_property, lru_cache
-from typing import Literal
+from itertools import accumulate
+from typing import Literal, NamedTuple
 
 import msgspec
 from blake3 import blake3
 
 from switchback.errors import InputError
 
-Coin = Literal["mixed", "matched", "fleet", "independent"]
+Coin = Literal["staged", "mixed", "matched", "fleet", "independent"]
 
 ROTATION = 4
 """Under the matched and fleet coins, a match is held in one round of this many."""
 MATCHED_PAIR_EVERY = 4
 """Under the mixed coin. The first pair is one of them, so a treatment first meets only half of the fleet."""
 MIN_STRETCH_BLOCKS = 24
-"""Under the mixed coin, a stretch of short pairs comes before each round. It is half a hold, or this long."""
+"""The short pairs before the first round, and under `mixed` before each, last half a hold, or this long."""
 DEFAULT_HOLD_US = 12 * 3600 * 1_000_000
 SHORTEST_HOLD_BLOCKS = 4
 MIN_HOLD_BLOCKS = 8
 """A default hold any shorter would see little that the blocks do not."""
 MIN_HOLD_TOSSES = 8
 """The fewest held rounds, over all matches, that make a test worth a quarter of the experiment."""
+RAMP_SHARE = 0.1
+"""Of the stated traffic. The quietest cluster goes first even if it has more."""
+LONG_ROUND_EVERY = 4
+LONG_HOLD = 3.25
+"""Times the usual hold. By default the first long round ends just before 14 days do."""
 
 _CONTEXT = "switchback 2027-01-05 assignment v1"
+
+
+class HeldRound(NamedTuple):
+    number: int
+    start: int
+    hold: int
+    """Its first block, and the blocks of each of its two holds."""
 
 
 class Design(msgspec.Struct, frozen=True, dict=True):
@@ -47,9 +65,9 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     weights: dict[str, float]
     block_us: int
     blocks: int
-    coin: Coin = "mixed"
+    coin: Coin = "staged"
     """matched: a toss for each match and pair. fleet: one toss a pair, and every cluster on the same arm.
-    mixed: some of each.
+    mixed: some of each. staged: a ramp, and then the fleet's tosses, with holds for most of the time.
     independent: a toss for each cluster and block, with no pairing and no long holds."""
     hold_us: int | None = None
     """None for the default rule, 0 for no long holds."""
@@ -61,7 +79,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     def matches(self) -> tuple[tuple[str, ...], ...]:
         """The clusters that share each coin, busiest first. Of an odd number, the quietest stands alone."""
         ranked = sorted(self.weights, key=lambda cluster: (-self.weights[cluster], cluster))
-        size = {"mixed": 2, "matched": 2, "fleet": max(len(ranked), 1), "independent": 1}[self.coin]
+        size = {"fleet": max(len(ranked), 1), "independent": 1}.get(self.coin, 2)
         return tuple(tuple(ranked[i : i + size]) for i in range(0, len(ranked), size))
 
     @cached_property
@@ -69,8 +87,15 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         return {cluster: index for index, match in enumerate(self.matches) for cluster in match}
 
     @cached_property
+    def first_treated(self) -> frozenset[str]:
+        """Under the staged coin, the clusters that flip in the first pair."""
+        quietest = [cluster for match in self.matches[::-1] for cluster in match[::-1]]
+        totals = list(accumulate(self.weights[cluster] for cluster in quietest))
+        return frozenset(quietest[: max(bisect_right(totals, RAMP_SHARE * totals[-1] * (1 + 1e-9)), 1)])
+
+    @cached_property
     def hold_blocks(self) -> int:
-        """The length of one long hold, always even, or 0. Raises InputError for an unusable `hold_us`."""
+        """The length of a usual long hold, always even, or 0. Raises InputError for an unusable `hold_us`."""
         if self.hold_us is None:
             return self._default_hold_blocks()
         if self.hold_us == 0:
@@ -88,39 +113,102 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         return blocks
 
     @cached_property
-    def round_starts(self) -> range:
-        """The first block of every round that fits in the experiment."""
+    def longest_hold_blocks(self) -> int:
+        """No hold is longer, though a short run may have none so long."""
+        grows = self._holds_fleet and self.hold_us is None and self.settles_blocks == self._default_settles
+        return int(LONG_HOLD * self.hold_blocks) // 2 * 2 if grows else self.hold_blocks
+
+    @property
+    def round_starts(self) -> list[int]:
+        return [each.start for each in self.rounds()]
+
+    def rounds(self, first_block: int = 0, end_block: int | None = None) -> Iterator[HeldRound]:
+        """Those that touch these blocks, in order."""
+        end_block = self.blocks if end_block is None else end_block
+        if not (hold := self.hold_blocks):
+            return
+        if self._holds_fleet:
+            yield from self._staged_rounds(first_block, end_block)
+            return
+        starts = self._even_starts
+        for number in range(bisect_right(starts, first_block - 2 * hold), bisect_left(starts, end_block)):
+            yield HeldRound(number, starts[number], hold)
+
+    def _staged_rounds(self, first_block: int, end_block: int) -> Iterator[HeldRound]:
+        """The last is shortened to fit, and the stretches move each round to other hours of the day."""
+        hold, least = self.hold_blocks, min(self.hold_blocks, self.settles_blocks)
+        stretch = max(hold // 8 * 2, SHORTEST_HOLD_BLOCKS)
+        holds = [*[hold] * (LONG_ROUND_EVERY - 1), self.longest_hold_blocks]
+        period = sum(2 * each + stretch for each in holds)
+        skipped = max(first_block - self._opening, 0) // period
+        start = self._opening + skipped * period
+        for number in range(skipped * LONG_ROUND_EVERY, self.blocks):
+            wanted = holds[number % LONG_ROUND_EVERY]
+            fitted = min(wanted, (self.blocks - start) // 4 * 2)
+            if fitted < least or start >= end_block:
+                return
+            if start + 2 * fitted > first_block:
+                yield HeldRound(number, start, fitted)
+            start += 2 * wanted + stretch
+
+    @property
+    def _even_starts(self) -> range:
         hold = self.hold_blocks
-        if not hold:
-            return range(0)
         end = self.blocks - 2 * hold + 1
-        if self.coin != "mixed":
+        if self.coin not in ("staged", "mixed"):
             return range(0, end, 2 * hold)
         if self.settles_in_washout:
             return range(6 * hold, end, 8 * hold)  # These holds only check what the user said.
-        stretch = max(hold // 4 * 2, MIN_STRETCH_BLOCKS)
-        return range(stretch, end, 2 * hold + stretch)
+        return range(self._opening, end, 2 * hold + self._opening)
+
+    @property
+    def _opening(self) -> int:
+        """The blocks before the first round."""
+        return max(self.hold_blocks // 4 * 2, MIN_STRETCH_BLOCKS)
+
+    @property
+    def _holds_fleet(self) -> bool:
+        return self.coin == "staged" and not self.settles_in_washout
+
+    @property
+    def settles_blocks(self) -> int:
+        """The time to settle that the holds are made for, rounded up to whole pairs."""
+        declared = not self.settles_in_washout and self.settles_within_us
+        return _whole_pairs(declared, self.block_us) if declared else self._default_settles
+
+    @property
+    def _default_settles(self) -> int:
+        return _whole_pairs(DEFAULT_HOLD_US, self.block_us)
 
     @property
     def settles_in_washout(self) -> bool:
         return self.settles_within_us is not None and self.settles_within_us <= self.washout_us
 
     def _default_hold_blocks(self) -> int:
-        if self.coin == "mixed":
+        if self._holds_fleet:
+            return 2 * self.settles_blocks if self._fits_a_round else 0
+        if self.coin in ("staged", "mixed"):
             return self._mixed_hold_blocks()
         if self.coin == "independent" or self.settles_in_washout:
             return 0
         return default_hold_blocks(len(self.matches), self.block_us, self.blocks)
 
+    @property
+    def _fits_a_round(self) -> bool:
+        return self.blocks >= max(self.settles_blocks, MIN_STRETCH_BLOCKS) + 2 * self.settles_blocks
+
     def _mixed_hold_blocks(self) -> int:
         """Twice the time to settle if eight such holds fit, else that time. A brief experiment has none."""
-        settles_us = (not self.settles_in_washout and self.settles_within_us) or DEFAULT_HOLD_US
-        hold = max(2 * -(-settles_us // (2 * self.block_us)), SHORTEST_HOLD_BLOCKS)
+        hold = self.settles_blocks
         if self.settles_in_washout:
             return hold if self.blocks >= 8 * hold else 0
         if self.blocks >= 16 * hold:
             return 2 * hold
         return hold if self.blocks >= 4 * hold + MIN_STRETCH_BLOCKS else 0
+
+
+def _whole_pairs(time_us: int, block_us: int) -> int:
+    return max(2 * -(-time_us // (2 * block_us)), SHORTEST_HOLD_BLOCKS)
 
 
 def default_hold_blocks(matches: int, block_us: int, blocks: int) -> int:
@@ -137,7 +225,7 @@ def arms(design: Design, cluster: str, first_block: int, count: int) -> bytes:
         return b""
     if design.coin == "independent":
         return _draw(design, f"block/{cluster}", first_block, count).translate(_LOW_BIT[0])
-    if design.coin == "mixed":
+    if design.coin in ("staged", "mixed"):
         return _mixed_arms(design, cluster, first_block, first_block + count)
 
     index = design.match_of[cluster]
@@ -164,50 +252,44 @@ def _mixed_arms(design: Design, cluster: str, first_block: int, end_block: int) 
     first_pair, pairs = first_block // 2, (end_block + 1) // 2 - first_block // 2
     orders = bytearray(_draw(design, "pair/", first_pair, pairs).translate(_LOW_BIT[0]))
     own = _draw(design, f"pair/{leader}", first_pair, pairs).translate(as_match)
-    for at in _matched_pairs(first_pair, first_pair + pairs):
+    for at in _matched_pairs(design.coin, first_pair, first_pair + pairs):
         orders[at - first_pair] = own[at - first_pair]
     result = bytearray(2 * pairs)
     result[0::2], result[1::2] = orders, orders.translate(_LOW_BIT[1])
+    if design.coin == "staged" and not first_pair and cluster not in design.first_treated:
+        result[:2] = bytes(2)
     result = result[first_block % 2 :][: end_block - first_block]
 
-    hold = design.hold_blocks
-    for number in _rounds_touching(design, first_block, end_block):
+    for number, start, hold in design.rounds(first_block, end_block):
         whole = _is_fleet_round(design, number)
         stream, side = ("hold/", _LOW_BIT[0]) if whole else (f"hold/{leader}", as_match)
-        arm = side[_draw(design, stream, number, 1)[0]]
-        _hold(result, design.round_starts[number] - first_block, hold, arm)
+        _hold(result, start - first_block, hold, side[_draw(design, stream, number, 1)[0]])
     return bytes(result)
 
 
 def on_fleet_toss(design: Design, first_block: int, end_block: int) -> list[bool]:
     """For each block, whether one toss decided every cluster's arm."""
-    if design.coin != "mixed":
+    if design.coin not in ("staged", "mixed"):
         return [design.coin == "fleet"] * (end_block - first_block)
-    matched = set(_matched_pairs(first_block // 2, (end_block + 1) // 2))
+    matched = set(_matched_pairs(design.coin, first_block // 2, (end_block + 1) // 2))
     flags = [block // 2 not in matched for block in range(first_block, end_block)]
-    for number in _rounds_touching(design, first_block, end_block):
-        start = design.round_starts[number] - first_block
-        low, high = max(start, 0), min(start + 2 * design.hold_blocks, len(flags))
+    for number, start, hold in design.rounds(first_block, end_block):
+        low, high = max(start - first_block, 0), min(start - first_block + 2 * hold, len(flags))
         flags[low:high] = [_is_fleet_round(design, number)] * (high - low)
     return flags
 
 
 @lru_cache(maxsize=16)
-def _matched_pairs(first_pair: int, end_pair: int) -> tuple[int, ...]:
-    """One of every few. Its place rotates, and now and then skips, so that it keeps to no hour of the day."""
+def _matched_pairs(coin: Coin, first_pair: int, end_pair: int) -> tuple[int, ...]:
+    """Under `mixed`, one of every few. Its place rotates and now and then skips, so it keeps to no hour."""
     every = MATCHED_PAIR_EVERY
     groups = range(first_pair // every, -(-end_pair // every))
-    pairs = (every * group + (group + group // 12) % every for group in groups)
+    pairs = (1,) if coin == "staged" else (every * group + (group + group // 12) % every for group in groups)
     return tuple(pair for pair in pairs if first_pair <= pair < end_pair)
 
 
 def _is_fleet_round(design: Design, number: int) -> bool:
-    return number % 2 == 1 and not design.settles_in_washout
-
-
-def _rounds_touching(design: Design, first_block: int, end_block: int) -> range:
-    starts = design.round_starts
-    return range(bisect_right(starts, first_block - 2 * design.hold_blocks), bisect_left(starts, end_block))
+    return (design.coin == "staged" or number % 2 == 1) and not design.settles_in_washout
 
 
 def _hold(result: bytearray, start: int, hold: int, first_arm: int) -> None:

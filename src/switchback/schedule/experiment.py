@@ -22,7 +22,7 @@ from switchback.wire.series import SeriesRule
 MINUTE_US = 60 * SECOND_US
 DEFAULT_LEASE_US = 15 * MINUTE_US
 DEFAULT_MISSING_AFTER_US = 30 * MINUTE_US
-DEFAULT_COIN: Coin = "mixed"
+DEFAULT_COIN: Coin = "staged"
 """Of a new experiment. One that exists keeps its own, unless an edit names another."""
 _BUCKET_BITS = 5
 

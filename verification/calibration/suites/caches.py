@@ -11,7 +11,7 @@ from switchback.schedule.plan import KEPT
 from verification.calibration import estimator, layout, library
 from verification.calibration.harness import Case, Figure, Mapper, new_seed, share
 from verification.calibration.layout import Floats, Lengths
-from verification.calibration.library import Library
+from verification.calibration.library import COIN, Library
 from verification.calibration.scoring import Answer, misleading
 from verification.calibration.world import HIT_NOISE, World
 
@@ -42,7 +42,7 @@ def _trial(
     source: Library, name: str, clusters: int, lengths: Lengths, noise: float, random: np.random.Generator
 ) -> Answer:
     histories = library.histories(source, name, lengths)
-    experiment = layout.experiment(clusters, lengths, source.days, new_seed(random))
+    experiment = layout.experiment(clusters, lengths, source.days, new_seed(random), coin=COIN)
     rows = library.draw_rows(histories.experiment, experiment, random)
     world = World.draw(experiment, random)
     hit_rates = (histories.hit_rates[rows] - noise * HIT_NOISE * world.strain()).clip(0, 1)

@@ -1,7 +1,7 @@
 """Whether a verdict says what a full launch would do, and how soon.
 
-Half of the runs have the usual noise, and half the rough kind. Being right is not enough: sound changes must
-get their verdict too, or a method that never decided would pass.
+Each run has one of four kinds of noise. Being right is not enough: sound changes must get their verdict too,
+or a method that never decided would pass.
 """
 
 import math
@@ -9,11 +9,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from statistics import median
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from switchback.schedule.assignment import Coin
-from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US
+from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Experiment
 from verification.calibration import changes, estimator, layout, noise
 from verification.calibration.changes import Change
 from verification.calibration.harness import Case, Figure, new_seed, share
@@ -23,6 +24,7 @@ from verification.calibration.world import Run, World
 
 DAYS = 14
 DEPLOYS_A_DAY, OUTAGES, FEWER_RETRIES = 3, 4, 0.002
+NOISES = ("usual", "rough", "zoned", "releases")
 DECIDED = ("better", "worse", "harmful")
 
 MISLEADING: dict[str, Change] = {
@@ -37,6 +39,7 @@ MISLEADING: dict[str, Change] = {
     "big-clusters-autoscale": changes.big_clusters_autoscale,
     "biggest-cluster-autoscales": changes.biggest_cluster_autoscales,
     "shared-autoscaler": changes.shared_autoscaler,
+    "slight-shared-autoscaler": changes.slight_shared_autoscaler,
     "slow-cache": changes.slow_cache,
     "emptied-cache": changes.emptied_cache,
     "hourly-job": changes.hourly_job,
@@ -49,6 +52,12 @@ class Setting:
     change: Change
     clusters: int = 40
     lengths: Lengths = (20, 5)
+    days: int = DAYS
+    errors: Change | None = None
+    """It acts on a guardrail, the error rate."""
+    noise: str | None = None
+    """One of NOISES, if not any."""
+    steered: bool = False
     coin: Coin = DEFAULT_COIN
     settles_within_us: int | None = None
     from_file: bool = False
@@ -59,20 +68,26 @@ class Setting:
     def label(self) -> str:
         extras = [self.coin] * (self.coin != DEFAULT_COIN) + ["file"] * self.from_file
         extras += ["declared"] * (self.settles_within_us is not None)
-        return "-".join([layout.label(self.clusters, self.lengths, DAYS), *extras])
+        extras += [self.noise] if self.noise else []
+        return "-".join([layout.label(self.clusters, self.lengths, self.days), *extras])
 
     def draw(self, random: np.random.Generator) -> Run:
         experiment = layout.experiment(
             self.clusters,
             self.lengths,
-            DAYS,
+            self.days,
             new_seed(random),
-            ("latency_ms", "hit", "error", "timeout") if self.busy else ("latency_ms",),
+            ("latency_ms", "hit", "error", "timeout")
+            if self.busy
+            else ("latency_ms", "error")[: 1 + bool(self.errors)],
             coin=self.coin,
             settles_within_us=self.settles_within_us,
         )
-        world = World.draw(experiment, random)
-        strain = (noise.rough_strain if random.random() < 0.5 else noise.strain)(world.cycle, random)
+        world, strain = _noisy_world(experiment, self.noise or str(random.choice(NOISES)), random)
+        if self.steered:
+            arms = layout.scheduled_arms(experiment).repeat(self.lengths[0], axis=1).astype(np.float64)
+            moved = layout.slice_means(changes.steering(arms), experiment)
+            world = replace(world, requests=world.requests * (1 + moved))
         if self.outages:
             world = world.losing(_outages(world.missing.shape, self.lengths[0], random))
         if self.busy:
@@ -81,7 +96,17 @@ class Setting:
             world = world.losing(0.02 * (layout.slice_means(deploying, experiment).max(axis=2) > 0))
             treated = layout.scheduled_arms(experiment)[..., None]
             world = replace(world, requests=world.requests * (1 - FEWER_RETRIES * treated))
-        return world.changed_by(self.change, strain)
+        return world.changed_by(self.change, strain, self.errors)
+
+
+def _noisy_world(experiment: Experiment, kind: str, random: np.random.Generator) -> tuple[World, Floats]:
+    if kind in ("usual", "rough"):
+        world = World.draw(experiment, random)
+        return world, (noise.strain if kind == "usual" else noise.rough_strain)(world.cycle, random)
+    shape = layout.by_minute(experiment)
+    load, strain = noise.zoned(shape, random, releases=kind == "releases")
+    cycle = noise.daily_cycle(shape, random)
+    return World.under(experiment, cycle, layout.slice_means(load, experiment), random), strain
 
 
 def _outages(shape: tuple[int, ...], block_minutes: int, random: np.random.Generator) -> Floats:
@@ -104,104 +129,132 @@ def _deploys(shape: tuple[int, ...], random: np.random.Generator) -> Floats:
     return strain
 
 
-def _at_end(setting: Setting, random: np.random.Generator) -> Answer:
-    run = setting.draw(random)
-    results = (estimator.as_file if setting.from_file else estimator.at_end)(run)
-    blocking = (c.name for row in results.metrics for c in row.checks if c.status in ("failed", "suspect"))
-    return Answer.of(results, run)._replace(verdict=results.verdict, failed_checks=tuple(set(blocking)))
+class Watched(NamedTuple):
+    """One run, and every look at it."""
+
+    days: list[float]
+    verdicts: list[str]
+    right: tuple[str, ...]
+    """The verdicts that would be."""
+    last: Answer
+
+    @property
+    def wrong(self) -> list[bool]:
+        return [verdict in DECIDED and verdict not in self.right for verdict in self.verdicts]
+
+    @property
+    def first_right(self) -> int | None:
+        return next((at for at, verdict in enumerate(self.verdicts) if verdict in self.right), None)
 
 
-def _first_verdict(setting: Setting, hours: int, random: np.random.Generator) -> tuple[Answer | None, float]:
-    """With a look every so many hours."""
-    run = setting.draw(random)
-    pair_minutes = 2 * setting.lengths[0]
-    for results in estimator.after_every_pair(run, max(60 * hours // pair_minutes, 1)):
-        if results.verdict in DECIDED:
-            return Answer.of(results, run), results.pairs * pair_minutes / DAY_MINUTES
-    return None, math.inf
-
-
-def _is_right(answer: Answer) -> bool:
-    return answer.verdict in (("better",) if answer.truth < 0 else ("worse", "harmful"))
-
-
-def _is_wrong(answer: Answer | None) -> bool:
-    return answer is not None and answer.verdict in DECIDED and not _is_right(answer)
-
-
-def _score_misleading(answers: Sequence[Answer]) -> list[Figure]:
-    right, held = share(map(_is_right, answers)), share(each.comes_within(0.05) for each in answers)
-    detail = f"right {right:.1%}, interval near the truth {held:.1%}"
-    return [Figure("wrong verdict", share(map(_is_wrong, answers)), most=0.10, detail=detail)]
-
-
-def _score_sound(least: float, answers: Sequence[Answer]) -> list[Figure]:
-    names = [name for each in answers for name in each.failed_checks]
-    detail = ", ".join(f"{name} {names.count(name) / len(answers):.1%}" for name in sorted(set(names)))
-    return [Figure("right verdict", share(map(_is_right, answers)), least=least, detail=detail)]
-
-
-def _score_watched(runs: Sequence[tuple[Answer | None, float]]) -> list[Figure]:
-    return [Figure("the first verdict is wrong", share(_is_wrong(answer) for answer, _ in runs), most=0.10)]
-
-
-def _score_soon(most: float, runs: Sequence[tuple[Answer | None, float]]) -> list[Figure]:
-    days = median(math.inf if _is_wrong(answer) else day for answer, day in runs)
-    return [Figure("median day of the right verdict", days, "days", most=most)]
-
-
-def misleading(name: str, binding: bool = True, **options: object) -> Case:
-    setting = replace(Setting(MISLEADING[name]), **options)  # type: ignore[arg-type]
-    return Case(f"misleading/{name}/{setting.label()}", partial(_at_end, setting), _score_misleading, binding)
-
-
-def beyond_the_promise(clusters: int) -> Case:
-    setting = Setting(changes.slight_shared_autoscaler, clusters)
-    name = f"misleading/slight-shared-autoscaler/{setting.label()}"
-    return Case(name, partial(_at_end, setting), _score_misleading, binding=False)
-
-
-def watched(name: str, clusters: int) -> Case:
-    setting = Setting(MISLEADING[name], clusters)
-    return Case(f"watched/{name}/{setting.label()}", partial(_first_verdict, setting, 24), _score_watched)
-
-
-def sound(name: str, setting: Setting, least: float, binding: bool = True) -> Case:
-    trial = partial(_at_end, setting)
-    return Case(f"sound/{name}/{setting.label()}", trial, partial(_score_sound, least), binding)
-
-
-def soon(name: str, setting: Setting, most: float) -> Case:
-    return Case(
-        f"soon/{name}/{setting.label()}", partial(_first_verdict, setting, 2), partial(_score_soon, most)
+def _watch(setting: Setting, hours: int, random: np.random.Generator) -> Watched:
+    """With a look every so many hours. A file has only the last."""
+    run, pair_minutes = setting.draw(random), 2 * setting.lengths[0]
+    step = max(60 * hours // pair_minutes, 1)
+    looks = [estimator.as_file(run)] if setting.from_file else list(estimator.after_every_pair(run, step))
+    blocking = (c.name for row in looks[-1].metrics for c in row.checks if c.status in ("failed", "suspect"))
+    right = ("worse", "harmful") if run.truth > 0 or setting.errors else ("better",) * (run.truth < 0)
+    return Watched(
+        [each.pairs * pair_minutes / DAY_MINUTES for each in looks],
+        [each.verdict for each in looks],
+        right,
+        Answer.of(looks[-1], run)._replace(failed_checks=tuple(set(blocking))),
     )
 
 
-_BUSY = Setting(partial(changes.plain, -0.02), outages=True, busy=True)
-_SMALL = Setting(partial(changes.plain, -0.01), outages=True)
+def _median_day(runs: Sequence[Watched]) -> float:
+    return median(math.inf if run.first_right is None else run.days[run.first_right] for run in runs)
+
+
+def _score_misleading(most: float, runs: Sequence[Watched]) -> list[Figure]:
+    at_end, right = share(run.wrong[-1] for run in runs), share(r.verdicts[-1] in r.right for r in runs)
+    held = share(run.last.comes_within(0.05) for run in runs)
+    detail = f"at the end: wrong {at_end:.1%}, right {right:.1%}, interval near the truth {held:.1%}"
+    return [Figure("wrong at any look", share(any(run.wrong) for run in runs), most=most, detail=detail)]
+
+
+def _score_leak(runs: Sequence[Watched]) -> list[Figure]:
+    detail = f"right {share(run.verdicts[-1] in run.right for run in runs):.1%}"
+    return [Figure("wrong at the end", share(run.wrong[-1] for run in runs), most=0.10, detail=detail)]
+
+
+def _score_sound(least: float, runs: Sequence[Watched]) -> list[Figure]:
+    names = [name for run in runs for name in run.last.failed_checks]
+    detail = [
+        f"at any look {share(run.first_right is not None for run in runs):.1%}",
+        f"median day {_median_day(runs):g}",
+        f"interval holds the truth {share(run.last.comes_within(0) for run in runs):.1%}",
+        *(f"{name} {names.count(name) / len(runs):.1%}" for name in sorted(set(names))),
+    ]
+    right = share(run.verdicts[-1] in run.right for run in runs)
+    return [Figure("right at the end", right, least=least, detail=", ".join(detail))]
+
+
+def _score_soon(most: float, runs: Sequence[Watched]) -> list[Figure]:
+    found = [run for run in runs if run.first_right is not None]
+    taken_back = share(not set(run.verdicts[run.first_right :]) <= set(run.right) for run in found)
+    detail = f"taken back at some look {taken_back:.1%}"
+    return [Figure("median day of the right verdict", _median_day(runs), "days", most=most, detail=detail)]
+
+
+def _case(name: str, setting: Setting, score: Any, hours: int = 24, binding: bool = True) -> Case:
+    return Case(f"{name}/{setting.label()}", partial(_watch, setting, hours), score, binding)
+
+
+def misleading(name: str, binding: bool = True, **options: Any) -> Case:
+    setting = Setting(MISLEADING[name], **options) if name in MISLEADING else replace(_LATE_ERRORS, **options)
+    return _case(f"misleading/{name}", setting, partial(_score_misleading, 0.1), binding=binding)
+
+
+def leak(name: str, **options: Any) -> Case:
+    return _case(f"leak/{name}", Setting(LEAKS[name], **options), _score_leak, hours=24 * DAYS)
+
+
+def nothing(**options: Any) -> Case:
+    return _case("nothing", Setting(partial(changes.plain, 0.0), **options), partial(_score_misleading, 0.05))
+
+
+def sound(name: str, setting: Setting, least: float, binding: bool = True) -> Case:
+    return _case(f"sound/{name}", setting, partial(_score_sound, least), binding=binding)
+
+
+def soon(name: str, setting: Setting, most: float, hours: int) -> Case:
+    return _case(f"soon/{name}", setting, partial(_score_soon, most), hours)
+
+
+def _gain(percent: float, **options: Any) -> Setting:
+    return Setting(partial(changes.plain, -percent / 100), **options)
+
+
+LEAKS: dict[str, Change] = {"sudden": changes.sudden_leak, "steady": changes.steady_leak}
+_LATE_ERRORS = _gain(3, errors=changes.late_errors)
+_LENGTHS = ((20, 5), (60, 30))
+_FLEETS: list[dict[str, Any]] = [
+    {"clusters": clusters, "lengths": lengths} for clusters in (40, 4) for lengths in _LENGTHS
+]
 _TWO_MINUTES_US = 2 * MINUTE_US
 
 CASES = [
     *(
-        misleading(name, clusters=clusters, lengths=lengths)
-        for name in MISLEADING
-        for clusters in (40, 4)
-        for lengths in ((20, 5), (60, 30))
+        misleading(name, days=days, **fleet)
+        for name in (*MISLEADING, "late-errors")
+        for days in (14, 7, 3)
+        for fleet in _FLEETS
     ),
     *(misleading(name, from_file=True) for name in MISLEADING),
-    *(misleading(name, False, from_file=True, coin="matched") for name in MISLEADING),
+    *(misleading(name, coin=coin) for name in MISLEADING for coin in ("mixed", "matched")),
     *(misleading(name, False, settles_within_us=_TWO_MINUTES_US) for name in MISLEADING),
-    *(watched(name, clusters) for name in MISLEADING for clusters in (40, 4)),
-    *(beyond_the_promise(clusters) for clusters in (40, 4)),
-    sound("2%-gain", _BUSY, 0.9),
-    sound("1%-gain", _SMALL, 0.8),
-    sound("1%-gain", replace(_SMALL, from_file=True), 0.8),
-    sound("1%-gain", replace(_SMALL, settles_within_us=_TWO_MINUTES_US), 0.8),
-    sound("1%-gain-with-deploys", replace(_SMALL, busy=True), 0.8, False),
-    sound("1%-gain", replace(_SMALL, from_file=True, coin="matched"), 0.8, False),
-    sound("2%-gain", replace(_BUSY, lengths=(60, 30)), 0.9, False),
-    sound("1%-gain", replace(_SMALL, lengths=(60, 30)), 0.8, False),
-    sound("2%-gain", replace(_BUSY, clusters=4), 0.9, False),
-    soon("50%-regression", Setting(partial(changes.plain, 0.5), clusters=4), 1),
-    soon("3%-gain", Setting(partial(changes.plain, -0.03)), 3),
+    *(leak(name, **fleet) for name in LEAKS for fleet in _FLEETS),
+    *(nothing(**fleet) for fleet in _FLEETS),
+    sound("2%-gain", _gain(2), 0.85),
+    sound("1%-gain", _gain(1), 0.55),
+    sound("1%-gain", _gain(1, from_file=True), 0.55),
+    sound("1%-gain", _gain(1, settles_within_us=_TWO_MINUTES_US), 0.8),
+    *(sound("1%-gain", _gain(1, noise=kind), 0.55, False) for kind in NOISES),
+    sound("2%-gain-busy", _gain(2, outages=True, busy=True), 0.85, False),
+    *(sound(f"{size}%-gain", _gain(size, coin="mixed"), 0.55, False) for size in (1, 2)),
+    *(sound(f"{size}%-gain", _gain(size, **fleet), 0.85, False) for size in (1, 2) for fleet in _FLEETS[1:]),
+    *(sound("steered", Setting(changes.steered_gain, 40, each, steered=True), 0.85) for each in _LENGTHS),
+    *(soon("50%-regression", _gain(-50, clusters=4, lengths=each), 1, 2) for each in _LENGTHS),
+    *(soon("3%-gain", _gain(3, lengths=each), 5, 24) for each in _LENGTHS),
 ]

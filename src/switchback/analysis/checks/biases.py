@@ -1,193 +1,130 @@
-"""Which of the estimates in `launch` are clearly not zero. Those are added to the short blocks' effect.
+"""Which of the estimates in `launch` are clearly not zero, and the words for them.
 
-Carry-over is added only where holds measured it, and not against the user's word that there is none.
-Otherwise it withholds the verdict. `evidence` asks the other question: whether the verdict stands once every
-estimate is added, clear or not.
+Carry-over is no fault where holds measured it. It withholds the verdict where they cannot, or where it
+contradicts the user's word.
 """
-
-import math
-from collections.abc import Iterable
-from functools import cached_property, reduce
-from typing import NamedTuple
 
 from switchback.analysis.checks import carry_over
 from switchback.analysis.checks.carry_over import largest, shown
 from switchback.analysis.headline import amount
-from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
+from switchback.analysis.intervals import Estimate
 from switchback.analysis.launch import NOTHING, Launch
 from switchback.analysis.measure import Measure
-from switchback.analysis.report import Check, Interval
-from switchback.schedule.assignment import DEFAULT_HOLD_US
+from switchback.analysis.report import Check
 from switchback.schedule.durations import format_duration
 
 SHARED_ERROR = 0.005
 MINUTES_ERROR = 0.005
-SLOW_ERROR = 0.01
-SECOND_OPINION_ERROR = 0.005
-CHOSEN_SHARE = 0.1
-"""Of the error, for an answer that a test chose. A test that fails by chance picks one that is far off."""
-BEYOND_CHANCE = 2e-4
-"""A bias that is clear even at this level was not picked by chance."""
+DECLARED_ERROR = 0.005
 ROUNDING_GAIN = 1e4
 """A regression may magnify rounding by this much."""
-
-
-class SecondOpinion(NamedTuple):
-    """Carry-over measured with one assumption fewer, and so with more noise."""
-
-    slow: Estimate
-    gap: Estimate
-    """Zero if that assumption holds."""
-    cause: str
-    """What a gap would mean, as a clause."""
-    contradicts_user: bool = False
-
-
-class _Finding(NamedTuple):
-    check: Check
-    added: Estimate = NOTHING
+MISFIT = 0.2
+"""Of the clearest shape's move. A late shape may add this much just by mending that shape's fit."""
+NAMES = ("carry_over", "previous_arm", "shared", "minutes", "long_holds", "launch")
+"""These ask how a launch would differ from the short blocks."""
 
 
 class Biases:
-    """A `scale` turns the mean's units into those of the statistic in question."""
+    """`shared` and `minutes` are NOTHING unless they are clear."""
 
     def __init__(self, measure: Measure) -> None:
         self._measure, self.table = measure, measure.table
-        self.declared = self.table.settles_in_washout
-        settles_us = (not self.declared and self.table.settles_within_us) or DEFAULT_HOLD_US
-        self.launch = Launch(measure, settles_us)
-        self.follows_holds = not self.declared and self.launch.has_held and bool(self.launch.slow)
+        self.launch = Launch(measure)
+        self.settled = self.launch.settled(self.launch.mean_by_block)
+        self.least_error, self.of_guardrail = measure.least_error, bool(measure.guardrails)
+        self.tolerance = max(measure.tolerance, measure.effect.se)
+        """A smaller bias does not matter, or is less than the error of the effect that it would correct."""
 
         quick = [carry_over.check_slices(measure), carry_over.check_previous_arm(measure)]
-        shared, minutes, slow = self._shared(), self._minutes(), self._slow()
-        self._chosen = any(
-            abs(each.added.value) < each.added.half_width(BEYOND_CHANCE) for each in (shared, slow)
-        )
-        if self.follows_holds:
-            if slow.added is NOTHING and any(check.status == "failed" for check in quick):
-                slow = slow._replace(added=self.launch.slow or NOTHING)
+        self.drifts = any(check.status == "failed" for check in quick)
+        (shared, self.shared), (minutes, self.minutes) = self._shared(), self._minutes()
+        if self.settled:
             quick = [_allowed_for(check) for check in quick]
-        self.checks = [*quick, shared.check, minutes.check, slow.check]
-        if (
-            self.table.stage == "running"
-            and self.table.schedule.rounds
-            and not (self.declared or self.follows_holds)
-        ):
-            self.checks = [_until_the_holds(check) for check in self.checks]
-        self.from_holds = slow.added is not NOTHING
-        self._found = shared.added, minutes.added, slow.added
-
-    def answer(self, short: Estimate, look: Look, scale: float = 1.0) -> Interval:
-        """The short blocks' effect, plus the biases that were found."""
-        look = look.with_share(CHOSEN_SHARE) if self._chosen else look
-        return look.interval(_total(short, self._found, scale))
-
-    def settled(self, short: Estimate, scale: float = 1.0, slow: Estimate | None = None) -> Estimate | None:
-        """The short blocks' effect plus every bias, found or not. None if one of them cannot be measured."""
-        launch, shared = self.launch, self.launch.shared
-        if self.declared and self.table.schedule.together.sum() < MIN_PAIRS:
-            shared = self._found[0]  # To choose such a coin, and to declare no memory, is to vouch for this.
-        if shared is None or not (self.declared or self.follows_holds):
-            return None
-        slow = slow or (self._found[2] if self.from_holds or self.declared else launch.slow)
-        return _total(short, [shared, launch.minutes or NOTHING, slow or NOTHING], scale)
-
-    @cached_property
-    def second_opinions(self) -> list[SecondOpinion]:
-        launch, opinions = self.launch, []
-        wrong = "`settles_within` is wrong"
-        if self.declared:
-            slow, sign = launch.slow, launch.sign_of_carry_over
-            return [SecondOpinion(slow, sign, wrong, True)] if slow and sign else []
-        if launch.settles_us < DEFAULT_HOLD_US and launch.slow and (longer := Launch(self._measure).slow):
-            gap = Estimate(longer.value - launch.slow.value, max(longer.se, launch.slow.se), longer.df)
-            opinions.append(SecondOpinion(longer, gap, wrong, True))
-        if not launch.slow_apart:
-            return opinions
-        if (whole := launch.slow_in_fleet) and (sign := launch.sign_of_slow_sharing):
-            opinions.append(
-                SecondOpinion(whole, sign, "something that the clusters share is slow to respond")
-            )
-        if by_traffic := launch.slow_by_traffic:
-            opinions.append(
-                SecondOpinion(*by_traffic, "the busiest clusters settle differently from the rest")
-            )
-        return opinions
+        elif self.holds_to_come:
+            quick = [_until_the_holds(check) for check in quick]
+        self.checks = [*quick, shared, minutes, self._slow()]
 
     @property
-    def horizon(self) -> str:
-        """How long carry-over is allowed for."""
-        blocks = f"{math.ceil(self.launch.horizon)} blocks"
-        return format_duration(self.launch.settles_us) if self.table.block_us else blocks
+    def holds_to_come(self) -> bool:
+        """They may yet show what a launch would do."""
+        table = self.table
+        return table.stage == "running" and bool(table.schedule.rounds) and not table.settles_in_washout
 
-    def _shared(self) -> _Finding:
+    @property
+    def horizon_us(self) -> int:
+        """How long carry-over is allowed for."""
+        return round(self.launch.horizon * self.launch.block_us)
+
+    @property
+    def longest_stay_us(self) -> int:
+        return self.launch.settling.longest_stay * self.launch.block_us
+
+    @property
+    def covers_us(self) -> int | None:
+        """The time on treatment after which the effect is known."""
+        if self.table.settles_in_washout:
+            return self.launch.settling.usual_longest_stay * self.launch.block_us
+        if not self.settled:
+            return None
+        return self.longest_stay_us if self.settled.late else self.horizon_us
+
+    def _shared(self) -> tuple[Check, Estimate]:
         if (shared := self.launch.shared) is NOTHING:
-            return _Finding(Check("shared", "passed", "The effect is that of the whole fleet changing arm."))
+            return Check("shared", "passed", "The effect is that of the whole fleet changing arm."), NOTHING
         assumed = "This takes the clusters to share nothing that the change affects"
         if shared is None:
-            return _Finding(Check("shared", "untested", f"{assumed}, which this schedule cannot show."))
+            return Check("shared", "untested", f"{assumed}, which this schedule cannot show."), NOTHING
         found = f"The change also acts through something that the clusters share, by {shown(shared)}."
         missed = f"{assumed}. An effect of {amount(largest(shared))} could be missed."
-        passed = Check("shared", "passed", missed, bears=self.declared)
-        return self._finding("shared", shared, SHARED_ERROR, found) or _Finding(passed)
+        passed = Check("shared", "passed", missed, bears=self.table.settles_in_washout)
+        return self._added(passed, shared, SHARED_ERROR, found)
 
-    def _minutes(self) -> _Finding:
+    def _minutes(self) -> tuple[Check, Estimate]:
         if not (minutes := self.launch.minutes):
             unseen = "The effect in the minutes that the washout drops went untested."
-            return _Finding(Check("minutes", "untested", unseen))
+            return Check("minutes", "untested", unseen), NOTHING
         found = f"The effect differs in the minutes that the washout drops, which adds {shown(minutes)}."
         passed = Check("minutes", "passed", "The effect is the same in the minutes that the washout drops.")
-        return self._finding("minutes", minutes, MINUTES_ERROR, found) or _Finding(passed)
+        return self._added(passed, minutes, MINUTES_ERROR, found)
 
-    def _slow(self) -> _Finding:
-        if not (slow := self.launch.slow):
-            return _Finding(
-                Check("long_holds", "untested", "Carry-over that outlasts a block went untested.")
-            )
-        for each in self.second_opinions:
+    def _slow(self) -> Check:
+        untested = Check("long_holds", "untested", "Carry-over that outlasts a block went untested.")
+        if self.table.settles_in_washout:
+            if not (sign := self.launch.sign_of_carry_over):
+                return untested
+            missed = f"No sign of carry-over, but a move of {amount(largest(sign))} could be missed."
+            return self._against_the_word(sign) or Check("long_holds", "passed", missed)
+        if not (settled := self.settled):
+            return untested
+        stay, horizon = format_duration(self.longest_stay_us), format_duration(self.horizon_us)
+        if (late := settled.late) and self.table.settles_within_us is None:
             found = (
-                f"The effect goes on moving, because {each.cause}. In all, it moves by {shown(each.slow)}."
+                f"It gets worse after {horizon} on treatment, and has moved by {shown(late)} after {stay}."
             )
-            if finding := self._carry_over(
-                each.gap, SECOND_OPINION_ERROR, found, each.slow, each.contradicts_user
-            ):
-                return finding
-        found = f"The effect takes longer than a block to settle, and moves by {shown(slow)} as it does."
-        if not self.declared and (finding := self._carry_over(slow, SLOW_ERROR, found, slow)):
-            return finding
-        limit = f"Carry-over of up to {self.horizon} could move the effect by {amount(largest(slow))}"
-        if self.launch.slow_apart:
-            whole = self.launch.slow_in_fleet
-            most = f"{amount(largest(whole))}" if whole else "any amount"
-            limit += f", and by {most} in something that the clusters share"
-        blind = not (self.declared or self.launch.slow_in_fleet)
-        return _Finding(Check("long_holds", "passed", f"{limit}.", bears=blind))
+            return _allowed_for(Check("long_holds", "failed", found))
+        misfit = MISFIT * abs(settled.moved.value) if settled.moved else 0.0
+        if late and abs(late.value) > misfit and (check := self._against_the_word(late)):
+            return check
+        if settled.moved:
+            found = f"The effect takes longer than a block to settle, and moves by {shown(settled.moved)}."
+            return _allowed_for(Check("long_holds", "failed", found))
+        found = f"Stays of up to {stay} on treatment show no carry-over. Slower harm is not ruled out."
+        return Check("long_holds", "passed", found)
 
-    def _carry_over(
-        self, sign: Estimate, error: float, found: str, slow: Estimate, contradicts_user: bool = False
-    ) -> _Finding | None:
-        if not (finding := self._finding("long_holds", sign, error, found)):
-            return None
-        usable = self.follows_holds and not contradicts_user
-        if finding.check.status == "suspect":
-            return None if usable else finding  # The evidence for a launch already allows for it.
-        if usable:
-            return finding._replace(added=slow)
+    def _against_the_word(self, sign: Estimate) -> Check | None:
+        found = f"The effect goes on moving, by {shown(sign)} or more, so `settles_within` is wrong."
         step = "Run a new experiment with the default `coin` and `hold`, and without `settles_within`."
-        return _Finding(Check("long_holds", "failed", found, step))
+        return self._judged("long_holds", sign, DECLARED_ERROR, found, step)
 
-    def _finding(self, name: str, bias: Estimate, error: float, found: str) -> _Finding | None:
-        """None if the bias may be noise, or is less than the error of the effect that it would correct."""
+    def _added(self, passed: Check, bias: Estimate, error: float, found: str) -> tuple[Check, Estimate]:
+        if not (check := self._judged(passed.name, bias, error, found, "")):
+            return passed, NOTHING
+        return (_allowed_for(check), bias) if check.status == "failed" else (check, NOTHING)
+
+    def _judged(self, name: str, bias: Estimate, error: float, found: str, step: str) -> Check | None:
         measure = self._measure
         floored = bias.at_least(measure.contrast.rounding(measure.values) * ROUNDING_GAIN)
-        check = measure.judge(name, floored, error, max(measure.tolerance, measure.effect.se), found, "")
-        if not check:
-            return None
-        return _Finding(_allowed_for(check), bias) if check.status == "failed" else _Finding(check)
-
-
-def _total(short: Estimate, biases: Iterable[Estimate], scale: float) -> Estimate:
-    return reduce(Estimate.plus, (each.times(scale) for each in biases if each is not NOTHING), short)
+        return measure.judge(name, floored, error, self.tolerance, found, step)
 
 
 def _allowed_for(check: Check) -> Check:

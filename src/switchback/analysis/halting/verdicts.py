@@ -91,4 +91,4 @@ def despite_suspicion(found: Results, history: History) -> Conclusion | None:
     )
     reason = f"Treatment was suspended on {one.where}, because {one}. Nothing has shown another cause."
     step = "`switchback history` lists the suspensions, and `switchback blocks` shows the blocks around them."
-    return Conclusion("undecided", str(one), (reason, *found.reasons), (remedy, step))
+    return Conclusion("undecided", str(one), (reason, *found.reasons), (remedy, step), remedy)

@@ -82,7 +82,7 @@ async def latest_seals(reader: Reader, history: History) -> list[list[Seal]]:
 
 def _last_flip(schedule: Schedule, cluster: str, end_block: int) -> range:
     """The blocks on either side of it. After a long hold, that is many blocks ago."""
-    reach = 2 * schedule.history.version_at(end_block - 1).experiment.design.hold_blocks + 3
+    reach = 2 * schedule.history.version_at(end_block - 1).experiment.design.longest_hold_blocks + 3
     arms = b"".join(run.arms for run in schedule.runs(cluster, max(end_block - reach, 0), end_block))
     flip_block = end_block - len(arms) + len(arms.rstrip(arms[-1:]))
     return range(max(flip_block - 1, 0), min(flip_block + 1, end_block))

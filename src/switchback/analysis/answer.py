@@ -1,0 +1,105 @@
+"""The one interval for what a full launch would do.
+
+It is the smallest that holds two things. One is the likeliest answer with a strict interval, which keeps
+verdicts on no effect rare. That answer is the short blocks' effect, plus any bias that is clearly not zero.
+The other is a bound on every answer that the data allows, with each bias added whether it is clear or not.
+So a schedule that can see nothing proves nothing.
+"""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property, reduce
+
+from switchback.analysis.checks.biases import Biases
+from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
+from switchback.analysis.launch import NOTHING
+from switchback.analysis.report import Interval
+from switchback.analysis.settling import Settled
+
+CHOSEN_SHARE = 0.1
+"""Of the error, for an answer that a test chose. A test that fails by chance picks one that is far off."""
+BEYOND_CHANCE = 2e-4
+"""A bias that is clear even at this level was not picked by chance."""
+OBJECTION_ERROR = 0.05
+SIGN_REACH = 3
+"""A sign of carry-over is measured with one lag, so slower carry-over may be this many times as large."""
+WATCHED_HORIZONS = 28
+"""Early looks at a run that lasts more times the time to settle share their error among more of them."""
+
+
+@dataclass(frozen=True)
+class Answer:
+    """For one statistic. A `scale` turns the mean's units into its own."""
+
+    biases: Biases
+    short: Estimate
+    settled: Settled | None
+    control: float
+    """Zero if it is not clear of zero."""
+    look: Look
+    scale: float = 1.0
+
+    @cached_property
+    def interval(self) -> Interval:
+        return hull(self.likeliest, [self.launch])
+
+    @cached_property
+    def likeliest(self) -> Interval:
+        biases, settled, found = self.biases, self.settled, [self.biases.shared]
+        effect = self._plus(self.short, found)
+        if settled and self.from_holds:
+            found = [each for each in (settled.moved, settled.late) if each]
+            effect = (settled.effect if found else settled.held) or settled.effect
+        elif settled and settled.held and effect.se:
+            effect = effect.pooled_with(settled.held)
+        chosen = any(abs(each.value) < each.half_width(BEYOND_CHANCE) for each in found)
+        look = self.look.with_share(CHOSEN_SHARE) if chosen else self.look
+        return look.interval(self._plus(effect, [biases.minutes]))
+
+    @property
+    def from_holds(self) -> bool:
+        """The effect clearly moves, so the short blocks do not give it."""
+        return bool(self.settled and (self.settled.moved or self.settled.late or self.biases.drifts))
+
+    @cached_property
+    def launch(self) -> Interval:
+        """Empty if this schedule cannot tell what a launch would do."""
+        look, launch = self.look, self.biases.launch
+        if not (look.share and self.allowed):
+            return Interval()
+        watched = min(WATCHED_HORIZONS * launch.horizon / (2 * self.biases.table.pairs), 1.0)
+        bounds = [look.bound(each, self.control, watched) for each in self.allowed]
+        return hull(bounds[0], bounds[1:])
+
+    @cached_property
+    def allowed(self) -> list[Estimate]:
+        """Every answer that the data allows."""
+        biases, launch = self.biases, self.biases.launch
+        minutes = launch.minutes or NOTHING
+        if settled := self.settled:
+            return [self._plus(each, [minutes]) for each in (settled.effect, *settled.others)]
+        if not biases.table.settles_in_washout:
+            return []
+        # To choose a coin that never flips the fleet, and declare no memory, is to vouch for what it shares.
+        shared = launch.shared if biases.table.schedule.together.sum() >= MIN_PAIRS else biases.shared
+        if shared is None:
+            return []
+        effect = self._plus(self.short, [shared, minutes])
+        sign = None if biases.of_guardrail else launch.sign_of_carry_over
+        objects = sign and abs(sign.value) > max(sign.half_width(OBJECTION_ERROR), biases.tolerance)
+        further = SIGN_REACH * sign.value if sign and objects else 0.0
+        return [effect, self._plus(effect, [Estimate(further, 0.0, math.inf)])]
+
+    def _plus(self, effect: Estimate, biases: Iterable[Estimate]) -> Estimate:
+        total = reduce(Estimate.plus, (b.times(self.scale) for b in biases if b is not NOTHING), effect)
+        return total.at_least(min(self.biases.least_error * self.scale, self.short.se))
+
+
+def hull(first: Interval, others: Iterable[Interval]) -> Interval:
+    """With the first one's effect. Others that have no ends are left out."""
+    low, high = first.low, first.high
+    for each in others:
+        if not (low is None or high is None or each.low is None or each.high is None):
+            low, high = min(low, each.low), max(high, each.high)
+    return Interval(first.effect, low, high)

@@ -1,0 +1,215 @@
+"""Where an effect ends up, from the whole fleet as one series.
+
+The series is the average request, so it holds every effect in its true proportion: each cluster's own, the
+busiest cluster's, and one through anything that they share. Nothing cancels the fleet's own noise, since
+whatever did would cancel a shared effect too.
+
+An effect may reach its end in many ways, and the data seldom says which. So each way is a shape: a term that
+is zero once the effect has settled. Shapes that the data clearly shows join the model. Each of the others is
+then tried beside it, and gives one more answer that the data allows.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+from scipy.fft import rfft
+from scipy.signal import lfilter
+
+from switchback.analysis.intervals import Estimate
+from switchback.analysis.spectrum import SeriesFit
+from switchback.analysis.table import Flags, Floats, ratio
+
+WHOLE_FLEET = 0.9
+"""Of the requests. The rest may have joined late, or been suspended."""
+SHAPE_RATIO = 3
+"""From the horizon to the longest time constant, and from one shape's time to the next."""
+LAGS = 4
+DELAY = 2 / 3
+"""Of the horizon. The longest wait before an effect sets in at once, which leaves time to see it."""
+SHORTEST_LAG = 0.3
+"""In blocks."""
+SHAPE_ERROR = 0.004
+"""That one shape joins the model by chance."""
+LATE_ERROR = 0.02
+"""The same for a late shape. It can only ever count against the treatment."""
+MAX_SHAPES = 4
+HARMONICS = 3
+MIN_DAYS, MIN_GUESSED_DAYS = 2, 4
+"""In a shorter run, a daily cycle cannot be told from the holds. It then counts as noise."""
+
+_ARM, _SHORT = 0, 1
+
+
+@dataclass(frozen=True)
+class Settled:
+    effect: Estimate
+    """Under the shapes that the data clearly shows, which are often none."""
+    others: tuple[Estimate, ...]
+    """With one more shape each."""
+    held: Estimate | None
+    """From the holds alone, and so independent of the short blocks."""
+    moved: Estimate | None
+    """How far the clearest shape moves the effect. None if no shape is clear."""
+    late: Estimate | None
+    """What time on treatment beyond the horizon adds, if that is clear."""
+
+
+class _Shape(NamedTuple):
+    term: Floats
+    late: bool = False
+    """It is zero at the horizon, and 1 at the end of the longest stay."""
+    has_faster: bool = False
+    """It is a lag, and the next shape is a faster one."""
+
+
+class Settling:
+    """What the schedule and the traffic give. It serves any statistic of the fleet, by block."""
+
+    def __init__(
+        self,
+        treated: Floats,
+        short: Flags,
+        counts: Floats,
+        load: Floats,
+        horizon: float,
+        day: float | None,
+        declared: bool = False,
+    ) -> None:
+        """The first three are by cluster and block. `horizon` and `day` are in blocks.
+
+        If the user `declared` the horizon, late shapes only test that, and do not enter the answer.
+        """
+        self.horizon, self._day, self._load, self._declared = horizon, day, load, declared
+        self._totals = counts.sum(axis=0)
+        self._weights = ratio(counts, self._totals)
+        self._treated, self._short = treated, short
+        self._usual_shares = ratio(counts.sum(axis=1), self._totals.sum())
+        clock = np.arange(treated.shape[1])
+        self._stay = clock - np.maximum.accumulate(np.where(treated, -1, clock), axis=1)
+
+    @cached_property
+    def longest_stay(self) -> int:
+        """The most blocks for which the whole fleet had been on treatment without a break."""
+        return self._longest_stay(WHOLE_FLEET)
+
+    @cached_property
+    def usual_longest_stay(self) -> int:
+        """The same for a good part of it."""
+        return max(self._longest_stay(1 - WHOLE_FLEET), 1)
+
+    def _longest_stay(self, share: float) -> int:
+        low, high = 0, int(self._stay.max(initial=0))
+        while low < high:
+            middle = (low + high + 1) // 2
+            reached = (self._usual_shares @ (self._stay >= middle)).max() >= share
+            low, high = (middle, high) if reached else (low, middle - 1)
+        return low
+
+    def of_fleet(self, by_cluster: Floats | Flags) -> Floats:
+        """By block: the mean over its requests."""
+        return np.asarray(np.einsum("cb,cb->b", self._weights, by_cluster))
+
+    def settled(self, values: Floats, worse: int) -> Settled | None:
+        """`values` are by block, and `worse` is the sign of harm. None if the schedule cannot tell."""
+        values, shapes = self._bridged(values), self._shapes
+        if not np.ptp(shapes[_ARM].term):
+            return None
+        terms, nuisances = [shape.term for shape in shapes], self._nuisances(values)
+        fit = SeriesFit(values, terms, nuisances, (_ARM, _SHORT, 2))
+        if len(model := self._model(fit, worse)) > 1:
+            fit = SeriesFit(values, terms, nuisances, sorted({_SHORT, 2, *model}))
+        lates = [each for each in model if shapes[each].late]
+        late = fit.sum_of_slopes(model, lates) if lates else None
+        summed = [_ARM] if self._declared else [_ARM, *lates]
+        rest = [each for each, shape in enumerate(shapes) if each not in model and not shape.late]
+        effect = fit.sum_of_slopes(model, summed)
+        others = [fit.sum_of_slopes([*model, each], summed) for each in rest]
+        if effect is None or None in others:
+            return None
+        early = [each for each in model[1:] if each not in lates][:1]
+        moved = fit.sum_of_slopes([_ARM, *early], early) if early else None
+        held = fit.sum_of_slopes([_ARM, _SHORT], [_ARM])
+        return Settled(effect, tuple(filter(None, others)), held, moved, late)
+
+    def _model(self, fit: SeriesFit, worse: int) -> list[int]:
+        """The clearest shape joins first. A late one speaks against the user only if no other will do."""
+        model, shapes = [_ARM], self._shapes
+
+        def clearness(each: int) -> tuple[bool, float] | None:
+            if each in model or not (slope := fit.sum_of_slopes([*model, each], [each])):
+                return None
+            harm_only = shapes[each].late and not self._declared
+            size = worse * slope.value if harm_only else abs(slope.value)
+            clear = size > slope.half_width(LATE_ERROR if harm_only else SHAPE_ERROR)
+            return (harm_only or not shapes[each].late, size / slope.se) if clear else None
+
+        for _ in range(MAX_SHAPES):
+            if not (found := {each: z for each in range(len(shapes)) if (z := clearness(each))}):
+                break
+            model.append(best := max(found, key=found.__getitem__))
+            # A true time constant lies between two of ours.
+            model += [best + 1] * (shapes[best].has_faster and best + 1 not in model)
+        return model
+
+    @cached_property
+    def _shapes(self) -> list[_Shape]:
+        """The arm, the arm in short pairs, and the slowest lag come first.
+
+        A slope of 1 on any but the arm moves the effect up by 1 as it settles.
+        """
+        treated, stay, horizon, longest = self._treated, self._stay, self.horizon, self.longest_stay
+        share = self._bridged(self.of_fleet(treated))
+        shapes = [_Shape(share), _Shape(self._bridged(self.of_fleet(self._short * (0.5 - treated))))]
+        lags = [horizon / SHAPE_RATIO**step for step in range(1, LAGS + 1)]
+        lags = [lag for lag in lags if lag >= SHORTEST_LAG] or lags[:1]
+        shapes += [_Shape(unsettled(share, lag), has_faster=lag > lags[-1]) for lag in lags]
+
+        def by_stay(array: Floats | Flags, late: bool = False) -> _Shape:
+            return _Shape(self._bridged(self.of_fleet(treated * array)), late)
+
+        delay = DELAY * horizon
+        shapes += [by_stay(-1.0 * (stay <= each)) for each in (delay, delay / SHAPE_RATIO)]
+        shapes.append(by_stay(-np.exp(-stay * SHAPE_RATIO**1.5 / horizon)))
+        if self._declared:
+            shapes += [_Shape(unsettled(share, lag), late=True) for lag in (horizon, SHAPE_RATIO * horizon)]
+        if longest >= SHAPE_RATIO * horizon:
+            shapes.append(by_stay((stay - horizon) / (longest - horizon), late=True))
+            shapes += [by_stay(stay > each * longest, late=True) for each in (0.5, 0.75)]
+        return shapes
+
+    def _nuisances(self, values: Floats) -> list[Floats]:
+        """An effect may follow the load, and is wanted where the average request meets it."""
+        load, share = self._bridged(self._load), self._shapes[_ARM].term
+        load = load / np.average(load, weights=self._totals) - 1
+        left = values - np.polyval(np.polyfit(share, values, 1), share)
+        waves = daily_waves(left, self._day, MIN_DAYS)
+        centred = [wave - np.average(wave, weights=self._totals) for wave in waves[:2]]
+        short = self._bridged(self.of_fleet(self._short * 1.0))
+        return [short, load, *waves, *((share - 0.5) * each for each in (load, *centred))]
+
+    def _bridged(self, series: Floats) -> Floats:
+        """A block with no requests lies on the line between its neighbours, in every series alike."""
+        seen = np.flatnonzero(self._totals)
+        return np.asarray(np.interp(np.arange(len(series)), seen, series[seen]))
+
+
+def daily_waves(series: Floats, day: float | None, min_days: float) -> list[Floats]:
+    """They add up to a daily cycle. With no `day` in blocks, it is the strongest cycle of the series."""
+    blocks, fine = len(series), 16
+    if day:
+        days = blocks / day
+    else:
+        strength = np.abs(rfft(series - series.mean(), fine * blocks))
+        days = float((strength * (np.arange(len(strength)) >= fine * MIN_GUESSED_DAYS)).argmax()) / fine
+    angles = 2 * np.pi * days * np.arange(blocks) / blocks
+    harmonics = [n for n in range(1, HARMONICS + 1) if min_days <= days < blocks / (7 * n)]
+    return [wave(n * angles) for n in harmonics for wave in (np.sin, np.cos)]
+
+
+def unsettled(treated: Floats, lag: float) -> Floats:
+    """The arm, smoothed over the past with this time constant in blocks, less the arm itself."""
+    kept = math.exp(-1 / lag)
+    return np.asarray(lfilter([0, 1 - kept], [1, -kept], treated) - treated)

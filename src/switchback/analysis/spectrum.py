@@ -1,0 +1,89 @@
+"""Least squares on one series, whose noise has a memory of unknown length.
+
+The cosine transform turns such noise into nearly independent numbers, each with a variance that depends only
+on its frequency. That spectrum is fitted to the residuals, as straight lines between octaves on a logarithmic
+scale. The slowest octaves hold only a few numbers, so they lean on their neighbours, and the doubt that is
+left becomes the degrees of freedom of each estimate.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from scipy.fft import dct
+
+from switchback.analysis.intervals import Estimate
+from switchback.analysis.regression import COLLINEAR, orthonormal
+from switchback.analysis.table import Floats, ratio
+
+OCTAVE_RISE, OCTAVE_DOUBT = 0.35, 0.5
+"""Before any data is seen, the logarithm of the noise is taken to rise by this much for each slower octave,
+give or take that much. White noise rises by 0, and a random walk by 1.4."""
+ROUNDS = 6
+QUIETEST = 1e-18
+"""A variance, as a share of the square of the series' range. Less is rounding."""
+
+
+class SeriesFit:
+    """Any few of `terms` can then be fitted together, always beside the `nuisances` and a level."""
+
+    def __init__(
+        self, values: Floats, terms: Sequence[Floats], nuisances: Sequence[Floats], signal: Sequence[int]
+    ) -> None:
+        """`signal` numbers the terms that are taken out before the noise is measured."""
+        self._unit = float(np.ptp(values)) or 1.0
+        rows = dct(np.stack([(values - values[0]) / self._unit, *terms, *nuisances]), norm="ortho")[:, 1:]
+        series, own, others = rows[0], rows[1 : 1 + len(terms)], rows[1 + len(terms) :]
+        self._octaves = _octaves(len(series))
+        scale, self._doubt = _noise(series, np.vstack([own[list(signal)], others]), self._octaves)
+        bases, sizes = orthonormal(others / scale), np.linalg.norm(own / scale, axis=1)
+        self._sizes = sizes * (sizes > COLLINEAR * sizes.max())
+        left = own / scale - (own / scale) @ bases.T @ bases
+        self._terms, self._series = ratio(left, self._sizes[:, None]), series / scale
+        self._gram = self._terms @ self._terms.T
+
+    def sum_of_slopes(self, model: Sequence[int], summed: Sequence[int]) -> Estimate | None:
+        """With the terms that `model` numbers. None if the schedule cannot tell those from the others."""
+        chosen = list(model)
+        if not self._sizes[list(summed)].all():
+            return None
+        wanted = ratio(np.isin(chosen, summed), self._sizes[chosen])
+        gram = self._gram[np.ix_(chosen, chosen)]
+        spreads, axes = np.linalg.eigh(gram)
+        solution = axes @ ratio(wanted @ axes, spreads * (spreads > COLLINEAR))
+        if np.linalg.norm(gram @ solution - wanted) > 1e-4 * np.linalg.norm(wanted):
+            return None
+        weights = solution @ self._terms[chosen]
+        variance = float(weights @ weights)
+        where = self._octaves @ weights**2 / variance
+        df = max(2 / float(where @ self._doubt @ where), 1.0)
+        return Estimate(float(weights @ self._series), math.sqrt(variance), df).times(self._unit)
+
+
+def _octaves(frequencies: int) -> Floats:
+    """By octave and frequency: the weights that interpolate between the octaves."""
+    places = np.log2(np.arange(1, frequencies + 1))
+    return np.asarray((1 - np.abs(places - np.arange(math.ceil(places[-1]) + 1)[:, None])).clip(min=0))
+
+
+def _noise(series: Floats, terms: Floats, octaves: Floats) -> tuple[Floats, Floats]:
+    """Its standard deviation by frequency, and the covariance of its variance's logarithm by octave.
+
+    This is restricted maximum likelihood: a frequency counts only as far as the terms have left it free.
+    """
+    steps = np.diff(np.eye(len(octaves)), axis=0)
+    prior = steps.T @ steps / OCTAVE_DOUBT**2
+    logs: Floats = np.zeros(len(octaves))
+    expected = -OCTAVE_RISE * np.arange(len(octaves))
+    for first in (True, *[False] * ROUNDS):
+        scale = np.exp(logs @ octaves / 2)
+        bases = orthonormal(terms / scale)
+        free = (1 - (bases**2).sum(axis=0)).clip(min=1e-9)
+        squares = (series / scale - bases @ (series / scale) @ bases) ** 2 + QUIETEST * free / scale**2
+        if first:
+            logs = np.log(octaves @ squares / (octaves @ free))
+            continue
+        doubt = np.linalg.inv((octaves * np.maximum(free, squares) / 2) @ octaves.T + prior)
+        logs = logs + (doubt @ (octaves @ (squares - free) / 2 - prior @ (logs - expected))).clip(-2, 2)
+    doubt = np.linalg.inv((octaves * free / 2) @ octaves.T + prior)
+    return np.exp(logs @ octaves / 2), doubt

@@ -1,0 +1,62 @@
+"""Suspended time is evidence about treatment, and never neutral loss."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from switchback.analysis.halting.verdicts import touched
+from switchback.ledger.seal import ExcludedSummary
+from switchback.schedule.plan import SLICES
+from switchback.schedule.versions import Suspension, Trip
+from switchback.server.halting.announcements import Announced
+from switchback.wire.stamp import Arm
+from tests.analysis.test_results import BEGUN, PLAN, SEALS, answer
+
+FIRST = min(PLAN.weights)
+WENT = Suspension(
+    trip=Trip(metric="latency_ms", rule="twice_as_bad"),
+    from_us=PLAN.start_of(10) + 5,
+    until_us=PLAN.start_of(11) + 5,
+    witness=FIRST,
+    treated_us=PLAN.start_of(10),
+    harmed_us=PLAN.start_of(10),
+    recovered_us=PLAN.start_of(10) + 9,
+)
+
+
+def suspended(seal):
+    """The same requests, all excluded."""
+    own, none = seal.metrics["latency_ms"], (0,) * SLICES
+    empty = replace(own, count=0, sum=0, buckets=(), bucket_counts=(), slice_counts=none, slice_sums=none)
+    return replace(
+        seal,
+        confirmed=none,
+        excluded={"suspended": seal.confirmed},
+        metrics={"latency_ms": empty},
+        excluded_metrics={"latency_ms": ExcludedSummary(own.slice_counts, own.slice_sums)},
+    )
+
+
+def test_suspended_requests_count_under_their_scheduled_arm():
+    sealed = [suspended(s) if s.plan.arm == Arm.TREATMENT and s.plan.block < 4 else s for s in SEALS]
+    found, plain = answer(sealed), answer(SEALS)
+    assert found.verdict == plain.verdict == "better"
+    assert (found.effect, found.low, found.high) == pytest.approx((plain.effect, plain.low, plain.high))
+
+
+def test_harm_that_went_with_treatment_stops_a_launch_until_it_is_explained():
+    found = answer(SEALS, replace(BEGUN, suspensions=(WENT,)))
+    assert found.verdict == "undecided" and "ended once treatment was withdrawn" in found.headline
+    assert answer(SEALS, replace(BEGUN, suspensions=(replace(WENT, suspect=False),))).verdict == "better"
+
+
+def test_a_suspension_touches_its_own_clusters_and_blocks():
+    history = replace(BEGUN, suspensions=(replace(WENT, clusters=(FIRST,)),))
+    assert np.argwhere(touched(history, sorted(PLAN.weights), range(4, 20))).tolist() == [[0, 6], [0, 7]]
+
+
+def test_the_webhook_hears_of_a_suspension_once():
+    history = replace(BEGUN, webhook="https://example.com", suspensions=(replace(WENT, until_us=None),))
+    told = Announced().after_suspension(history, WENT.from_us)
+    assert [(event.event, event.trip) for event in told.undelivered] == [("suspended", WENT.trip)]
+    assert told.after_suspension(history, WENT.from_us + 1) == told
