@@ -1,5 +1,6 @@
 """Real installs for any test. Each fixture's value is a ready `switchback.deploy.install.Install`."""
 
+import os
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
@@ -10,10 +11,13 @@ from hypothesis import HealthCheck, settings
 
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
+from switchback.server.placement.workers import CORES_VARIABLE
 
 # By default an example that takes 200 ms fails, and on a busy machine any example can.
 settings.register_profile("untimed", settings(), deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("untimed")
+# Dozens of servers share this machine, so none may take all its cores for its own.
+os.environ.setdefault(CORES_VARIABLE, "2")
 
 
 @pytest.fixture

@@ -61,7 +61,7 @@ def test_wrong_keys_make_no_install_and_the_store_is_fixed_once_one_is_made(
 def test_nothing_is_lost_with_a_server_killed_and_the_store_paused_then_restarted(
     seaweed, install, cli, tmp_path, monkeypatch
 ):
-    monkeypatch.setenv(workers.LEAST_VARIABLE, "1")
+    monkeypatch.setenv(workers.CORES_VARIABLE, "4")
     cli("up", install.folder, "--servers", 3, "--s3", seaweed.url)
     until(lambda: all(processes_of(install, name)[1] for name in ("s1", "s2", "s3")))
 
@@ -116,7 +116,7 @@ def test_nothing_is_lost_with_a_server_killed_and_the_store_paused_then_restarte
 def test_a_worker_writes_to_the_store_and_retention_deletes_from_it(
     seaweed, install, cli, tmp_path, monkeypatch
 ):
-    monkeypatch.setenv(workers.LEAST_VARIABLE, "1")
+    monkeypatch.setenv(workers.CORES_VARIABLE, "4")
     cli("up", install.folder, "--s3", seaweed.url)
     (worker,) = until(lambda: processes_of(install, "s1")[1])
     objects = seaweed.client(install.manifest().id)

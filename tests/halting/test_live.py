@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 
 import switchback
 from switchback.cli.client import Client
-from switchback.server.placement.workers import LEAST_VARIABLE
+from switchback.server.placement.workers import CORES_VARIABLE
 from switchback.wire.stamp import Status
 from tests.halting.listener import listening
 from tests.observe.asking import Api, values
@@ -33,7 +33,7 @@ EXPERIMENTS = {
 
 
 def test_harm_halts_and_is_announced_although_the_watching_server_dies(install, cli, tmp_path, monkeypatch):
-    monkeypatch.setenv(LEAST_VARIABLE, "1")
+    monkeypatch.setenv(CORES_VARIABLE, "4")
     install.up(3)
     with ExitStack() as stack:
         listener, done = stack.enter_context(listening()), threading.Event()

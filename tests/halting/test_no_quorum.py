@@ -9,12 +9,16 @@ import pytest
 from msgspec.structs import replace
 
 import switchback
+from switchback.clock import SystemClock
 from switchback.errors import NotFoundError, UnavailableError
+from switchback.server.core import admissions_of
+from switchback.server.door.door import Door
+from switchback.server.feed_messages import Introduce
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts
-from switchback.server.placement.workers import LEAST_VARIABLE
+from switchback.server.placement.workers import CORES_VARIABLE
 from switchback.server.settings import HALTS_FILE
-from switchback.wire.messages import Refuse
+from switchback.wire.messages import PROTOCOL, Hello, Refuse
 from switchback.wire.stamp import Status
 from tests.node.world import World as NodeWorld
 from tests.schedule.served import FIRST_TOKENS, TOKENS
@@ -41,7 +45,7 @@ def status(gate, name="eviction"):
 
 
 def test_the_last_server_halts_before_and_after_a_restart(install, cli, tmp_path, monkeypatch):
-    monkeypatch.setenv(LEAST_VARIABLE, "1")
+    monkeypatch.setenv(CORES_VARIABLE, "4")
     install.up(3)
     pager = tmp_path / "pager.toml"
     cli("credentials", "issue", "halt", "--out", pager)
@@ -136,9 +140,15 @@ async def test_only_the_clusters_own_nodes_hear_of_it_after_a_restart(world, tmp
     await catalog.halt("eviction")
     await disk.save()
     world.store.down, world.knows_time = True, False
-    _, halts, _ = await started(world, tmp_path)
-    assert halts.news_for(TOKENS["node"], "a") == ("eviction",)
-    assert halts.news_for(TOKENS["node"], "elsewhere") == halts.news_for("guess", "a") == ()
+    catalog, halts, _ = await started(world, tmp_path)
+    door = Door(Introduce("", "s1"), None, SystemClock(), 1)
+    door._follow_admissions(admissions_of(catalog, halts))
+
+    def news_for(token, cluster):
+        return door.halted(Hello(PROTOCOL, token, cluster, "0" * 32, "node", "app", 0, 0))
+
+    assert news_for(TOKENS["node"], "a") == ("eviction",)
+    assert news_for(TOKENS["node"], "elsewhere") == news_for("guess", "a") == ()
 
 
 async def test_a_halt_that_waited_past_the_end_is_still_recorded(world, tmp_path):

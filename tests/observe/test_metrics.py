@@ -9,7 +9,7 @@ import time
 from msgspec.structs import replace
 
 import switchback
-from switchback.server.placement.workers import LEAST_VARIABLE
+from switchback.server.placement.workers import CORES_VARIABLE
 from tests.agent.rig import Agent
 from tests.observe.asking import Api, check_names, samples, values
 from tests.waiting import until
@@ -30,7 +30,7 @@ def servers_of(install):
 
 
 def test_three_servers_with_workers_then_two_then_one(install, bare_rig, tmp_path, monkeypatch):
-    monkeypatch.setenv(LEAST_VARIABLE, "1")
+    monkeypatch.setenv(CORES_VARIABLE, "4")
     install.up(3)
     servers = servers_of(install)
 
@@ -40,7 +40,7 @@ def test_three_servers_with_workers_then_two_then_one(install, bare_rig, tmp_pat
     def total(name, **labels):
         return sum(sample.value for sample in everywhere(name, **labels))
 
-    until(lambda: total("worker_up") == 6 and total("ready") == 6)
+    until(lambda: total("worker_up") == 9 and total("ready") == 9)
     bare_rig.create()
     nodes = []
     try:

@@ -35,7 +35,7 @@ async def test_a_stream_that_left_long_ago_resumes_at_its_mark_under_a_new_owner
         machine.start()
         await asyncio.sleep(5)
     await RawClient.join(world)
-    replayed = machine.server.core.placement.shards[CLUSTER].held.ledger
+    replayed = machine.server.shards[CLUSTER].held.ledger
     assert len(replayed.state.progress) <= 5
     found = await archive.find_marks(machine.server, replayed.state.archived_marks, marks)
     assert {stream: (found | replayed.state.progress)[stream].next_seq for stream in marks} == marks
@@ -63,7 +63,7 @@ async def test_the_marks_of_a_log_of_format_1_move_to_the_archive_and_a_backup_r
     await server.process.spawn(server.meta.transact(put={chain.HEADS + CLUSTER: head}))
     world.node(CLUSTER)
     await asyncio.sleep(10)
-    held = server.core.placement.shards[CLUSTER].held
+    held = server.shards[CLUSTER].held
     writer, ledger = held.log, held.ledger
     assert len(ledger.state.progress) == 1
 

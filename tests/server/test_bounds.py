@@ -22,7 +22,7 @@ HOUR_US = 3600 * SECOND_US
 
 
 def ledger_of(world, cluster=CLUSTER):
-    return world.install.owner(cluster).server.core.placement.shards[cluster].held.ledger
+    return world.install.owner(cluster).server.shards[cluster].held.ledger
 
 
 async def restart(world):
@@ -145,11 +145,12 @@ async def test_a_fault_stops_only_its_shard_which_says_so_and_restarts(monkeypat
         await asyncio.sleep(20)
         assert await bystander.process.spawn(bystander.stream.flush(2))
         assert not await victim.process.spawn(victim.stream.flush(2))
-        (fault,) = server.core.placement.faults()
+        (owner,) = server.owners.values()
+        (fault,) = owner.placement.faults()
         assert CLUSTER in fault and "ZeroDivisionError: a bug" in fault
     assert await victim.process.spawn(victim.stream.flush(20))
     await asyncio.sleep(70)
-    assert server.process.running and not server.core.placement.faults()
+    assert server.process.running and not owner.placement.faults()
 
 
 @pytest.mark.parametrize(("lease_s", "missing_after_s"), [(40, 5), (5, 40)])

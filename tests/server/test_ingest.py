@@ -10,10 +10,10 @@ from switchback.api.credentials import token_hash
 from switchback.clock import SECOND_US
 from switchback.log.chain import LogWriter
 from switchback.server.catalog.credentials import Credential
-from switchback.server.ingest import admission, step
+from switchback.server.door import door
+from switchback.server.ingest import owned_shards, step
 from switchback.server.ingest.senders import Senders
 from switchback.server.ingest.shard import Shard
-from switchback.server.placement import placement
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire import limits
 from switchback.wire.batch import Batch, Group
@@ -24,7 +24,6 @@ from switchback.wire.messages import (
     Grant,
     Ping,
     Pong,
-    Redirect,
     Refuse,
     Renew,
     Send,
@@ -68,12 +67,11 @@ async def test_every_server_leads_to_the_one_owner():
     node = world.node(CLUSTER)
     assert await node.stream.wait_ready(5)
     await asyncio.sleep(1)
-    owner = world.install.owner(CLUSTER).address
     for address in world.install.addresses:
         client = await RawClient.connect(world, address)
         client.hello()
-        answer = await client.next()
-        assert isinstance(answer, Welcome) if address == owner else answer == Redirect(owner)
+        assert isinstance(await client.next(), Welcome)
+    assert len(world.install.owner(CLUSTER).server.shards[CLUSTER].senders.by_stream) == 4
 
 
 @pytest.mark.parametrize(
@@ -118,9 +116,9 @@ async def test_a_token_works_for_its_clusters_until_it_is_revoked():
 async def test_a_server_that_is_starting_or_cut_off_sends_nodes_away():
     world = World(1, 1)
     heal = world.network.cut(("s1",), ("etcd",))
-    early = await RawClient.connect(world)
-    early.hello()
-    await refusal(early, "unavailable")
+    await asyncio.sleep(1)
+    with pytest.raises(ConnectionRefusedError):
+        await RawClient.connect(world)
     heal()
     await world.started()
     client = await RawClient.join(world)
@@ -229,7 +227,7 @@ async def test_a_hello_that_waits_for_its_shard_does_not_make_the_stream_younger
     await asyncio.sleep(0.3)
     born_us = true_us()
     client = await RawClient.join(world)
-    view = machine.server.core.placement.shards[CLUSTER].view()
+    view = machine.server.shards[CLUSTER].view()
     (owed_from_us,) = (stream.watermark_us for stream in view.streams if stream.stream == client.stream)
     assert abs(owed_from_us - born_us) < 50_000
 
@@ -264,7 +262,7 @@ async def test_silent_connections_are_closed():
 
 @simulated
 async def test_streams_clusters_and_strangers_are_limited(monkeypatch):
-    for module, name in (step, "MAX_STREAMS"), (placement, "MAX_SHARDS"), (admission, "MAX_STRANGERS"):
+    for module, name in (step, "MAX_STREAMS"), (owned_shards, "MAX_SHARDS"), (door, "MAX_STRANGERS"):
         monkeypatch.setattr(module, name, 2)
     world = await started()
     first, _, _ = [await RawClient.join(world, cluster=name) for name in (CLUSTER, CLUSTER, "cache-02")]

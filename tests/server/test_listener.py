@@ -12,8 +12,9 @@ from switchback.config import TLS_NAME
 from switchback.deploy.bundle import Server
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
-from switchback.server.ingest import listener
-from switchback.server.ingest.listener import Listener
+from switchback.deploy.ports import free_ports
+from switchback.server.door import listener
+from switchback.server.door.listener import Listener
 
 
 class Echo(asyncio.Protocol):
@@ -48,15 +49,17 @@ async def dial(tmp_path):
         return echo
 
     tls = install.bundle("s1").settings(tmp_path, "127.0.0.1").serving_tls()
-    board = Listener("127.0.0.1", 0, tls, protocol)
+    port = free_ports(())
+    board = Listener("127.0.0.1", port, tls, protocol)
+    board.open()
 
     async def dial(secure=True):
         options = {"ssl": install.config.tls(), "server_hostname": TLS_NAME} if secure else {}
-        reader, writer = await asyncio.open_connection("127.0.0.1", board.port, **options)
+        reader, writer = await asyncio.open_connection("127.0.0.1", port, **options)
         writers.append(writer)
         return reader, writer, await made.get()
 
-    dial.port, dial.made = board.port, made
+    dial.port, dial.made = port, made
     yield dial
     board.close()
     for writer in writers:

@@ -10,6 +10,7 @@ from switchback.server.halting.halts import AskedHalt
 from switchback.server.placement import load
 from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
 from switchback.server.placement.heartbeat import SERVERS, Heartbeat
+from switchback.server.placement.workers import Slot
 from tests.server.clients import CLUSTER, started
 from verification.simulation import meta
 from verification.simulation.loop import simulated
@@ -23,17 +24,17 @@ def assignment(world):
     return decode_assignment(world.install.metadata.entries[ASSIGNMENT].value)
 
 
-def processes(world):
+def owners(world):
     servers = [machine.server for machine in world.install.machines.values()]
-    return [each for s in servers for each in (s, *s.workers.values()) if each.process.running]
+    return [core for s in servers for slot, core in s.owners.items() if s.workers[slot].process.running]
 
 
 def holders(world):
     """By shard, the epoch and the name of the process with the latest claim."""
     claims = [
-        (shard.epoch, each.core.membership.name, name)
-        for each in processes(world)
-        for name, shard in each.core.placement.shards.items()
+        (shard.epoch, core.membership.name, name)
+        for core in owners(world)
+        for name, shard in core.placement.shards.items()
         if shard.held
     ]
     return {name: (epoch, holder) for epoch, holder, name in sorted(claims)}
@@ -47,7 +48,7 @@ def strike(world, machine, fault):
 
 
 def cluster_on(world, server):
-    return next(name for name in CLUSTERS if assignment(world).default_owner(name).name == server)
+    return next(name for name in CLUSTERS if assignment(world).default_owner(name).server == server)
 
 
 async def create(world, clusters):
@@ -104,7 +105,7 @@ async def test_an_assigner_that_wakes_from_a_pause_takes_nothing_back(seed):
     former.server.process.resume()
     await asyncio.sleep(5)
     assert world.install.assigner() is successor is not former
-    assert len(before) == 12 and holders(world) == before and not former.server.core.placement.shards
+    assert len(before) == 12 and holders(world) == before and not former.server.shards
 
 
 @pytest.mark.parametrize("other", ["s1", "s2", "s3", meta.PLACE])
@@ -154,31 +155,31 @@ async def test_a_shard_that_no_node_needs_is_closed_and_opens_again(monkeypatch)
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @simulated
 async def test_a_lost_worker_s_shards_move_and_it_is_replaced(fault, monkeypatch):
-    monkeypatch.setattr(Install, "worker_slots", 1)
+    monkeypatch.setattr(Install, "owners", 2)
     monkeypatch.setattr(load, "SHARD_US", load.FULL_US // 4)
     world = await started(1)
     nodes = [world.node(cluster) for cluster in CLUSTERS[:6]]
     await asyncio.sleep(20)
     server = world.install.machines["s1"].server
-    worker = server.workers[1]
-    assert len(worker.core.placement.shards) == 3
+    worker = server.workers[slot := Slot("owner", 2)]
+    assert len(server.owners[slot].placement.shards) == 3
     getattr(worker.process, fault)()
     for node in nodes:
         node.record()
     assert all(await asyncio.gather(*(node.stream.flush(5) for node in nodes)))
     await asyncio.sleep(25)
-    assert worker.process.dead and len(server.workers[1].core.placement.shards) == 3
+    assert worker.process.dead and len(server.owners[slot].placement.shards) == 3
 
 
 @simulated
 async def test_hundreds_of_shards_on_dozens_of_processes_stay_put_but_for_a_dead_assigner_s(monkeypatch):
-    monkeypatch.setattr(Install, "worker_slots", 4)
+    monkeypatch.setattr(Install, "owners", 5)
     monkeypatch.setattr(load, "SHARD_US", load.FULL_US // 15)
     world = await started(9)
     await create(world, CLUSTERS)
     await asyncio.sleep(20)
     before = holders(world)
-    assert len(before) == 400 and len(processes(world)) == 45
+    assert len(before) == 400 and len(owners(world)) == 45
     assert max(Counter(holder for _, holder in before.values()).values()) <= 15
     await asyncio.sleep(5)
     assert holders(world) == before
@@ -208,7 +209,7 @@ async def test_a_server_keeps_its_shards_while_its_only_peer_is_slow_to_tell_the
 @simulated
 async def test_a_halt_reaches_every_process_at_once(quorum, monkeypatch):
     """Without a quorum, every process of the server that takes it."""
-    monkeypatch.setattr(Install, "worker_slots", 1)
+    monkeypatch.setattr(Install, "owners", 2)
     monkeypatch.setattr(load, "SHARD_US", load.FULL_US // 2)
     world = await started(3)
     await create(world, CLUSTERS[:12])
@@ -220,17 +221,17 @@ async def test_a_halt_reaches_every_process_at_once(quorum, monkeypatch):
         world.network.cut(("s",), (meta.PLACE,))
         server.core.halts.ask("alpha", AskedHalt(0, "ann"))
     await asyncio.sleep(0.15)
-    told = [each for each in processes(world) if each.core.catalog.grants(CLUSTER)[0].halted]
+    told = [core for core in owners(world) if core.catalog.grants(CLUSTER)[0].halted]
     assert len(told) == (6 if quorum else 2)
 
 
 @simulated
-async def test_the_key_of_a_released_server_s_worker_is_deleted_after_the_upgrade():
+async def test_the_key_of_a_worker_of_stored_format_1_is_not_taken_for_a_server():
     world = await started(3)
     place = {"api_url": "", "ingest_address": "", "pid": 0, "data_dir": ""}
-    left = Heartbeat(name="s2/1", worker_of="s2", able=True, **place)
+    left = Heartbeat(name="s2/1", able=True, **place)
     await world.install.machines["s1"].server.meta.transact(
         put={SERVERS + "s2/1": msgspec.msgpack.encode(left)}
     )
     await asyncio.sleep(1.5)
-    assert len(world.install.metadata.read(SERVERS)) == len(assignment(world).members) == 3
+    assert assignment(world).servers.keys() == world.install.machines.keys()

@@ -41,7 +41,7 @@ def test_an_experiment_gets_exact_values_from_a_node_that_has_not_heard_of_it(tr
         world, node = await rounding_node()
         heal = world.network.cut(node.place, "s1") if trouble == "cut off" else None
         if not heal:
-            monkeypatch.setattr(owned_shard.OwnedShard, "send_grants", lambda _: None)
+            monkeypatch.setattr(owned_shard.OwnedShard, "follow_catalog", lambda _: None)
         exact = world.experiment("beta", [CLUSTER], start_us=true_us() // 1000 * 1000 + SECOND_US, blocks=8)
         assert await world.users.write("create", exact)
         await asyncio.sleep(12)

@@ -10,8 +10,8 @@ import pytest
 import zstandard
 
 from switchback.clock import SECOND_US
+from switchback.server.flow_control import BASE_BYTES, MOST_BYTES, window_bytes
 from switchback.server.ingest import limits
-from switchback.server.ingest.flow_control import BASE_BYTES, MOST_BYTES, window_bytes
 from switchback.wire.batch import Batch, Dropped, Group
 from switchback.wire.frames import encode_frame
 from switchback.wire.messages import Ack, Close, Ping, Send
@@ -71,7 +71,7 @@ async def test_a_backlog_does_not_hold_up_a_neighbour(cluster, monkeypatch):
     for seq in range(3):
         neighbour.say(neighbour.batch(seq))
         assert (await neighbour.next(Ack, within_s=0.5)).next_seq == seq + 1
-    state = world.install.machines["s1"].server.core.placement.shards[CLUSTER].held.ledger.state
+    state = world.install.machines["s1"].server.shards[CLUSTER].held.ledger.state
     assert 0 < state.progress[hog.stream].next_seq < 150
 
 

@@ -26,7 +26,7 @@ from switchback.server.scans.export import export
 from switchback.server.scans.scan import Scan, with_other_shards
 from switchback.timing import seal_delay_us
 from switchback.wire.batch import Rows, decode_batch, encode_batch
-from switchback.wire.messages import Ack, Close, Closed, Refuse, Send
+from switchback.wire.messages import Ack, Close, Closed, Send
 from switchback.wire.stamp import Stamp, Status
 from switchback.wire.vouch import CacheReport, Vouch
 from tests.server.clients import CLUSTER, RawClient, seals, started
@@ -133,10 +133,13 @@ async def test_traffic_splits_a_shard_and_a_backlog_of_the_same_size_does_not(mo
     await asyncio.sleep(5)
     assert shards(world) == [CLUSTER]
     low.say(*(low.batch(seq, 200) for seq in range(10)))
-    assert (await high.next(Refuse)).code == "unavailable"
+    await world.until("it splits", lambda: len(shards(world)) == 2, 5, 0.1)
     low.say(*(low.batch(seq, 200) for seq in range(10, 20)))
     await asyncio.sleep(5)
     assert shards(world) == [CLUSTER, f"{CLUSTER}/80"]  # One stream cannot be divided.
+    high.say(high.batch(10))
+    while (await high.next(Ack)).next_seq < 11:  # On the connection that it has always had.
+        pass
 
 
 @pytest.mark.parametrize("archived", [False, True])
@@ -163,7 +166,7 @@ async def test_a_retry_gets_its_first_answer_from_the_shard_that_has_its_stream_
             assert await client.next(Closed)
     await asyncio.sleep(10)
     machine = world.install.machines["s1"]
-    state = machine.server.core.placement.shards[CLUSTER].held.ledger.state
+    state = machine.server.shards[CLUSTER].held.ledger.state
     assert (len(state.progress), len(state.late)) == ((1, 0) if archived else (8, 8))
     await quartered(world, monkeypatch)
     for _ in range(2):
@@ -181,16 +184,18 @@ async def test_a_retry_gets_its_first_answer_from_the_shard_that_has_its_stream_
 
 
 @simulated
-async def test_a_shard_refuses_a_stream_that_an_old_assignment_sends_it(monkeypatch):
+async def test_a_shard_takes_nothing_from_a_stream_that_an_old_assignment_sends_it(monkeypatch):
     world = await started()
     await RawClient.join(world, "1" * 32)
     await quartered(world, monkeypatch)
-    placement = world.install.machines["s1"].server.core.placement
-    monkeypatch.setattr(placement, "shard_of", lambda hello: hello.cluster)
-    client = await RawClient.connect(world, stream="e" * 32, hello=True)
-    client.say(client.batch(0))
-    assert await client.next() == Refuse("unavailable", step.MOVED)
-    assert await delivered(world) == 0
+    with monkeypatch.context() as stale:
+        stale.setattr(Assignment, "shard_of", lambda _, hello: hello.cluster)
+        client = await RawClient.connect(world, stream="e" * 32, hello=True)
+        client.say(client.batch(0))
+        with pytest.raises(TimeoutError):
+            await client.next(within_s=5)
+        assert await delivered(world) == 0
+    assert (await client.next(Ack, within_s=2)).next_seq == 1
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -322,14 +327,9 @@ async def test_retention_keeps_the_parts_that_wait_for_another_shard(monkeypatch
 
 
 @simulated
-async def test_nothing_splits_while_a_released_server_runs_and_none_can_claim_a_split_cluster(monkeypatch):
+async def test_no_server_of_format_1_can_claim_a_split_cluster(monkeypatch):
     world = await started()
     await RawClient.join(world)
-    with monkeypatch.context() as upgrade:
-        upgrade.setattr(Assignment, "upgrading", property(lambda _: True))
-        split_into_quarters(monkeypatch)
-        await asyncio.sleep(10)
-        assert shards(world) == [CLUSTER]
     await quartered(world, monkeypatch)
     heads = [write.value for write in world.install.metadata.writes if write.key.startswith(chain.HEADS)]
     assert {msgspec.msgpack.decode(head)[0] for head in heads} == {2}  # Release 0.2 refuses all but 1.

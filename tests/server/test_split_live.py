@@ -16,7 +16,7 @@ from switchback.cli.client import Client
 from switchback.node.link.tls import open_tls
 from switchback.server.ingest.limits import SPLIT_STREAMS
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
-from switchback.wire.messages import PROTOCOL, Hello, Redirect, Welcome
+from switchback.wire.messages import PROTOCOL, Hello, Welcome
 from tests.observe.asking import Api, samples
 from tests.waiting import until
 
@@ -58,8 +58,7 @@ async def register_a_crowd(config):
         address = config.ingest[0]
         for _ in left:
             hello = Hello(PROTOCOL, config.node_token, "big", os.urandom(16).hex(), "crowd", "app", 0, 0)
-            while not isinstance(said := await answer(address, hello), Welcome):
-                address = said.address if isinstance(said, Redirect) else config.ingest[0]
+            while not isinstance(await answer(address, hello), Welcome):
                 await asyncio.sleep(0.1)
 
     await asyncio.gather(*(register_some() for _ in range(200)))

@@ -7,7 +7,7 @@ import pytest
 
 from switchback.log import chain
 from switchback.server.placement.health import Health
-from switchback.wire.messages import Ack, Ping, Pong, Redirect, Refuse, Welcome
+from switchback.wire.messages import Ack, Refuse, Welcome
 from tests.server.clients import CLUSTER, RawClient, started
 from verification.simulation import meta
 from verification.simulation.loop import simulated
@@ -35,19 +35,9 @@ async def test_the_first_look_after_an_election_finds_a_paused_server_dead(seed)
     assert [name for name in world.install.machines if health.of_server(name) is Health.DOWN] == [owner.name]
 
 
-@simulated
-async def test_the_welcome_names_the_heir_first():
-    world, owner, client = await joined()
-    servers = (await client.next(Welcome)).servers
-    owner.server.process.kill()
-    await world.until("it has a new owner", lambda: world.install.owner(CLUSTER), 5, 0.1)
-    heir = world.install.owner(CLUSTER)
-    assert next(address for address in servers if address != owner.address) == heir.address
-
-
 @pytest.mark.parametrize("seed", range(8))
 @simulated
-async def test_a_node_that_a_cut_off_owner_sends_away_is_not_sent_back(seed):
+async def test_a_node_that_a_cut_off_owner_sends_away_is_served_by_any_other_server(seed):
     world, owner, client = await joined(seed)
     others = [machine for machine in world.install.machines.values() if machine is not owner]
     world.network.cut((owner.name,), (meta.PLACE, *(machine.name for machine in others)))
@@ -57,10 +47,7 @@ async def test_a_node_that_a_cut_off_owner_sends_away_is_not_sent_back(seed):
     await asyncio.sleep(0.1)
     heal()
     for client in clients:
-        client.say(Ping(7))
-    answers = [await client.next() for client in clients]
-    assert sorted(type(answer).__name__ for answer in answers) == [Pong.__name__, Redirect.__name__]
-    assert Redirect(owner.address) not in answers
+        assert isinstance(await client.next(within_s=2.5), Welcome)
 
 
 @simulated
@@ -86,7 +73,7 @@ async def test_a_tail_is_read_whole_and_in_order_in_few_round_trips(monkeypatch)
     world = await started()
     server = world.install.machines["s1"].server
     client = await RawClient.join(world)
-    writer = server.core.placement.shards[CLUSTER].held.log
+    writer = server.shards[CLUSTER].held.log
     heads = []
     for seq in range(120):
         client.say(client.batch(seq))

@@ -40,7 +40,7 @@ async def test_totals_are_exact_through_restarts_and_leave_the_ledger(monkeypatc
     world.node(CLUSTER), world.node(CLUSTER)
     for turn in range(6):
         await asyncio.sleep(55)
-        assert len(machine.server.core.placement.shards[CLUSTER].held.ledger.state.totals) <= 3
+        assert len(machine.server.shards[CLUSTER].held.ledger.state.totals) <= 3
         if turn == 2:
             assert await world.users.write("create", world.experiment("alpha", [CLUSTER]))
         machine.server.process.kill()

@@ -2,7 +2,6 @@
 
 import json
 import signal
-import time
 
 import psutil
 import pytest
@@ -10,45 +9,38 @@ from msgspec.structs import replace
 
 import switchback
 from switchback.cli.client import Client
-from switchback.server.placement.workers import LEAST_VARIABLE
-
-
-def until(condition, patience_s=90):
-    deadline_s = time.monotonic() + patience_s
-    while not (result := condition()):
-        assert time.monotonic() < deadline_s
-        time.sleep(0.2)
-    return result
+from switchback.server.placement.workers import CORES_VARIABLE
+from tests.waiting import until
 
 
 def alive(process):
     return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
 
 
-def processes_of(install, name):
-    """The server's own process, and its workers."""
-    command = ["-m", "switchback.server", str(install.bundle(name).settings_file)]
-    found = [p for p in psutil.process_iter(["cmdline"]) if (p.info["cmdline"] or [])[1:4] == command]
-    return [p for p in found if not p.info["cmdline"][4:]], [p for p in found if p.info["cmdline"][4:]]
+def processes_of(install, name, *slot):
+    """With no slot, the server's own process."""
+    command = ["-m", "switchback.server", str(install.bundle(name).settings_file), *slot]
+    return [p for p in psutil.process_iter(["cmdline"]) if (p.info["cmdline"] or [])[1:] == command]
 
 
-def serves_nodes(worker):
+def has_callers(worker):
     connections = worker.net_connections()
     port = min((c.laddr.port for c in connections if c.status == "LISTEN"), default=None)
     return any(c.status == "ESTABLISHED" and c.laddr.port == port for c in connections)
 
 
+@pytest.mark.parametrize("role", ["owner", "door"])
 @pytest.mark.parametrize("servers", [1, 3])
-def test_workers_own_shards_and_nothing_is_lost_with_them(servers, install, cli, tmp_path, monkeypatch):
-    monkeypatch.setenv(LEAST_VARIABLE, "1")
+def test_nothing_is_lost_with_a_worker(servers, role, install, cli, tmp_path, monkeypatch):
+    monkeypatch.setenv(CORES_VARIABLE, "4")
     monkeypatch.setenv("SWITCHBACK_CONFIG", str(install.config_path))
     install.up(servers)
     nodes = {}
 
     def busy_worker():
-        """Idle shards are not worth moving, so bring new clusters until one falls to the worker."""
-        workers = until(lambda: processes_of(install, "s1")[1])
-        while not serves_nodes(workers[0]):
+        """Bring new clusters until one falls to the worker."""
+        workers = until(lambda: processes_of(install, "s1", role, "1"))
+        while not has_callers(workers[0]):
             assert len(nodes) < 200
             cluster = f"cache-{len(nodes)}"
             nodes[cluster] = switchback.connect(cluster, spool_dir=tmp_path / "spool")
@@ -86,7 +78,7 @@ def test_workers_own_shards_and_nothing_is_lost_with_them(servers, install, cli,
         until(lambda: not alive(worker))
 
         worker = busy_worker()
-        processes_of(install, "s1")[0][0].kill()
+        processes_of(install, "s1")[0].kill()
         until(lambda: not alive(worker))
         all_get_through()
         assert all(node.stats().acknowledged == node.stats().recorded for node in nodes.values())
@@ -95,12 +87,12 @@ def test_workers_own_shards_and_nothing_is_lost_with_them(servers, install, cli,
             node.close(timeout=5)
 
 
-def test_a_worker_that_stays_paused_is_replaced_and_none_outlives_down(install, monkeypatch):
-    monkeypatch.setenv(LEAST_VARIABLE, "1")
+@pytest.mark.parametrize("role", ["owner", "door"])
+def test_a_worker_that_stays_paused_is_replaced_and_none_outlives_down(role, install):
     install.up(1)
-    (paused,) = until(lambda: processes_of(install, "s1")[1])
+    (paused,) = until(lambda: processes_of(install, "s1", role, "1"))
     paused.send_signal(signal.SIGSTOP)
     until(lambda: not alive(paused))
-    (replacement,) = until(lambda: processes_of(install, "s1")[1])
+    (replacement,) = until(lambda: processes_of(install, "s1", role, "1"))
     install.down()
     assert not alive(replacement)

@@ -23,7 +23,7 @@ async def packs_of(machine, cluster):
 
 
 async def mark_gone(world, stream):
-    shard = world.install.owner(CLUSTER).server.core.placement.shards[CLUSTER]
+    shard = world.install.owner(CLUSTER).server.shards[CLUSTER]
     await asyncio.wait_for(shard.mark(stream, True, "admin"), 10)
 
 

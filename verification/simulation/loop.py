@@ -86,7 +86,9 @@ def running_process() -> "Process | None":
 
 
 class Process:
-    def __init__(self, place: str) -> None:
+    """What befalls it befalls its children too: a signal goes to a server's whole group."""
+
+    def __init__(self, place: str, parent: "Process | None" = None) -> None:
         self.place = place
         """Its machine, as the network knows it."""
         self.dead = False
@@ -100,10 +102,17 @@ class Process:
         self.context = contextvars.Context()
         self.context.run(_PROCESS.set, self)
         self._remains: set[asyncio.Task[Any]] = set()
+        self._children: list[Process] = []
+        if parent:
+            parent._children.append(self)
 
     @property
     def running(self) -> bool:
         return self.held is None
+
+    @property
+    def paused(self) -> bool:
+        return not (self.running or self.dead)
 
     def run(self, work: Callable[[], T]) -> T:
         """Call `work` now. What it schedules belongs to this process."""
@@ -125,11 +134,15 @@ class Process:
     def pause(self) -> None:
         if self.held is None:
             self.held = []
+        for child in self._children:
+            child.pause()
 
     def resume(self) -> None:
         if self.held is not None and not self.dead:
             self._loop._ready.extend(self.held)
             self.held = None
+            for child in self._children:
+                child.resume()
 
     def kill(self) -> None:
         if not self.dead:
@@ -138,6 +151,8 @@ class Process:
             self._remains = asyncio.all_tasks()  # Or the collector would run their `finally` blocks.
             for act in list(self.at_death):
                 act()
+            for child in self._children:
+                child.kill()
 
 
 def simulate(main: Coroutine[Any, Any, T]) -> T:

@@ -115,7 +115,7 @@ class Network:
 
     async def connect(self, caller: Process, address: str) -> "Socket":
         """With the timing of `node.tls`: TCP tries twice, and TLS waits longer for a paused server."""
-        there = self.listeners[address][0].place
+        there = address.partition(":")[0]
 
         def silent() -> bool:
             return self.blocked(caller.place, there) or self.blocked(there, caller.place) or self.troubled()
@@ -125,8 +125,11 @@ class Network:
             if silent():
                 await asyncio.sleep(_CONNECT_TIMEOUT_S - _RETRANSMIT_S)
                 raise TimeoutError
-        server, protocol = self.listeners[address]
+        listener = self.listeners.get(address)
         await asyncio.sleep(4 * self.latency_s * self.random.uniform(0.05, 1))
+        if listener is None:
+            raise ConnectionRefusedError
+        server, protocol = listener
         async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
             while not (server.running or server.dead):
                 await asyncio.sleep(0.1)
@@ -205,9 +208,6 @@ class Socket:
         self._client.at_death.pop(self.abort, None)
         self._up.write(b"")
         self._inbox.put_nowait(b"")
-
-    async def drain(self) -> None:
-        pass
 
 
 class _Transport(asyncio.Transport):

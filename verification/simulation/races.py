@@ -112,7 +112,7 @@ async def _mark(world: World) -> None:
     async def ask(name: str) -> ShardMarks:
         if (owner := install.owner(name)) is None:
             raise UnavailableError("the shard has no owner")
-        work = partial(mark_in, owner.server.core.placement.shards[name], request, "operator")
+        work = partial(mark_in, owner.server.shards[name], request, "operator")
         return await install.network.call(user, owner.server.process, work)
 
     client.marked = True

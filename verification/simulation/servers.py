@@ -16,22 +16,24 @@ from switchback.log.chain import HEADS, Chapter, Reports, SealParts
 from switchback.log.parts import parts_in
 from switchback.metadata.transaction import Transaction
 from switchback.segments.replicated.disks import DiskSegments
+from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.replicated.transport import Replica
-from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
-from switchback.server.core import ServerCore
+from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind, SegmentStore
+from switchback.server.core import OwnerCore, ServerCore
 from switchback.server.fleet_time import Reading
-from switchback.server.ingest.connection import Connection
+from switchback.server.ingest.feeds import Line
+from switchback.server.ingest.owned_shard import OwnedShard, Stage
 from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
 from switchback.server.placement.heartbeat import Member
 from switchback.server.placement.membership import Membership
-from switchback.server.placement.workers import Slots
+from switchback.server.placement.workers import Slot, owner_name
 from verification.simulation.clocks import SimulatedClock, true_us
 from verification.simulation.disk import SimulatedDisk
 from verification.simulation.evidence import Client, Evidence
 from verification.simulation.loop import Process
 from verification.simulation.meta import MetaClient, Metadata
-from verification.simulation.network import Network, Socket
-from verification.simulation.workers import SimulatedWorker
+from verification.simulation.network import Network
+from verification.simulation.workers import SERVER_TOKEN, SimulatedDoor, SimulatedWorker
 
 T = TypeVar("T")
 
@@ -51,11 +53,10 @@ STEPS = (
     "claim.replaying",
 )
 SERVER_DRIFT_PPM = 40
-WORKER_STARTS_IN_S = 1.5
 
 
 class Install:
-    worker_slots = 0
+    owners = 1
     """Of each server."""
 
     def __init__(self, servers: int, random: Random, network: Network, evidence: Evidence) -> None:
@@ -91,7 +92,7 @@ class Install:
 
     def owner(self, name: str) -> "Machine | None":
         for machine in self.machines.values():
-            shard = machine.server.core.placement.shards.get(name)
+            shard = machine.server.shards.get(name)
             if shard and shard.held and machine.server.process.running:
                 return machine
         return None
@@ -117,7 +118,7 @@ class Machine:
 
 
 class Server:
-    """One start of a server, wired as `server.app` does it. It stands between the core and its stores."""
+    """One start of a server, wired as `server.app` does it. It stands between its owners and their stores."""
 
     def __init__(self, machine: Machine) -> None:
         self._machine = machine
@@ -127,30 +128,37 @@ class Server:
         self._answering = False
         name, clock, needed = machine.name, machine.clock, install.copies_needed
         self.process = Process(name)
-        self.process.after_write = self._after_write
         self.meta = MetaClient(install.metadata, install.network, self.process, self._transacting)
         identity = Member(name=name, api_url=name, ingest_address=machine.address, pid=0, data_dir="")
         membership = Membership(identity)
         random = Random(install.random.getrandbits(64))
         self.store = DiskSegments(name, machine.disk, membership.peers, needed, self, random)
         self.hears_time = True
-        self.workers: dict[int, SimulatedWorker] = {}
+        self.workers: dict[Slot, SimulatedWorker] = {}
+        self.owners: dict[Slot, OwnerCore] = {}
+        slots = [Slot("door", 1), *(Slot("owner", n + 1) for n in range(install.owners))]
+        tokens = {"node": token_hash(TOKEN)}
         self.core = ServerCore(
             membership,
             self.meta,
-            self,
+            self.store,
             clock,
             needed,
-            {"node": token_hash(TOKEN)},
-            self._open_relay,
+            tokens,
             self._ask_time,
-            Slots(self._start_worker, install.worker_slots),
+            slots,
+            self._start_worker,
         )
         machine.disk.on_sync = self._synced
-        install.network.listeners[machine.address] = self.process, self._connection
         self._tasks = [self.process.spawn(self.core.run()), self.process.spawn(self.store.run())]
         for task in self._tasks:
             self.process.watch(task)
+
+    @property
+    def shards(self) -> dict[str, OwnedShard]:
+        """Of its owners that run."""
+        owners = (core for slot, core in self.owners.items() if self.workers[slot].process.running)
+        return {name: shard for core in owners for name, shard in core.placement.shards.items()}
 
     def terminate(self) -> asyncio.Task[None]:
         """As on SIGTERM."""
@@ -165,43 +173,47 @@ class Server:
 
         return self.process.spawn(leave())
 
-    async def _start_worker(self, slot: int) -> SimulatedWorker:
-        install, clock = self._install, self._machine.clock
-        await asyncio.sleep(WORKER_STARTS_IN_S)
-        self.workers[slot] = SimulatedWorker(
-            self.process, slot, install.network, install.metadata, self, clock, install.copies_needed
-        )
+    async def _start_worker(self, slot: Slot) -> SimulatedWorker:
+        install, machine = self._install, self._machine
+        process = Process(machine.name, self.process)
+        if slot.role == "door":
+            process.after_write = self._after_write
+            door = SimulatedDoor(
+                process, machine.address, install.network, machine.clock, install.copies_needed
+            )
+            self.workers[slot] = door
+        else:
+            core = self.owners[slot] = process.run(partial(self._owner, process, slot.number))
+            self.workers[slot] = SimulatedWorker(process, core.work)
         return self.workers[slot]
 
-    def _connection(self) -> Connection:
-        connection = self.core.connection()
-        receive, replay, born_us = connection.data_received, connection.replay, 0
+    def _owner(self, process: Process, number: int) -> OwnerCore:
+        install, home = self._install, self._machine.name
+        name, address = owner_name(home, number), f"{home}:{7404 + number}"
+        membership = Membership(
+            Member(name=name, api_url=name, ingest_address=address, pid=0, data_dir="", worker_of=home)
+        )
+        meta = MetaClient(install.metadata, install.network, process, self._transacting)
+        random = Random(install.random.getrandbits(64))
+        segments = _Trapped(self, RemoteSegments(home, membership.peers, install.copies_needed, self, random))
+        core = OwnerCore(membership, meta, segments, self._machine.clock, install.copies_needed, SERVER_TOKEN)
+        install.network.listeners[address] = process, core.feeds.protocol
+        route = core.feeds.route
 
-        def note_birth() -> None:
-            """Only a Hello that a shard has taken announces one. A Hello that is held may never be."""
-            if connection.host and (client := self._install.evidence.clients.get(connection.hello.stream)):
+        def route_and_note(line: Line) -> None:
+            """Only a Hello that a shard has taken announces a birth. One that waits for a shard may never
+            be."""
+            route(line)
+            sender = line.sender
+            if isinstance(line.host, OwnedShard) and (
+                client := install.evidence.clients.get(sender.hello.stream)
+            ):
+                now = core.time.now()
+                born_us = sender.born_us + (true_us() - now.low_us if now else 0)
                 client.announced_us = max(client.announced_us, born_us)
 
-        def data_received(data: bytes) -> None:
-            nonlocal born_us
-            stranger = not (connection.host or connection.detour)
-            receive(data)
-            if stranger and (connection.host or connection.detour):
-                born_us = true_us() - connection.hello.age_us
-                note_birth()
-
-        def released(whole_frames: bytes) -> None:
-            note_birth()
-            replay(whole_frames)
-
-        connection.data_received = data_received  # type: ignore[method-assign]
-        connection.replay = released  # type: ignore[method-assign]
-        return connection
-
-    async def _open_relay(self, address: str) -> Socket:
-        socket = await self._install.network.connect(self.process, address)
-        self._install.evidence.counts["connection.relayed"] += 1
-        return socket
+        core.feeds.route = core.placement.route = route_and_note  # type: ignore[method-assign]
+        return core
 
     def to(self, peer: Peer) -> Replica:
         return cast(Replica, _Remote(partial(self._call, peer)))
@@ -219,7 +231,12 @@ class Server:
         return await self._install.network.call(self.process, other.process, partial(work, other))
 
     async def put(
-        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+        self,
+        kind: SegmentKind,
+        segments: Sequence[bytes],
+        group: PackGroup = FIRST_GROUP,
+        *,
+        store: SegmentStore | None = None,
     ) -> list[Ref]:
         install, key = self._install, object()
         install.oversized += (sum(ref.size for ref in parts) for s in segments if (parts := parts_in(s)))
@@ -232,7 +249,7 @@ class Server:
         self._reach("drafted", self._kinds)
         install.puts[key] = self.process, install.damages
         try:
-            refs = await self.store.put(kind, segments, group)
+            refs = await (store or self.store).put(kind, segments, group)
         finally:
             _, damages = install.puts.pop(key)
         for ref in refs:
@@ -240,9 +257,9 @@ class Server:
             install.evidence.syncs[ref] = install.copies(ref) + install.damages - damages
         return refs
 
-    async def get(self, ref: Ref) -> bytes:
-        segment = await self.store.get(ref)
-        if any(shard.epoch and not shard.held for shard in self.core.placement.shards.values()):
+    async def get(self, ref: Ref, *, store: SegmentStore | None = None) -> bytes:
+        segment = await (store or self.store).get(ref)
+        if any(shard.stage is Stage.REPLAYING for shard in self.shards.values()):
             self._reach("replaying", ["claim"])
         return segment
 
@@ -274,6 +291,22 @@ class Server:
         for kind in kinds:
             if self.process.running and (spring := self._install.traps.pop(f"{kind}.{step}", None)):
                 spring(self._machine)
+
+
+class _Trapped:
+    """An owner's segments, by way of its server's traps."""
+
+    def __init__(self, server: Server, store: SegmentStore) -> None:
+        self._server = server
+        self._store = store
+
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
+        return await self._server.put(kind, segments, group, store=self._store)
+
+    async def get(self, ref: Ref) -> bytes:
+        return await self._server.get(ref, store=self._store)
 
 
 class _Remote:

@@ -70,7 +70,7 @@ class Users:
         name = self._install.shard_of(client)
 
         async def mark(server: Server) -> None:
-            if (shard := server.core.placement.shards.get(name)) is None:
+            if (shard := server.shards.get(name)) is None:
                 raise UnavailableError("not the owner")
             await shard.mark(client.stream, gone, "operator")
 

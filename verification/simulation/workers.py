@@ -1,53 +1,33 @@
-"""A production worker on a simulated machine, wired as `server.worker` does it."""
+"""Production workers on a simulated machine, wired as `server.__main__` starts them."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Coroutine
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
 from switchback.clock import ServerClock
-from switchback.segments.replicated.remote import RemoteSegments
-from switchback.segments.replicated.transport import Transport
-from switchback.server.core import Core
-from switchback.server.placement.heartbeat import Member
-from switchback.server.placement.membership import Membership
-from switchback.server.placement.workers import Briefing, Report, worker_name
+from switchback.server.door.door import Door
+from switchback.server.feed_messages import Introduce
+from switchback.server.placement.briefing import Briefing, Report
 from verification.simulation.loop import Process
-from verification.simulation.meta import MetaClient, Metadata
 from verification.simulation.network import Network
 
 T = TypeVar("T")
 
+SERVER_TOKEN = "server-token"
+Work = Callable[[AsyncIterator[Briefing], Callable[[Report], None]], Coroutine[Any, Any, None]]
+
 
 class SimulatedWorker:
-    def __init__(
-        self,
-        server: Process,
-        slot: int,
-        network: Network,
-        metadata: Metadata,
-        transport: Transport,
-        clock: ServerClock,
-        copies_needed: int,
-    ) -> None:
-        home = server.place
-        name, address = worker_name(home, slot), f"{home}:{7404 + slot}"
-        self.process = process = Process(home)
+    """A server's link to it."""
+
+    def __init__(self, process: Process, work: Work) -> None:
+        self.process = process
         self._briefings, self._reports = asyncio.Queue[Briefing](), asyncio.Queue[Report | None]()
-        membership = Membership(
-            Member(name=name, api_url=name, ingest_address=address, pid=0, data_dir="", worker_of=home)
-        )
-        meta = MetaClient(metadata, network, process, lambda *_: None)
-        segments = RemoteSegments(home, membership.peers, copies_needed, transport)
-        self.core = Core(
-            membership, meta, segments, clock, copies_needed, {}, partial(network.connect, process)
-        )
-        network.listeners[address] = process, self.core.connection
-        server.at_death[process.kill] = None
         process.at_death[partial(self._reports.put_nowait, None)] = None
-        process.start(self.core.work(self._listen(), lambda report: self._reports.put_nowait(_copy(report))))
+        process.start(work(self._listen(), lambda report: self._reports.put_nowait(_copy(report))))
 
     def send(self, briefing: Briefing) -> None:
         self._briefings.put_nowait(_copy(briefing))
@@ -55,12 +35,31 @@ class SimulatedWorker:
     async def receive(self) -> Report | None:
         return await self._reports.get()
 
+    def is_paused(self) -> bool:
+        return self.process.paused
+
     async def end(self) -> None:
         self.process.kill()
 
     async def _listen(self) -> AsyncIterator[Briefing]:
         while True:
             yield await self._briefings.get()
+
+
+class SimulatedDoor(SimulatedWorker):
+    def __init__(
+        self, process: Process, address: str, network: Network, clock: ServerClock, copies_needed: int
+    ) -> None:
+        introduction = Introduce(SERVER_TOKEN, process.place)
+        self.door = Door(introduction, partial(network.connect, process), clock, copies_needed)
+        self._listeners, self._address = network.listeners, address
+        super().__init__(process, partial(self.door.work, self))
+
+    def open(self) -> None:
+        self._listeners[self._address] = self.process, self.door.connection
+
+    def close(self) -> None:
+        self._listeners.pop(self._address, None)
 
 
 def _copy(message: T) -> T:

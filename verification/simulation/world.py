@@ -71,7 +71,7 @@ class World:
 
     async def started(self) -> None:
         cores = [machine.server.core for machine in self.install.machines.values()]
-        await self.until("the servers start", lambda: all(core.healthy for core in cores), 10, 0.1)
+        await self.until("the servers start", lambda: all(core.ready for core in cores), 10, 0.1)
         await asyncio.sleep(1.5)
 
     def unsealed(self) -> list[tuple[str, str, int]]:
@@ -96,7 +96,7 @@ class World:
             await self.users.read()
             for client in self.evidence.clients.values():
                 if client.abandoned and (owner := self.install.owner(shard := self.install.shard_of(client))):
-                    view = owner.server.core.placement.shards[shard].view()
+                    view = owner.server.shards[shard].view()
                     if any(client.stream in waiting.streams for waiting in view.waiting):
                         await self.users.mark(client, gone=True)
 

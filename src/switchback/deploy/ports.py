@@ -6,7 +6,7 @@ import socket
 from collections.abc import Collection
 from contextlib import suppress
 
-from switchback.deploy.bundle import FIXED_PORTS, PORTS_PER_SERVER
+from switchback.deploy.bundle import PORTS_PER_SERVER
 from switchback.errors import InputError
 from switchback.wire.addresses import address_of
 
@@ -25,7 +25,7 @@ def check_address(host: str, port: int = 0) -> None:
 
 
 def check_free(host: str, first_port: int) -> None:
-    for port in range(first_port, first_port + FIXED_PORTS):
+    for port in range(first_port, first_port + PORTS_PER_SERVER):
         check_address(host, port)
 
 
@@ -45,7 +45,7 @@ def _reserve(first_port: int) -> None:
     That stops a plain bind, as here, but not one with SO_REUSEADDR, as every server makes. So the ports
     of a server that has yet to start, or that has just stopped, do not pass for free.
     """
-    for port in range(first_port + 1, first_port + FIXED_PORTS):
+    for port in range(first_port + 1, first_port + PORTS_PER_SERVER):
         with socket.socket() as probe:
             probe.bind(("127.0.0.1", port))
     with socket.socket() as listener:

@@ -1,6 +1,6 @@
 """`python -m switchback.server SETTINGS.toml`: the process that the launcher starts.
 
-The server starts its workers with the same command, followed by the number of a slot.
+The server starts its workers with the same command, followed by a role and a number.
 """
 
 import asyncio
@@ -10,7 +10,6 @@ import logging
 import os
 import signal
 import sys
-from collections.abc import Coroutine
 from pathlib import Path
 
 import msgspec
@@ -22,24 +21,30 @@ from switchback.server.settings import STANDBY_VARIABLE, ServerSettings
 from switchback.service.logs import add_fields, start_logging
 
 
-def _role(settings: ServerSettings) -> Coroutine[None, None, None]:
-    """Each imports only what it needs. All load numpy, which must follow the settings in `main`."""
+async def _play_role(settings: ServerSettings) -> None:
+    """Each imports only what it needs. Some load numpy, which must follow the settings in `main`."""
     if STANDBY_VARIABLE in os.environ:
         from switchback.server.standby import stand_by
 
-        return stand_by(settings)
-    if sys.argv[2:]:
-        from switchback.server.worker import work
+        return await stand_by(settings)
+    match sys.argv[2:]:
+        case ["door", _]:
+            from switchback.server.door.process import keep_door
+            from switchback.server.worker_link import to_server
 
-        return work(settings, int(sys.argv[2]))
+            return await keep_door(settings, *await to_server())
+        case ["owner", number]:
+            from switchback.server.owner_process import own
+
+            return await own(settings, int(number))
     from switchback.server.app import serve
 
-    return serve(settings, [sys.executable, "-m", "switchback.server", sys.argv[1]])
+    await serve(settings, [sys.executable, "-m", "switchback.server", sys.argv[1]])
 
 
 async def _serve_until_signalled(settings: ServerSettings) -> None:
-    serving = asyncio.create_task(_role(settings))
-    gc.freeze()
+    serving = asyncio.create_task(_play_role(settings))
+    asyncio.get_running_loop().call_soon(gc.freeze)  # After the role's imports.
     for number in signal.SIGTERM, signal.SIGINT:
         asyncio.get_running_loop().add_signal_handler(number, serving.cancel)
     with contextlib.suppress(asyncio.CancelledError):
@@ -53,7 +58,7 @@ def main() -> None:
     gc.set_threshold(20_000)
     try:
         settings = msgspec.toml.decode(Path(sys.argv[1]).read_bytes(), type=ServerSettings)
-        add_fields(server=settings.name, worker=int(sys.argv[2]) if sys.argv[2:] else 0)
+        add_fields(server=settings.name, worker=" ".join(sys.argv[2:]) or 0)
         uvloop.run(_serve_until_signalled(settings))
     except (SwitchbackError, OSError, msgspec.DecodeError) as error:
         logging.getLogger("switchback").critical("The server cannot run: %s", error)

@@ -13,6 +13,7 @@ from switchback.metadata.store import MetaStore
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.server.catalog.history import keep_trimmed
+from switchback.server.core import ServerCore
 from switchback.server.halting.announcer import Announcer
 from switchback.server.halting.growth import TotalsSource
 from switchback.server.halting.halt_store import HaltDisk
@@ -32,6 +33,7 @@ from switchback.server.http import (
     time,
     totals,
 )
+from switchback.server.placement.workers import slots_for
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.results.disk_forecast import Forecaster
 from switchback.server.results.owners import LocalShards, Owners
@@ -40,8 +42,9 @@ from switchback.server.results.survey import Survey
 from switchback.server.results.verdicts import Verdicts
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
-from switchback.server.worker_link import slots
+from switchback.server.worker_link import start_worker
 from switchback.service.listener import bind
+from switchback.service.processes import usable_cores
 
 if TYPE_CHECKING:
     from switchback.segments.s3 import S3Segments
@@ -52,7 +55,7 @@ log = logging.getLogger(__name__)
 async def serve(settings: ServerSettings, command: list[str]) -> None:
     """Run until cancelled. If any part fails, the whole server does: the others take over its shards.
 
-    `command`, followed by a slot's number, starts a worker.
+    `command`, followed by a slot's role and number, starts a worker.
     """
     async with contextlib.AsyncExitStack() as cleanup:
         process = Process(settings, identity(settings), cleanup)
@@ -67,11 +70,17 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         else:
             disk = FolderDisk(settings.data / "segments")
             segments = DiskSegments(
-                settings.name, disk, membership.peers, process.copies_needed, process.transport
+                settings.name, disk, membership.peers, settings.copies_needed, process.transport
             )
             cleanup.push_async_callback(segments.close)
             pack_routes, upkeep = peer.routes(segments.local), functools.partial(segments.run)
-        core = process.server_core(segments, slots(settings, command))
+        core = ServerCore(
+            *process.core_parts(segments),
+            settings.first_tokens,
+            functools.partial(time.ask_time, process.transport),
+            slots_for(usable_cores()),
+            functools.partial(start_worker, command),
+        )
         halt_disk = HaltDisk(core.halts, settings.data)
         reader = Reader(meta, segments)
         totals_source = TotalsSource(core, process.transport)
@@ -106,7 +115,6 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *totals_source.routes(),
         ]
         await process.serve_api(core, about.with_description(routes), bind(settings.bind, settings.api_port))
-        process.serve_nodes(core)
         cleanup.push_async_callback(core.leave)
 
         log.info("server %s is listening for nodes on port %d", settings.name, settings.ingest_port)

@@ -1,36 +1,32 @@
 """A process without its sockets and disks: the parts, wired together, and the loops that drive them.
 
-Every process has a `Core`. A server's own process has a `ServerCore`, which adds the heartbeat, and briefs
-itself and its workers with what that learns.
+A server's own process has a `ServerCore`, which makes the heartbeat, and briefs the workers with what that
+learns. An owner has an `OwnerCore`. A door needs no core, since its briefings tell it all that it needs.
 """
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 
-import msgspec
+from msgspec.structs import replace
 
-from switchback.clock import SECOND_US, Interval, ServerClock
+from switchback.clock import Interval, ServerClock
 from switchback.errors import UnavailableError
 from switchback.metadata.store import MetaStore, WatchedStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog, CatalogRead
+from switchback.server.catalog.credentials import Denial
 from switchback.server.fleet_time import AskTime, FleetTime
 from switchback.server.halting.halts import Halts
-from switchback.server.ingest.admission import Admission
 from switchback.server.ingest.commit_loop import CommitLoop
-from switchback.server.ingest.connection import Connection
-from switchback.server.ingest.pace import Pace
+from switchback.server.ingest.feeds import Feeds
+from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.metrics import Meters
+from switchback.server.placement.briefing import Admissions, Briefing, Report
 from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat_loop import HeartbeatLoop
 from switchback.server.placement.membership import Membership
-from switchback.server.placement.placement import Placement
-from switchback.server.placement.relay import Opener
-from switchback.server.placement.workers import Briefing, Report, Slots, Workers
-from switchback.timing import SLOT_US
-
-_SWEEP_US = 500_000
+from switchback.server.placement.workers import Slot, StartWorker, Workers
 
 log = logging.getLogger(__name__)
 
@@ -43,102 +39,105 @@ class Core:
         segments: SegmentStore,
         clock: ServerClock,
         copies_needed: int,
-        first_tokens: dict[str, str],
-        open_relay: Opener | None = None,
+        first_tokens: dict[str, str] | None = None,
     ) -> None:
-        pace = Pace(clock)
         self.meters = Meters()
         self.membership = membership
         self.health = health = HealthMonitor(clock, copies_needed)
-        self.catalog = catalog = Catalog(meta, self._now, first_tokens)
+        self.catalog = catalog = Catalog(meta, self._now, first_tokens, self._catalog_changed)
         self.time = time = FleetTime(membership, health, meta, clock, copies_needed, catalog)
-        self.halts = Halts(catalog, self._send_grants)
-        self.placement = placement = Placement(membership, health, time, catalog, meta, segments, clock, pace)
-        self.commits = CommitLoop(placement, time, catalog, meta, segments, pace, health, self.meters, clock)
-        self._admission = Admission(clock, time, catalog, self.halts, placement, self.meters, open_relay)
+        self.halts = Halts(catalog, self._catalog_changed)
+        self.placement = OwnedShards(membership, health, time, catalog, meta, segments, clock)
         self._catalog_reads = asyncio.Queue[CatalogRead]()
 
     @property
     def healthy(self) -> bool:
-        return self.placement.serving and self.catalog.revision > 0
+        return self.health.own() > Health.DOWN and self._now() is not None and self.catalog.revision > 0
 
     @property
     def is_senior(self) -> bool:
         """This server has been up the longest, and does what one must do. For a moment, two may think so."""
-        keeps_time = self.membership.assignment.time_keeper == self.membership.name
+        keeps_time = self.membership.assignment.time_keeper == self.membership.identity.server
         return keeps_time and self.health.own() > Health.DOUBTED
 
-    def connection(self) -> Connection:
-        """The protocol factory for the nodes' port."""
-        return Connection(self._admission)
+    def denials(self) -> list[Denial]:
+        """Of nodes, by this process's doors."""
+        return []
+
+    def _now(self) -> Interval | None:
+        return self.time.now()
+
+    def _catalog_changed(self) -> None:
+        """Or the halts that wait to be written to it."""
+
+    async def _follow_catalog(self) -> None:
+        """Apart from the heartbeat, since reading a large catalog takes longer than that may wait."""
+        while read := await self._catalog_reads.get():
+            if self._catalog_reads.empty():
+                try:
+                    await self._read_catalog(read)
+                except UnavailableError as error:
+                    log.warning("cannot read the catalog: %s", error)
+
+    async def _read_catalog(self, read: CatalogRead) -> None:
+        await self.catalog.follow(read)
+
+
+class OwnerCore(Core):
+    def __init__(
+        self,
+        membership: Membership,
+        meta: MetaStore,
+        segments: SegmentStore,
+        clock: ServerClock,
+        copies_needed: int,
+        server_token: str,
+    ) -> None:
+        super().__init__(membership, meta, segments, clock, copies_needed)
+        self.commits = CommitLoop(self.placement, self.time, self.health, self.meters)
+        self.feeds = Feeds(server_token, self.placement.route, clock)
+        self._grants_due = asyncio.Event()
 
     async def work(self, briefings: AsyncIterator[Briefing], report: Callable[[Report], None]) -> None:
-        """Run as a worker, until the briefings end."""
+        """Run until the briefings end."""
 
         async def ask_when_needed() -> None:
             while await self.placement.wants_briefing.wait():
                 self.placement.wants_briefing.clear()
-                report(msgspec.structs.replace(self.placement.report(), wants_briefing=True))
+                report(replace(self.placement.report(), wants_briefing=True))
 
         async with asyncio.TaskGroup() as tasks:
-            loops = [tasks.create_task(loop()) for loop in (self._run_shards, ask_when_needed)]
+            loops = self.commits.run, self._follow_catalog, self._send_grants, ask_when_needed
+            running = [tasks.create_task(loop()) for loop in loops]
             report(self.placement.report())
             async for briefing in briefings:
-                self.health.follow(briefing.contact)
-                self.time.follow(briefing.time)
-                if briefing.halts != self.halts.uncommitted:
-                    self.halts.obey(briefing.halts)
-                self._hear(briefing)
+                self._follow(briefing)
                 report(self.placement.report())
-            for loop in loops:
-                loop.cancel()
+            self.placement.close_all()
+            for task in running:
+                task.cancel()
 
-    async def sweep(self) -> None:
-        while True:
-            await asyncio.sleep(_SWEEP_US / SECOND_US)
-            self._sweep()
-
-    async def _run_shards(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for loop in self.placement.run, self.commits.run, self._follow_catalog, self.sweep:
-                tasks.create_task(loop())
-
-    def _hear(self, briefing: Briefing) -> None:
+    def _follow(self, briefing: Briefing) -> None:
+        self.health.follow(briefing.contact)
+        self.time.follow(briefing.time)
+        if briefing.halts != self.halts.uncommitted:
+            self.halts.obey(briefing.halts)
         if briefing.assignment:
             self.membership.follow(briefing.assignment)
         if briefing.catalog:
             self._catalog_reads.put_nowait(briefing.catalog)
             self.placement.obey()
-        self._sweep()
+        self.feeds.sweep(self.membership.assignment)
 
-    def _sweep(self) -> None:
-        self.placement.dismiss_if_cut_off()
-        self._admission.sweep()
+    def _catalog_changed(self) -> None:
+        self._grants_due.set()
 
-    def _now(self) -> Interval | None:
-        return self.time.now()
-
-    def _send_grants(self) -> None:
-        for shard in self.placement.shards.values():
-            shard.send_grants()
-
-    async def _follow_catalog(self) -> None:
-        """Apart from the heartbeat, since reading a large catalog takes longer than that may wait."""
-        changes = self.catalog.changes
-        while read := await self._catalog_reads.get():
-            if not self._catalog_reads.empty():
-                continue
-            try:
-                await self.catalog.follow(read)
-                if not self.membership.identity.worker_of:
-                    await self.catalog.move_horizons()
-            except UnavailableError as error:
-                log.warning("cannot read the catalog: %s", error)
-            if changes != self.catalog.changes:
-                changes = self.catalog.changes
-                self._send_grants()
-                self.placement.wants_briefing.set()  # The assigner may have new clusters to place.
-                await asyncio.sleep(2 * SLOT_US / SECOND_US)  # A run of changes shares each round of grants.
+    async def _send_grants(self) -> None:
+        while await self._grants_due.wait():
+            self._grants_due.clear()
+            for shard in list(self.placement.shards.values()):
+                if shard.follow_catalog():
+                    await asyncio.sleep(0)
 
 
 class ServerCore(Core):
@@ -150,37 +149,72 @@ class ServerCore(Core):
         clock: ServerClock,
         copies_needed: int,
         first_tokens: dict[str, str],
-        open_relay: Opener | None,
         ask_time: AskTime,
-        slots: Slots,
+        slots: Sequence[Slot],
+        start_worker: StartWorker,
     ) -> None:
-        super().__init__(membership, meta, segments, clock, copies_needed, first_tokens, open_relay)
+        super().__init__(membership, meta, segments, clock, copies_needed, first_tokens)
+        self.workers = Workers(self.health, clock, slots, start_worker)
         self._ask_time = ask_time
-        self._workers = Workers(self.health, clock, slots)
+        self._briefing_due = asyncio.Event()
+        self._clusters: set[str] = set()
         self._heartbeats = HeartbeatLoop(
-            membership, self.health, self.time, self.catalog, self.placement, self._workers, meta, clock
+            membership, self.health, self.time, self.catalog, self.workers, meta, clock
         )
+
+    @property
+    def ready(self) -> bool:
+        return self.healthy and self.workers.ready
+
+    def denials(self) -> list[Denial]:
+        return [denial for report in self.workers.reports().values() for denial in report.denials]
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.time.run(self._ask_time))
-            tasks.create_task(self._heartbeats.run(self._brief_all))
-            for loop in self._run_shards, self._workers.run, self.halts.run:
+            tasks.create_task(self._heartbeats.run(self._after_heartbeat))
+            for loop in self.workers.run, self.halts.run, self._follow_catalog, self._brief_when_due:
                 tasks.create_task(loop())
 
     async def leave(self) -> None:
         """Call after cancelling `run`."""
         await self._heartbeats.leave()
-        self.placement.close_all()
 
-    def _brief_all(self, briefing: Briefing) -> None:
-        self._hear(briefing)
-        self._brief_workers(briefing.catalog)
+    def _after_heartbeat(self, read: CatalogRead | None) -> None:
+        if read:
+            self._catalog_reads.put_nowait(read)
+        for report in self.workers.reports().values():
+            for stream, offset_us in report.witnesses.items():
+                self.time.witness(stream, offset_us)
+        self._brief(read)
 
-    def _brief_workers(self, catalog: CatalogRead | None) -> None:
-        assignment, halts = self.membership.assignment, dict(self.halts.uncommitted)
-        self._workers.brief(Briefing(self.health.contact, self.time.fix, catalog, assignment, halts))
+    async def _read_catalog(self, read: CatalogRead) -> None:
+        await self.catalog.follow(read)
+        await self.catalog.move_horizons()
 
-    def _send_grants(self) -> None:
-        self._brief_workers(None)
-        super()._send_grants()
+    def _catalog_changed(self) -> None:
+        self._briefing_due.set()
+
+    async def _brief_when_due(self) -> None:
+        while await self._briefing_due.wait():
+            self._briefing_due.clear()
+            self._brief(None)
+            if (clusters := self.catalog.clusters()) != self._clusters:
+                self._clusters = clusters
+                self.workers.changed.set()  # The assigner has new clusters to place.
+
+    def _brief(self, read: CatalogRead | None) -> None:
+        halts, assignment = dict(self.halts.uncommitted), self.membership.assignment
+        admissions = admissions_of(self.catalog, self.halts)
+        self.workers.brief(Briefing(self.health.contact, self.time.fix, read, halts, assignment, admissions))
+
+
+def admissions_of(catalog: Catalog, halts: Halts) -> Admissions:
+    known = halts.last_read.experiments
+    names = halts.uncommitted.keys() | {name for name, one in known.items() if one.halted}
+    return Admissions(
+        current=catalog.revision > 0,
+        restored=catalog.restoration.done,
+        credentials=tuple(catalog.access.credentials.values()),
+        halted={name: known[name].clusters if name in known else None for name in names},
+    )

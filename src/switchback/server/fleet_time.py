@@ -30,6 +30,7 @@ from switchback.clock import DRIFT_PPM, SECOND_US, Fix, Interval, ServerClock, d
 from switchback.metadata.store import MetaStore, Outcome
 from switchback.schedule.experiment import DEFAULT_LEASE_US
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.placement.briefing import MOST_WITNESSES
 from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat import Bookmark
 from switchback.server.placement.membership import Membership
@@ -52,7 +53,6 @@ LONGEST_HOLD_US = 20 * SECOND_US
 LONGEST_OUTAGE_US = 24 * 3600 * SECOND_US
 LONGEST_LONE_OUTAGE_US = DEFAULT_LEASE_US
 """If the wall clocks, or a lone one, say that a reboot took longer, experiments resume where they were."""
-MOST_WITNESSES = 15
 _ENOUGH_WITNESSES = 3
 _REBOOT_ERROR_US = 25_000
 """How far a good wall clock, or a node's word, may be from the time that was kept before a reboot."""

@@ -23,10 +23,11 @@ from switchback.segments.replicated.disks import DiskHealth
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest.owned_shard import OwnedShard
+from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.ingest.shard import Ready
+from switchback.server.placement.briefing import Report
 from switchback.server.placement.health import HealthMonitor
 from switchback.server.placement.membership import Membership
-from switchback.server.placement.placement import Placement
 from switchback.service.exposition import Scrape
 from switchback.wire.batch import Group
 from switchback.wire.messages import Refuse
@@ -50,9 +51,6 @@ class Meters:
         )
         failures = self._counter("commit_failures", "Attempts that failed and were repeated.", "store")
         self.segment_failures, self.metadata_failures = map(failures.labels, ("segments", "metadata"))
-        self.refusals = self._counter("refusals", "Nodes' connections that were ended by a refusal.", "code")
-        for code in get_args(Refuse.__annotations__["code"]):
-            self.refusals.labels(code)
         self._seals = self._counter("seals", "Blocks that were sealed.")
         self._missing = self._counter("missing_streams", "Streams named missing, once for each seal.")
         self._sealed = self._counter(
@@ -91,7 +89,7 @@ class Parts(Protocol):
     health: HealthMonitor
     time: FleetTime
     catalog: Catalog
-    placement: Placement
+    placement: OwnedShards
 
     @property
     def healthy(self) -> bool: ...
@@ -180,8 +178,10 @@ def add_install(scrape: Scrape, core: Parts) -> None:
     """The whole install, as this server last saw it."""
     for name, member in core.membership.servers.items():
         scrape.gauge("server_up", "1 if that server's heartbeat is moving.", member.live, server=name)
-    shards_of = core.membership.assignment.shards_of
-    unowned = [c for c in core.catalog.clusters() if not all(map(core.placement.owner_of, shards_of(c)))]
+    assignment = core.membership.assignment
+    unowned = [
+        c for c in core.catalog.clusters() if not all(map(assignment.assigned_owner, assignment.shards_of(c)))
+    ]
     scrape.gauge("unowned_clusters", "Clusters of experiments that no live server owns.", len(unowned))
     scrape.gauge(
         "broken_records", "Experiments and credentials that it cannot use.", len(core.catalog.broken)
@@ -194,6 +194,13 @@ def add_install(scrape: Scrape, core: Parts) -> None:
         )
         for state in get_args(State):
             scrape.gauge("experiments", "Experiments, by state.", states[state], state=state)
+
+
+def add_door(scrape: Scrape, report: Report, worker: str) -> None:
+    scrape.gauge("connections", "Nodes that are connected to it.", report.connections, worker=worker)
+    for code in get_args(Refuse.__annotations__["code"]):
+        count, meaning = report.refusals.get(code, 0), "Nodes' connections that were ended by a refusal."
+        scrape.counter("refusals", meaning, count, code=code, worker=worker)
 
 
 def add_storage(scrape: Scrape, health: DiskHealth) -> None:

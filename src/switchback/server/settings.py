@@ -25,7 +25,7 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     ingest_port: int
     api_port: int
     worker_ports: tuple[int, ...] = ()
-    """For nodes, one for each worker that it may start."""
+    """For doors, one for each owner that it may start."""
     etcd: tuple[str, ...] = ()
     """Client URLs, the nearest first. With none, this is the only server, and it uses SQLite."""
     etcd_servers: tuple[str, ...] = ()
@@ -47,6 +47,10 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     @property
     def data(self) -> Path:
         return Path(self.data_dir)
+
+    @property
+    def copies_needed(self) -> int:
+        return 2 if self.etcd else 1
 
     @property
     def metadata_file(self) -> Path:

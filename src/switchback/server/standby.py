@@ -14,10 +14,12 @@ from switchback.api.status import ServerStatus
 from switchback.errors import UnavailableError
 from switchback.metadata.store import Outcome
 from switchback.segments.replicated.https import ROOT
-from switchback.segments.replicated.remote import RemoteSegments
+from switchback.server.core import Core, admissions_of
+from switchback.server.door.process import keep_door
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.http import experiments
 from switchback.server.http.base import public
+from switchback.server.placement.briefing import Briefing
 from switchback.server.placement.heartbeat import Member
 from switchback.server.process import Process, identity
 from switchback.server.results.owners import SelfReport
@@ -25,6 +27,7 @@ from switchback.server.settings import ServerSettings
 from switchback.service.http import json_response
 from switchback.service.listener import bind
 
+_BRIEF_EVERY_S = 0.1
 _WAITING = "This server waits for a quorum of etcd. Until then it only takes halts."
 
 
@@ -72,7 +75,7 @@ def _status_route(me: Member) -> web.RouteDef:
 async def stand_by(settings: ServerSettings) -> None:
     async with contextlib.AsyncExitStack() as cleanup:
         process = Process(settings, identity(settings), cleanup, _NoMeta())
-        core = process.core(RemoteSegments(settings.name, list, process.copies_needed, process.transport))
+        core = Core(*process.core_parts(process.remote_segments()))
         disk = HaltDisk(core.halts, settings.data)
         routes = [
             *experiments.routes(core.catalog, core.halts, disk),
@@ -80,5 +83,10 @@ async def stand_by(settings: ServerSettings) -> None:
             web.route("*", "/{path:.*}", _refuse),
         ]
         await process.serve_api(core, routes, bind(settings.bind, settings.api_port))
-        process.serve_nodes(core)
-        await asyncio.gather(core.sweep(), disk.keep_saved())
+        await asyncio.gather(keep_door(settings, _briefings(core), lambda _: None), disk.keep_saved())
+
+
+async def _briefings(core: Core) -> AsyncIterator[Briefing]:
+    while True:
+        yield Briefing(core.health.contact, None, None, {}, None, admissions_of(core.catalog, core.halts))
+        await asyncio.sleep(_BRIEF_EVERY_S)

@@ -8,28 +8,25 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 
 import msgspec
+import psutil
 
-from switchback.server.placement.workers import Briefing, Report, Slots, slot_counts
-from switchback.server.settings import ServerSettings
-from switchback.service.processes import end, usable_cores
+from switchback.server.placement.briefing import Briefing, Report
+from switchback.server.placement.workers import Slot, Worker
+from switchback.service.processes import end
 
 _LONGEST_LINE_BYTES = 16 << 20
 _END_GRACE_S = 1
 
 
-def slots(settings: ServerSettings, command: list[str]) -> Slots:
-    """`command`, followed by a slot's number, starts a worker."""
-
-    async def start(slot: int) -> _Child:
-        ours, theirs = socket.socketpair()
-        reader, writer = await asyncio.open_connection(sock=ours, limit=_LONGEST_LINE_BYTES)
-        with theirs, contextlib.ExitStack() as unless_started:
-            unless_started.callback(writer.close)
-            child = await asyncio.create_subprocess_exec(*command, str(slot), stdin=theirs.fileno())
-            unless_started.pop_all()
-        return _Child(child, reader, writer)
-
-    return Slots(start, *slot_counts(len(settings.worker_ports), usable_cores()))
+async def start_worker(command: list[str], slot: Slot) -> Worker:
+    """`command` is given the slot's role and number."""
+    ours, theirs = socket.socketpair()
+    reader, writer = await asyncio.open_connection(sock=ours, limit=_LONGEST_LINE_BYTES)
+    with theirs, contextlib.ExitStack() as unless_started:
+        unless_started.callback(writer.close)
+        child = await asyncio.create_subprocess_exec(*command, *map(str, slot), stdin=theirs.fileno())
+        unless_started.pop_all()
+    return _Child(child, reader, writer)
 
 
 class _Child:
@@ -46,6 +43,12 @@ class _Child:
     async def receive(self) -> Report | None:
         line = await _line(self._reader)
         return msgspec.json.decode(line, type=Report) if line else None
+
+    def is_paused(self) -> bool:
+        with contextlib.suppress(psutil.Error):
+            status = psutil.Process(self._child.pid).status()
+            return status in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
+        return False
 
     async def end(self) -> None:
         self._writer.close()

@@ -12,11 +12,16 @@ from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, Segment
 
 class RemoteSegments:
     def __init__(
-        self, home: str, peers: Callable[[], Sequence[Peer]], copies_needed: int, transport: Transport
+        self,
+        home: str,
+        peers: Callable[[], Sequence[Peer]],
+        copies_needed: int,
+        transport: Transport,
+        rng: random.Random | None = None,
     ) -> None:
         self._peers = peers
         self._transport = transport
-        self._writer = Writer(home, self._live, copies_needed, random.SystemRandom())
+        self._writer = Writer(home, self._live, copies_needed, rng or random.SystemRandom())
         self._last_source = home
 
     async def put(

@@ -64,16 +64,17 @@ class Catalog:
         meta: MetaStore,
         now: Callable[[], Interval | None],
         first_tokens: Mapping[str, str] | None = None,
+        changed: Callable[[], None] = lambda: None,
     ) -> None:
+        """`changed` is called as the copy takes in a write. It must only schedule its work."""
         self._meta = meta
+        self._changed = changed
         self.now = now
         self._first_tokens = first_tokens or {}
         self.access = Access(now)
         self.revision = 0
         """Of the store, at the last read. It rises across a restore too."""
         self.restoration = Restoration(done=True)
-        self.changes = 0
-        """Moves when connected nodes need a new grant at once. A horizon's move is no such change."""
         self.histories: Mapping[str, History] = {}
         self.broken: Mapping[str, str] = {}
         """Keys that cannot be used, and why. They are left out of everything else."""
@@ -123,6 +124,12 @@ class Catalog:
 
     def clusters(self) -> set[str]:
         return set(self._by_cluster)
+
+    def edition(self, cluster: str) -> object:
+        """It changes when the cluster's nodes need a new grant at once. A horizon's move is no such
+        change."""
+        schedules = self._by_cluster.get(cluster, {})
+        return {name: (_edit(one.history), name in self._halting) for name, one in schedules.items()}
 
     def grants(self, cluster: str) -> tuple[ExperimentGrant, ...] | None:
         """None until there has been a read with fleet time."""
@@ -377,20 +384,17 @@ class Catalog:
         items = dict(sorted(self._items.items()))
         self.broken = {key: item for key, item in items.items() if isinstance(item, str)}
         self.access.load(item for item in items.values() if isinstance(item, Credential))
-        histories = {item.name: item.history for item in items.values() if isinstance(item, Schedule)}
-        self.changes += _edits(histories) != _edits(self.histories)
-        self.histories = histories
+        self.histories = {item.name: item.history for item in items.values() if isinstance(item, Schedule)}
+        self._changed()
 
 
 def restoration_puts(restoration: Restoration) -> dict[str, bytes]:
     return {RESTORE: msgspec.msgpack.encode(restoration), CATALOG: msgspec.json.encode(RecentWrites())}
 
 
-def _edits(histories: Mapping[str, History]) -> set[tuple[object, ...]]:
-    return {
-        (one.versions[-1].digest, one.halted_us, *(s.clusters for s in one.suspensions if s.until_us is None))
-        for one in histories.values()
-    }
+def _edit(history: History) -> object:
+    suspended = [each.clusters for each in history.suspensions if each.until_us is None]
+    return history.versions[-1].digest, history.halted_us, suspended
 
 
 def _credential_puts(credentials: Sequence[Credential]) -> dict[str, bytes]:

@@ -12,11 +12,10 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 
-from switchback.clock import Interval
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule.versions import History, Trip
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.catalog.credentials import Access, Credential
+from switchback.server.catalog.credentials import Credential
 from switchback.wire.limits import MAX_EXPERIMENTS
 
 MAX_UNKNOWN_NAMES = MAX_EXPERIMENTS
@@ -54,8 +53,6 @@ class Halts:
         self._regrant = regrant
         self._waiting = asyncio.Event()
         self._last_read, self._guard = LastRead(), catalog.guard
-        # Without fleet time a token's grace cannot be judged, and its node must still hear of a halt.
-        self._access = Access(lambda: catalog.now() or Interval(0, 0))
 
     @property
     def last_read(self) -> LastRead:
@@ -69,13 +66,11 @@ class Halts:
             }
             credentials = tuple(one for one in catalog.access.credentials.values() if one.works(now))
             self._last_read = LastRead(credentials, experiments)
-            self._access.load(credentials)
         return self._last_read
 
     def recall(self, last_read: LastRead) -> None:
         """Before the catalog's first read, which replaces all of this."""
         self._last_read = last_read
-        self._access.load(last_read.credentials)
         self._catalog.access.load(last_read.credentials)
 
     def obey(self, uncommitted: Mapping[str, AskedHalt]) -> None:
@@ -104,14 +99,6 @@ class Halts:
             raise
         self._forget(name)
         return history
-
-    def news_for(self, token: str, cluster: str) -> tuple[str, ...]:
-        """The halted experiments to name to a node that gets no grant."""
-        known = self.last_read.experiments
-        halted = self.uncommitted.keys() | {name for name, one in known.items() if one.halted}
-        if not (halted and self._access.admit(token, cluster)):
-            return ()
-        return tuple(sorted(name for name in halted if name not in known or cluster in known[name].clusters))
 
     async def run(self) -> None:
         while True:

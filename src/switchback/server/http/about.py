@@ -5,7 +5,7 @@ from typing import Any
 
 from aiohttp import web
 
-from switchback.server.core import Core
+from switchback.server.core import ServerCore
 from switchback.server.http.base import Failure, public, works_offline
 from switchback.server.http.routes import get
 from switchback.service.http import Health, json_response
@@ -17,7 +17,7 @@ _ABOUT = (
 )
 
 
-def routes(core: Core) -> list[web.RouteDef]:
+def routes(core: ServerCore) -> list[web.RouteDef]:
     @public
     async def live(_: web.Request) -> Health:
         """Answers whenever the process does. Restart a server only if this fails."""
@@ -26,9 +26,9 @@ def routes(core: Core) -> list[web.RouteDef]:
     def readiness(path: str, name: str) -> web.RouteDef:
         @public
         async def ready(_: web.Request) -> web.Response:
-            return json_response(Health(core.healthy), 200 if core.healthy else 503)
+            return json_response(Health(core.ready), 200 if core.ready else 503)
 
-        summary = "200 while the server has the metadata store and fleet time."
+        summary = "200 while the server has the metadata store and fleet time, and takes nodes."
         answers = {200: Health, 503: Health}
         return described(web.get(path, ready), Operation(name, summary, answers, public=True))
 

@@ -15,7 +15,7 @@ from switchback.segments.replicated.disks import DiskHealth
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
 from switchback.server import metrics
-from switchback.server.core import Core
+from switchback.server.core import Core, ServerCore
 from switchback.server.http.base import RESPONSES, works_offline
 from switchback.server.http.routes import get
 from switchback.server.placement.heartbeat import Member
@@ -27,7 +27,7 @@ _WORKER_UP = "1 if that worker answered this scrape."
 
 
 def routes(
-    core: Core,
+    core: ServerCore,
     meta: MetaStore,
     transport: HttpsTransport,
     storage: Callable[[], DiskHealth],
@@ -47,6 +47,9 @@ def routes(
         found = Scrape()
         found.merge(await metrics.of_process(core), worker="0")
         found.gauge("worker_up", _WORKER_UP, True, worker="0")
+        for slot, report in core.workers.reports().items():
+            if slot.role == "door":
+                metrics.add_door(found, report, str(slot))
         metrics.add_install(found, core)
         add_verdicts(found)
         metrics.add_storage(found, storage())

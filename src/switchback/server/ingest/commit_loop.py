@@ -17,27 +17,24 @@ from functools import partial
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
-from msgspec.structs import replace
-
-from switchback.clock import SECOND_US, Clock
+from switchback.clock import SECOND_US
 from switchback.errors import DiskFullError, UnavailableError
 from switchback.ledger import sealing
 from switchback.log.chain import Move
 from switchback.log.parts import put_whole
 from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata import audit_trail
-from switchback.metadata.store import MAX_OPERATIONS, MetaStore
-from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind, SegmentStore
-from switchback.server.catalog.catalog import Catalog
+from switchback.metadata.store import MAX_OPERATIONS
+from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest import limits
 from switchback.server.ingest.owned_shard import OwnedShard
-from switchback.server.ingest.pace import EARLY_GAP_US, Pace
+from switchback.server.ingest.owned_shards import OwnedShards
+from switchback.server.ingest.pace import EARLY_GAP_US
 from switchback.server.ingest.shard import Ready, Shard
 from switchback.server.metrics import Meters
-from switchback.server.placement.health import Health, HealthMonitor
-from switchback.server.placement.placement import Placement
-from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US
+from switchback.server.placement.health import HealthMonitor
+from switchback.timing import COMMIT_TICK_US
 
 OUTAGE_US = 2 * SECOND_US
 """A cycle that takes longer was not working: its time counts towards nobody's silence."""
@@ -68,28 +65,22 @@ class _Taken(NamedTuple):
         """If not, the shard was given up meanwhile, and the step must be dropped."""
         return self.owned.held is self.shard
 
+    def drop(self) -> None:
+        """The step will never be in the log, so the ledger that took it is of no use."""
+        if self.held:
+            self.owned.drop_ledger()
+
 
 class CommitLoop:
-    def __init__(
-        self,
-        placement: Placement,
-        time: FleetTime,
-        catalog: Catalog,
-        meta: MetaStore,
-        segments: SegmentStore,
-        pace: Pace,
-        health: HealthMonitor,
-        meters: Meters,
-        clock: Clock,
-    ) -> None:
+    def __init__(self, owned: OwnedShards, time: FleetTime, health: HealthMonitor, meters: Meters) -> None:
         self._meters = meters
-        self._placement = placement
+        self._owned = owned
         self._time = time
-        self._catalog = catalog
-        self._meta = meta
-        self._segments = segments
-        self._pace = pace
-        self._clock = clock
+        self._catalog = owned.catalog
+        self._meta = owned.meta
+        self._segments = owned.segments
+        self._pace = owned.pace
+        self._clock = owned.clock
         self._health = health
         self._period = _Period(0, 0)
         self._full = False
@@ -104,10 +95,10 @@ class CommitLoop:
                 self._full = not await self._has_room("raw")
                 self._may_seal = await self._has_room("kept")
             began_us = self._clock.monotonic_us()
-            if not (self._health.own() > Health.DOUBTED and self._placement.serving):
+            if not self._owned.may_commit:
                 await self._pace.wait(began_us, began_us + EARLY_GAP_US)
                 continue
-            shards, asking = list(self._placement.shards.values()), self._pace.take_asking()
+            shards, asking = list(self._owned.shards.values()), self._pace.take_asking()
             if began_us - last_us <= OUTAGE_US:
                 worked_us += began_us - last_us
             else:
@@ -126,7 +117,7 @@ class CommitLoop:
             if left_over:
                 await asyncio.sleep(0)
             else:
-                await self._pace.wait(began_us, tick_us if self._placement.shards else None)
+                await self._pace.wait(began_us, tick_us if self._owned.shards else None)
 
     def _next_seal_us(self, shards: list[OwnedShard]) -> int:
         """When one of them next needs a step for a seal's sake, on the monotonic clock."""
@@ -163,10 +154,10 @@ class CommitLoop:
                 continue
             share_bytes = max(1, budget_bytes // (len(shards) - done))
             ready = None
-            with self._placement.containing_faults(owned):
+            with owned.containing_faults():
                 if self._full:
                     ready = shard.frozen_step(self._may_seal, owned.marks)
-                elif self._placement.may_split and (split := shard.split_step()):
+                elif split := shard.split_step():
                     ready = split
                 elif ready := shard.step(now.high_us, worked_us, share_bytes, owned.marks):
                     owned.note_load(ready.cost_bytes, worked_us)
@@ -177,11 +168,11 @@ class CommitLoop:
         return steps
 
     def _answer(self, steps: list[_Taken]) -> None:
+        welcome = self._owned.welcome()
         for step in steps:
             if step.held:
-                with self._placement.containing_faults(step.owned):
-                    welcome = self._placement.welcome(step.owned.cluster)
-                    step.owned.answer(step.ready, replace(welcome, interval_us=BATCH_INTERVAL_US))
+                with step.owned.containing_faults():
+                    step.owned.answer(step.ready, welcome)
 
     async def _has_room(self, kind: SegmentKind) -> bool:
         with suppress(UnavailableError):
@@ -190,7 +181,6 @@ class CommitLoop:
         return False
 
     async def _store(self, steps: list[_Taken], period: _Period) -> list[tuple[_Taken, Move]]:
-        self._health.store_began()
         kind, drafts = steps[0].ready.kind, [step.ready.draft for step in steps if step.ready.draft]
         lanes = [lane for step, draft in zip(steps, drafts, strict=True) for lane in step.shard.lanes(draft)]
         raw, kept = await asyncio.gather(
@@ -202,7 +192,7 @@ class CommitLoop:
             self._full = True
             for step in steps:
                 if step.ready.has_records:
-                    self._placement.release(step.owned)
+                    step.drop()
             return []
         return [
             (step, step.shard.log.move(draft, *refs))
@@ -241,7 +231,7 @@ class CommitLoop:
                 guard = self._catalog.guard
                 for step in heads:
                     if step.held and step.shard.plans_due(step.ready.at_us) != []:
-                        self._placement.release(step.owned)
+                        step.drop()
             heads = {step: move for step, move in heads.items() if step.held}
             if not heads:
                 return
@@ -264,7 +254,7 @@ class CommitLoop:
                         step.shard.log.committed(move.head, outcome.revision_of(key), step.ready.at_us)
                         del heads[step]
                     elif outcome.revision_of(key) != step.shard.log.revision:
-                        self._placement.release(step.owned)
+                        step.drop()
                 stored_in = period.number
                 period = self._period = _Period(policy_in(outcome).period, outcome.revision_of(RETENTION))
                 if period.number != stored_in and any(step.ready.kind == "raw" for step in heads):
@@ -283,6 +273,7 @@ class CommitLoop:
             except UnavailableError as error:
                 log.warning("cannot store segments: %s", error)
                 self._meters.segment_failures.inc()
+                self._health.store_failed()
                 if isinstance(error, DiskFullError):
                     raise
                 await asyncio.sleep(_RETRY_US / SECOND_US)

@@ -6,7 +6,7 @@ A step is one segment, so it must fit in one. A checkpoint or a step's reports m
 from switchback.ledger.roster import MAX_GONE, MAX_SPANS_IN_SEAL
 from switchback.log.archive import PAGE_MARKS
 from switchback.segments.pack import MAX_SEGMENT_BYTES
-from switchback.server.ingest.flow_control import MOST_BYTES
+from switchback.server.flow_control import MOST_BYTES
 from switchback.wire.limits import (
     MAX_EXPERIMENTS,
     MAX_FRAME_BYTES,

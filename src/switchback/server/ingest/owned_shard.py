@@ -1,30 +1,60 @@
-"""A shard that this process owns: its connections, and its state machine once the log is replayed."""
+"""A shard that this process owns: the stages of its life, and the lines of its nodes.
+
+    WAITING -> CLAIMING -> REPLAYING -> SERVING
+       ^           |                       |       a claim failed, or a commit found the head moved
+       +-----------+-----------------------+
+       +------ FAULTED <- any stage                an error in the shard's own code; it pauses first
+               RELEASED <- any stage               the shard has another owner, for good
+
+A claim fences the last owner, so two processes that both claimed on old news would take a shard from each
+other for ever. So a shard waits until a fresh heartbeat, sent since it last lost its ledger, finds it ours.
+
+Lines are taken in every stage, and their messages wait for SERVING. Whenever the ledger is thrown away, the
+doors attach their nodes again, with all that has no answer.
+"""
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterable
+import logging
+from collections.abc import AsyncIterator, Iterable, Iterator
+from enum import Enum, auto
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
-from switchback.clock import SECOND_US
+from switchback.clock import SECOND_US, Clock
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.ledger.caches import CacheTrouble
-from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark
+from switchback.ledger.shards import cluster_of
 from switchback.ledger.state import State
 from switchback.log.chain import LogWriter
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.ingest.connection import Connection
+from switchback.server.feed_messages import AttachAgain, Progress
+from switchback.server.ingest.feeds import Line
 from switchback.server.ingest.pace import Pace
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.shard import Ready, Shard, ShardView
-from switchback.wire.messages import Close, Grant, Redirect, Refuse, Send, Welcome
+from switchback.server.placement.load import LoadMeter
+from switchback.wire.messages import Close, Grant, Hello, Refuse, Renew, Send, Welcome
 from switchback.wire.vouch import CacheQuestion
 
 _LOAD_MEMORY_US = 10 * SECOND_US
-_STOPPED = Refuse("unavailable", "the cluster's shard has a fault, which `switchback status` shows")
+_AFTER_FAULT_S = 5
+_RETRY_REPLAY_S = 0.5
+_CALLED_AGAIN = Refuse("unavailable", "the stream has connected again")
+
+log = logging.getLogger(__name__)
+
+
+class Stage(Enum):
+    WAITING = auto()
+    CLAIMING = auto()
+    REPLAYING = auto()
+    SERVING = auto()
+    FAULTED = auto()
+    RELEASED = auto()
 
 
 class Fault(NamedTuple):
@@ -33,37 +63,47 @@ class Fault(NamedTuple):
     """On the monotonic clock."""
 
 
+class Owner(Protocol):
+    """The process, as each of its shards sees it."""
+
+    name: str
+    catalog: Catalog
+    meta: MetaStore
+    segments: SegmentStore
+    clock: Clock
+    pace: Pace
+    claims: asyncio.Semaphore
+    replays: asyncio.Semaphore
+
+    async def confirm(self, shard: str, after_us: int) -> None:
+        """Return once a fresh heartbeat, sent after that time, has found the shard ours."""
+
+
 class OwnedShard:
-    def __init__(
-        self,
-        cluster: str,
-        catalog: Catalog,
-        meta: MetaStore,
-        segments: SegmentStore,
-        pace: Pace,
-    ) -> None:
-        self.cluster = cluster
+    def __init__(self, name: str, owner: Owner) -> None:
+        self.name = name
+        self.stage = Stage.WAITING
         self.held: Shard | None = None
-        """None while the shard is being claimed and replayed, and once it is given up."""
+        """While it is SERVING."""
         self.epoch = 0
         self.fault: Fault | None = None
         """The latest."""
-        self.stopped = False
-        """It has not been replayed since that fault."""
         self.load_bytes_per_s = 0.0
         self.measurements = 0
         """Committed since this process opened it."""
+        self.meter = LoadMeter(owner.clock.monotonic_us())
         self.senders = Senders()
+        self._owner = owner
+        self._about = {"cluster": name}
+        self._lost_ledger = asyncio.Event()
+        self._edition = owner.catalog.edition(cluster_of(name))
         self._noted_us = 0
         self._question: CacheQuestion | None = None
         self._asking = asyncio.Lock()
         self._restored_us: int | None = None
         """The last restore that the nodes with `on_flip` were told of."""
-        self._catalog = catalog
-        self._meta = meta
-        self._segments = segments
-        self._wake, self._hurry = partial(pace.wake, self), partial(pace.hurry, self)
-        self._connections: dict[Sender, Connection] = {}
+        self._wake, self._hurry = partial(owner.pace.wake, self), partial(owner.pace.hurry, self)
+        self._lines: dict[Sender, Line] = {}
         self._marks: list[tuple[Mark, asyncio.Future[bool]]] = []
 
     @property
@@ -71,26 +111,27 @@ class OwnedShard:
         """Operators' marks that are not committed yet."""
         return [mark for mark, _ in self._marks]
 
-    def claimed(self, epoch: int) -> None:
-        self.epoch = epoch
+    async def live(self) -> None:
+        """Run until cancelled."""
+        lost_us = 0
+        while True:
+            self._lost_ledger.clear()
+            with self.containing_faults():
+                if writer := await self._claim(lost_us):
+                    await self._replay(writer)
+                    await self._lost_ledger.wait()
+            if self.stage is Stage.FAULTED:
+                await asyncio.sleep(_AFTER_FAULT_S)
+            lost_us = self._owner.clock.monotonic_us()
 
-    def hold(self, log: LogWriter, ledger: Ledger) -> None:
-        self.held = Shard(
-            log, ledger, self.senders, self._catalog, self._meta, self._segments, self._wake, self._hurry
-        )
-        self.stopped = False
-        self._wake()
-
-    def fail(self, error: str, now_us: int) -> None:
-        """The ledger may be half changed, so it is thrown away. The log has all that was answered."""
-        self.fault, self.stopped = Fault(error, now_us), True
-        self.give_up(_STOPPED)
-
-    def give_up(self, why: Redirect | Refuse) -> None:
+    def drop_ledger(self, stage: Stage = Stage.WAITING) -> None:
+        """The log has all that was answered."""
         if self.held:
             self.held.stop()
-        self.held = None
-        self.dismiss(why)
+        self.held, self.stage = None, stage
+        self._lost_ledger.set()
+        for line in list(self._lines.values()):
+            line.reply(last=AttachAgain())
         marks, self._marks = self._marks, []
         for _, done in marks:
             if not done.done():
@@ -98,56 +139,99 @@ class OwnedShard:
                     UnavailableError("The shard changed owners before the mark was confirmed.")
                 )
 
-    def dismiss(self, why: Redirect | Refuse) -> None:
-        for connection in list(self._connections.values()):
-            connection.finish(why)
+    @contextlib.contextmanager
+    def containing_faults(self) -> Iterator[None]:
+        """An error stops only this shard. Its ledger may be half changed."""
+        try:
+            yield
+        except Exception as error:
+            log.exception("the shard of %s has stopped", self.name, extra=self._about)
+            self.fault = Fault(f"{type(error).__name__}: {error}", self._owner.clock.monotonic_us())
+            self.drop_ledger(Stage.FAULTED)
 
-    def attach(self, connection: Connection) -> None:
-        sender = connection.sender
-        if self.stopped:
-            return connection.finish(_STOPPED)
-        if not sender.hello.courier and (earlier := self.senders.by_stream.get(sender.hello.stream)):
-            self._connections[earlier].refuse("unavailable", "the stream has connected again")
-        self._connections[sender] = connection
+    async def _claim(self, lost_us: int) -> LogWriter | None:
+        owner, self.stage = self._owner, Stage.WAITING
+        await owner.confirm(self.name, lost_us)
+        self.stage = Stage.CLAIMING
+        async with owner.claims:
+            await owner.confirm(self.name, lost_us)  # The turn may have been long in coming.
+            try:
+                return await LogWriter.claim(owner.meta, self.name, owner.name)
+            except UnavailableError as error:
+                log.warning("cannot claim the shard of %s: %s", self.name, error, extra=self._about)
+                return None
+
+    async def _replay(self, writer: LogWriter) -> None:
+        owner, self.stage, self.epoch = self._owner, Stage.REPLAYING, writer.head.epoch
+        began_us, ledger = owner.clock.monotonic_us(), None
+        while ledger is None:
+            try:
+                async with owner.replays:
+                    ledger = await writer.load(owner.segments)
+            except UnavailableError as error:
+                log.warning("the shard of %s waits for its log: %s", self.name, error, extra=self._about)
+                await asyncio.sleep(_RETRY_REPLAY_S)
+        self.held = Shard(
+            writer, ledger, self.senders, owner.catalog, owner.meta, owner.segments, self._wake, self._hurry
+        )
+        self.stage = Stage.SERVING
+        self._wake()
+        log.info(
+            "owning the shard of %s, epoch %d, after %d ms to replay it",
+            self.name,
+            self.epoch,
+            (owner.clock.monotonic_us() - began_us) // 1000,
+            extra=self._about | {"epoch": self.epoch},
+        )
+
+    def may_hold(self, hello: Hello) -> bool:
+        """False if a split has given the stream to a shard that the assignment does not name yet."""
+        return self.held is None or self.held.ledger.state.holds(hello.stream, hello.role)
+
+    def attach(self, line: Line) -> None:
+        sender = line.sender
+        if not sender.hello.courier and (other := self.senders.by_stream.get(sender.hello.stream)):
+            if self._lines[other].called_us > line.called_us:
+                return line.reply(last=_CALLED_AGAIN)
+            self._lines[other].reply(last=_CALLED_AGAIN)
+        line.host.detach(line)
+        line.host, self._lines[sender] = self, line
         self.senders.add(sender)
-        connection.taken_by(self)
         if self.held:
             self.held.arrived(sender)
             self._wake()
 
-    def detach(self, sender: Sender) -> None:
-        del self._connections[sender]
-        self.senders.remove(sender)
+    def detach(self, line: Line) -> None:
+        del self._lines[line.sender]
+        self.senders.remove(line.sender)
         if self.held:
-            self.held.left(sender)
+            self.held.left(line.sender)
 
-    def receive(self, sender: Sender, message: Send | Close) -> None:
-        self.senders.put(sender, message)
+    def receive(self, line: Line, message: Send | Renew | Close) -> None:
+        if isinstance(message, Renew):
+            return line.reply(self._grant(line.sender))
+        self.senders.put(line.sender, message)
         if not (isinstance(message, Send) and message.can_wait):
             self._wake()
 
-    def grant(self, sender: Sender) -> Grant | None:
-        return self.held.grant(sender, self._question) if self.held else None
-
-    def send_grants(self) -> None:
-        for sender in list(self.senders.by_stream.values()):
+    def follow_catalog(self) -> bool:
+        """Give every node a new grant if the cluster's experiments have changed, and return whether they
+        have."""
+        last, self._edition = self._edition, self._owner.catalog.edition(cluster_of(self.name))
+        for sender in self.senders.by_stream.values() if last != self._edition else ():
             self._send_grant(sender)
+        return last != self._edition
 
     def answer(self, ready: Ready, welcome: Welcome) -> None:
         """Call only after the step is committed."""
         self.measurements += ready.delivered
         for sender, answer in ready.answers:
-            if (connection := self._connections.get(sender)) is None:
-                continue
-            sender.note_answer(answer.welcome, answer.ack.credit_bytes if answer.ack else None)
-            if answer.welcome:
-                connection.send(welcome, answer.ack, self.grant(sender))
-            else:
-                connection.send(answer.ack)
-            if answer.last:
-                connection.finish(answer.last)
-            if sender.queued_bytes < sender.credit_bytes:
-                connection.read_on(True)
+            if line := self._lines.get(sender):
+                ack, last = answer.ack, answer.last
+                sender.welcomed |= answer.welcome
+                messages = (welcome, ack, self._grant(sender)) if answer.welcome else (ack,)
+                progress = Progress(answer.batches, ack.next_seq, ack.credit_bytes) if ack else None
+                line.reply(*messages, progress=progress, last=last)
         for (_, done), marked in zip(self._marks, ready.marks, strict=False):
             if not done.done():
                 done.set_result(marked)
@@ -158,13 +242,12 @@ class OwnedShard:
 
     async def mark(self, stream: str, gone: bool, by: str) -> None:
         """Return once the mark is committed. The stream may close first, or leave in a split."""
-        if self._shard().ledger.state.roster.active(stream):
-            done = asyncio.get_running_loop().create_future()
-            self._marks.append((Mark(stream, gone, by), done))
-            self._wake()
-            if await done:
-                return
-        raise NotFoundError(f"Stream {stream} is not on the roster of {self.cluster}.")
+        self._shard()  # There must be one to take it.
+        done = asyncio.get_running_loop().create_future()
+        self._marks.append((Mark(stream, gone, by), done))
+        self._wake()
+        if not await done:
+            raise NotFoundError(f"Stream {stream} is not on the roster of {self.name}.")
 
     @contextlib.asynccontextmanager
     async def asking(self, question: CacheQuestion) -> AsyncIterator[None]:
@@ -201,11 +284,13 @@ class OwnedShard:
         weight = min(1.0, worked_us / _LOAD_MEMORY_US)
         self.load_bytes_per_s += cost_bytes * SECOND_US / _LOAD_MEMORY_US - weight * self.load_bytes_per_s
 
+    def _grant(self, sender: Sender) -> Grant | None:
+        return self.held.grant(sender, self._question) if self.held else None
+
     def _send_grant(self, sender: Sender) -> None:
-        if connection := self._connections.get(sender):
-            connection.send(self.grant(sender))
+        self._lines[sender].reply(self._grant(sender))
 
     def _shard(self) -> Shard:
         if self.held is None:
-            raise UnavailableError(f"The shard of {self.cluster} is changing owners.")
+            raise UnavailableError(f"The shard of {self.name} is changing owners.")
         return self.held

@@ -3,12 +3,10 @@
 from collections import deque
 from collections.abc import Iterator
 
-from switchback.server.ingest.flow_control import BASE_BYTES
+from switchback.server.flow_control import weight_bytes
 from switchback.server.ingest.traffic import Meter
 from switchback.wire.batch import Group
 from switchback.wire.messages import Close, Hello, Send
-
-_MESSAGE_OVERHEAD_BYTES = 64
 
 
 class Sender:
@@ -22,15 +20,13 @@ class Sender:
         self._parked_us: list[int] = []
         """When each of the first messages in the inbox was first passed over, in worked time."""
         self.queued_bytes = 0
-        self.credit_bytes = BASE_BYTES
         self.welcomed = False
         self.meter = Meter()
         self.groups: tuple[Group, ...] = ()
         """Of its latest batch."""
 
     def put(self, message: Send | Close) -> None:
-        if isinstance(message, Send):
-            self.queued_bytes += len(message.batch) + _MESSAGE_OVERHEAD_BYTES
+        self.queued_bytes += weight_bytes(message)
         self.inbox.append(message)
 
     def note_parked(self, worked_us: int) -> None:
@@ -42,15 +38,10 @@ class Sender:
 
     def take(self) -> None:
         del self._parked_us[:1]
-        if isinstance(message := self.inbox.popleft(), Send):
-            self.queued_bytes -= len(message.batch) + _MESSAGE_OVERHEAD_BYTES
+        self.queued_bytes -= weight_bytes(self.inbox.popleft())
 
     def note_batch(self, groups: tuple[Group, ...]) -> None:
         self.groups = groups
-
-    def note_answer(self, welcomed: bool, credit_bytes: int | None) -> None:
-        self.welcomed |= welcomed
-        self.credit_bytes = credit_bytes or self.credit_bytes
 
 
 class Senders:

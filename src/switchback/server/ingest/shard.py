@@ -27,21 +27,23 @@ from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import Lane, SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.feed_messages import AttachAgain
 from switchback.server.ingest import joint_sealing, limits
 from switchback.server.ingest.archiver import Archiver
 from switchback.server.ingest.refolder import DoubtsOf, Refolder
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.siblings import Siblings
 from switchback.server.ingest.splitting import Splitting
-from switchback.server.ingest.step import MOVED, Answer, StepBuilder
+from switchback.server.ingest.step import Answer, StepBuilder
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.limits import MAX_STREAMS
-from switchback.wire.messages import Grant, Send
+from switchback.wire.messages import Grant, Refuse, Send
 from switchback.wire.vouch import CacheQuestion
 
 ROUND_STEPS = 10
 """However far behind a shard is, every sender is answered within this many steps."""
 _UPKEEP_EVERY_US = 10 * SECOND_US
+_MARKED_GONE = Refuse("unavailable", "the stream was marked gone, and must register again")
 
 log = logging.getLogger(__name__)
 
@@ -252,7 +254,7 @@ class Shard:
         step.apply(Split(state.start, at))
         for sender in [*self._senders.by_stream.values(), *self._senders.couriers]:
             if not state.holds(sender.hello.stream, sender.hello.role):
-                step.send_away(sender, MOVED)
+                step.send_away(sender, AttachAgain())
         ready = self._ready(step, None, unfinished=True)
         assert ready.draft
         return replace(ready, draft=self.log.with_new_shard(ready.draft, upper))
@@ -293,7 +295,7 @@ class Shard:
         kind: SegmentKind = "raw",
     ) -> Ready:
         state, draft, reports = self.ledger.state, None, step.merged_reports()
-        if step.records or state_before or must_log:
+        if step.records or state_before or must_log or marks:
             logged = Step(state.at_us, state.worked_us, step.records)
             draft = self.log.draft(
                 logged, reports, state_before, self._ready_blocks, state.parts, step.totals
@@ -354,7 +356,7 @@ class Shard:
                 )
                 step.apply(mark)
                 if mark.gone and (sender := self._senders.by_stream.get(mark.stream)):
-                    step.send_away(sender, "the stream was marked gone, and must register again")
+                    step.send_away(sender, _MARKED_GONE)
         acts = [marking(state.at_us, by, self.cluster, names, gone) for (by, gone), names in nodes.items()]
         return marked, acts
 

@@ -39,5 +39,6 @@ class Splitting:
         places = [place_of(key, entry.role) for key, entry in roster.streams.items() if key not in closed]
         if not (too_busy or len(places) > limits.SPLIT_STREAMS) or any(t.format == 1 for t in state.tallies):
             return None
-        at = middle_of(state.start, state.end)
-        return at if places and min(places) < at <= max(places) else None
+        # One half may be empty, so long as further halving would part them.
+        can_part = len({place[:2] or "00" for place in places}) > 1
+        return middle_of(state.start, state.end) if can_part else None

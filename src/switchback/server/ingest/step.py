@@ -31,9 +31,10 @@ from switchback.ledger.seal import LateNote, Report, Seal
 from switchback.ledger.sources import check_owner
 from switchback.ledger.totals import Minutes, Outside, are_due
 from switchback.schedule.plan import BlockPlan
+from switchback.server.feed_messages import AttachAgain
+from switchback.server.flow_control import window_bytes
 from switchback.server.ingest import limits
 from switchback.server.ingest.archiver import NO_ANSWERS, Archiver, OldAnswers
-from switchback.server.ingest.flow_control import window_bytes
 from switchback.server.ingest.senders import Sender
 from switchback.server.ingest.splitting import TRAFFIC_SPAN_US
 from switchback.wire.batch import Batch, checksum_of, decode_batch
@@ -42,7 +43,6 @@ from switchback.wire.messages import Ack, Close, Closed, Hello, LateAnswer, Refu
 from switchback.wire.packing import is_allowed
 from switchback.wire.rounding import Rounding
 
-MOVED = "the cluster's shard has split, and another has the stream"
 _MESSAGE_COST_BYTES = 2048
 _COLUMN_COST_BYTES = 4096
 """A batch with many small groups costs far more to fold than its size suggests."""
@@ -55,7 +55,9 @@ class Answer(msgspec.Struct, frozen=True, gc=False):
 
     welcome: bool
     ack: Ack | None
-    last: Closed | Refuse | None
+    batches: int
+    """How many of the sender's the Ack answers."""
+    last: Closed | Refuse | AttachAgain | None
 
 
 class _PendingAnswer(msgspec.Struct, gc=False):
@@ -66,7 +68,8 @@ class _PendingAnswer(msgspec.Struct, gc=False):
     answered_bytes: int = 0
     late_bytes: int = 0
     welcome: bool = False
-    last: Closed | Refuse | None = None
+    batches: int = 0
+    last: Closed | Refuse | AttachAgain | None = None
 
 
 class StepBuilder:
@@ -113,7 +116,7 @@ class StepBuilder:
         if owed.late_bytes >= limits.TURN_ANSWERS_BYTES:
             return None
         if not self._ledger.state.holds(sender.hello.stream, sender.hello.role):
-            self.send_away(sender, MOVED)
+            self.send_away(sender, AttachAgain())
         if owed.last is None:
             if (mark := self._archiver.recall_mark(self._ledger, sender.hello.stream)) is None:
                 return None
@@ -122,6 +125,7 @@ class StepBuilder:
                 if (delivered_bytes := self._deliver(sender, message, owed)) is None:
                     return None
                 work_bytes = delivered_bytes
+                owed.batches += owed.last is None
             elif isinstance(message, Close):
                 self._close(sender, message, owed)
             elif not self._greet(sender, message, owed):
@@ -138,9 +142,9 @@ class StepBuilder:
                 self._owed[sender] = owed
                 sender.take()
 
-    def send_away(self, sender: Sender, why: str) -> None:
+    def send_away(self, sender: Sender, why: Refuse | AttachAgain) -> None:
         owed = self._owed.setdefault(sender, _PendingAnswer())
-        owed.last = owed.last or Refuse("unavailable", why)
+        owed.last = owed.last or why
 
     def merged_reports(self) -> list[Report]:
         """With one late note for each block and stream, however many batches were late."""
@@ -162,7 +166,7 @@ class StepBuilder:
             if owed.from_seq is not None:
                 credit_bytes = window_bytes(owed.answered_bytes, share_bytes)
                 ack = self._ack(sender.hello.stream, owed, owed.from_seq, credit_bytes)
-            answers.append((sender, Answer(owed.welcome, ack, owed.last)))
+            answers.append((sender, Answer(owed.welcome, ack, owed.batches, owed.last)))
         return answers
 
     def _ack(self, stream: str, owed: _PendingAnswer, from_seq: int, credit_bytes: int) -> Ack:

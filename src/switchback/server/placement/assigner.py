@@ -1,14 +1,14 @@
 """Making the next assignment from the last one and the heartbeats. There is no I/O here.
 
-A move costs a handshake for each node, and delays the shard's seals. So a shard stays where it is, unless:
+A move costs a replay, and delays the shard's seals. So a shard stays where it is, unless:
 
-- its owner is dead or unable. It goes to its default owner, whom its nodes call first, unless that would
-  need more than a whole core.
-- it is away from its default server, which has room. That fills a server that is new, or has come back.
-- its owner has too much to do. It goes to a process with much less, on the same server if there is one.
+- its owner is dead or unable. It goes to its home, the server that its name picks among those that are able.
+- it is away from its home, which has room. That fills a server that is new, or has come back.
+- its owner has too much to do. It goes to one with much less, on the same server if there is one.
 
 The last two wait until the servers have been the same for a while, keep away from the ends of blocks, and
-move a few thousand nodes at a time.
+move a few thousand nodes at a time. On a server, a shard goes to the first owner that has room, since each
+owner with any shard pays for a commit every second.
 """
 
 import math
@@ -29,6 +29,7 @@ from switchback.timing import seal_delay_us
 STARTUP_WAIT_US = 3 * SECOND_US
 """After a restart of all, for the other servers. Or the first to be ready would be given every shard."""
 STEADY_AFTER_US = 20 * SECOND_US
+"""A server that comes and goes would cost its shards a failover each time, so it must first stay."""
 ROOM_US = FULL_US * 4 // 5
 """A process has room for a shard that leaves it below this. The margin stops moves to and fro."""
 WORTH_MOVING_US = FULL_US // 4
@@ -73,7 +74,7 @@ class Assigner:
         """`needed` are the shards that must have an owner even if they have no nodes."""
         live = [heartbeat for name, heartbeat in heartbeats.items() if name not in down]
         members = _members(heartbeats, down)
-        keepers = [heartbeat for heartbeat in live if heartbeat.since_revision and not heartbeat.worker_of]
+        keepers = [heartbeat for heartbeat in live if heartbeat.since_revision]
         keeper = min(keepers, key=lambda each: (not each.has_time, each.since_revision), default=None)
         new = replace(last, assigner=self._name, time_keeper=keeper.name if keeper else "", members=members)
         if self._is_starting(new, heartbeats[self._name], now_us):
@@ -81,7 +82,7 @@ class Assigner:
             return replace(
                 new, members={n: replace(m, able=False) for n, m in members.items()}, owners=owners
             )
-        able, were_able = ({m.server for m in each.members.values() if m.able} for each in (new, last))
+        able, were_able = _able_servers(new), _able_servers(last)
         if were_able and able != were_able:
             self._steady_us = now_us + STEADY_AFTER_US
         if not able:
@@ -92,19 +93,18 @@ class Assigner:
         self._weigh(shards, _listed(heartbeats.values()) | listed)
         plan = _Plan(new, self._loads)
         for shard in shards:
-            if owner := _staying_owner(new, shard, listed.get(shard)):
+            # An heir needs another server to store with, and the owner that cannot store is none.
+            if (owner := new.assigned_owner(shard)) and (owner.able or len(able) < 2):
                 plan.give(shard, owner)
         for shard in sorted(shards - plan.owners.keys(), key=lambda s: (-self._loads[s].work_us, s)):
             plan.give(shard, plan.heir(shard))
-        in_place = all(s in listed and listed[s].process == owner.name for s, owner in plan.owners.items())
-        if in_place and now_us >= self._steady_us and not new.upgrading:
-            ready = {each.name for each in live if _has_its_processes(each, plan.processes())}
+        in_place = all(_is_claimed(listed.get(shard), owner) for shard, owner in plan.owners.items())
+        if in_place and now_us >= self._steady_us:
             if not sealing:
-                plan.send_home(ready)
+                plan.send_home()
             if not plan.has_moves:
-                plan.relieve(ready, 2 * FULL_US if sealing else FULL_US)
-        owners = {shard: plan.owners[shard].name for shard in sorted(plan.owners)}
-        return replace(new, owners=owners, processes=plan.processes())
+                plan.relieve(2 * FULL_US if sealing else FULL_US)
+        return replace(new, owners={shard: plan.owners[shard].name for shard in sorted(plan.owners)})
 
     def _is_starting(self, new: Assignment, own: Heartbeat, now_us: int) -> bool:
         if all(server.able for server in new.servers.values()):
@@ -127,7 +127,7 @@ class _Plan:
         self.owners: dict[str, Member] = {}
         self._assignment = assignment
         self._loads = loads
-        self._able = [member for member in assignment.members.values() if member.able]
+        self._able = [member for member in assignment.members.values() if member.able and member.worker_of]
         self._work_us: Counter[str] = Counter()
         self._arriving: Counter[str] = Counter()
 
@@ -144,45 +144,36 @@ class _Plan:
         self._work_us[taker.name] += load.work_us
 
     def heir(self, shard: str) -> Member:
-        last = self._assignment.members.get(self._assignment.owners.get(shard, ""))
-        heirs = [member for member in self._assignment.succession(shard) if member.able]
-        if last and not last.self_assigning:
-            heirs.sort(key=lambda member: member.self_assigning)
-        return self._with_room(shard, heirs[0], 2 * FULL_US)
+        home = self._assignment.default_owner(shard)
+        assert home is not None
+        return self._with_room(shard, home.server)
 
-    def relieve(self, ready: Collection[str], limit_us: int) -> None:
-        """A process keeps its largest shard, and waits for its own server's workers to start.
-
-        It then evens out with them, since a shard of a growing fleet is cheaper to move early.
-        """
+    def relieve(self, limit_us: int) -> None:
+        """An owner keeps its largest shard. It evens out with its server's others, which costs no traffic."""
         for giver in sorted(self._able, key=lambda member: -self._work_us[member.name]):
-            if self._work_us[giver.name] <= limit_us or giver.server not in ready:
+            if self._work_us[giver.name] <= limit_us:
                 continue
             shards = [shard for shard, owner in self.owners.items() if owner.name == giver.name]
             for shard in sorted(shards, key=lambda shard: (-self._loads[shard].work_us, shard))[1:]:
-                least_gap_us = max(WORTH_MOVING_US, self._loads[shard].work_us * 3 // 2)
+                # Once it has begun, it goes well past the limit, or noise would begin it again.
+                has_begun = any(self.owners[each] is not giver for each in shards)
+                least_gap_us = max(
+                    WORTH_MOVING_US // (4 if has_begun else 1), self._loads[shard].work_us * 3 // 2
+                )
                 for taker in self._idlest(giver.server), self._idlest():
                     gap_us = self._work_us[giver.name] - self._work_us[taker.name]
                     if gap_us >= least_gap_us and (taker.server == giver.server or self._is_full(giver)):
                         self._move(shard, taker)
                         break
 
-    def send_home(self, ready: Collection[str]) -> None:
+    def send_home(self) -> None:
         for shard, owner in sorted(self.owners.items()):
             home = self._assignment.default_owner(shard)
-            if home and home.server != owner.server and home.server in ready:
-                taker = self._with_room(shard, home, ROOM_US)
+            if home and home.server != owner.server:
+                taker = self._with_room(shard, home.server)
                 after_us = self._work_us[taker.name] + self._loads[shard].work_us
                 if after_us <= ROOM_US or not self._work_us[taker.name]:
                     self._move(shard, taker)
-
-    def processes(self) -> int:
-        """Enough for the busiest server. The last number stands while it is near enough."""
-        by_server: Counter[str] = Counter()
-        for shard, owner in self.owners.items():
-            by_server[owner.server] += self._loads[shard].work_us
-        needed, last = max(by_server.values(), default=0) / ROOM_US, self._assignment.processes
-        return last if last - 1.5 < needed <= last else max(1, math.ceil(needed))
 
     def _is_full(self, member: Member) -> bool:
         return self._work_us[member.name] > FULL_US
@@ -191,55 +182,47 @@ class _Plan:
         if self._arriving[taker.name] < STREAMS_AT_ONCE:
             self.give(shard, taker)
 
-    def _with_room(self, shard: str, first: Member, limit_us: int) -> Member:
-        """`first`, or else the idlest process of its server."""
-        fits = self._work_us[first.name] + self._loads[shard].work_us <= limit_us
-        return first if fits or first.self_assigning else self._idlest(first.server)
+    def _with_room(self, shard: str, server: str) -> Member:
+        """The server's first owner that has room, or else its idlest."""
+        room_us = ROOM_US - self._loads[shard].work_us
+        roomy = (each for each in self._able if each.server == server and self._work_us[each.name] <= room_us)
+        return next(roomy, None) or self._idlest(server)
 
     def _idlest(self, server: str | None = None) -> Member:
-        """Of equals a worker, since a server's own process also serves the disk and the API."""
         among = [member for member in self._able if server in (None, member.server)]
-        return min(among, key=lambda member: (self._work_us[member.name], not member.worker_of))
+        return min(among, key=lambda member: self._work_us[member.name])
 
 
 def _members(heartbeats: Mapping[str, Heartbeat], down: Collection[str]) -> dict[str, Member]:
-    """A server is listed until it is removed from the install, and a worker only while it lives."""
+    """A server is listed until it is removed from the install, and an owner only while it lives."""
     members: dict[str, Member] = {}
     for name, heartbeat in sorted(heartbeats.items()):
-        if name not in down:
-            members |= {member.name: member for member in (heartbeat.member(), *(heartbeat.workers or ()))}
-        elif not heartbeat.worker_of:
+        if name in down:
             members[name] = replace(heartbeat.member(), live=False, able=False)
+        else:
+            members |= {member.name: member for member in (heartbeat.member(), *heartbeat.owners)}
     return members
+
+
+def _able_servers(assignment: Assignment) -> set[str]:
+    return {member.worker_of for member in assignment.members.values() if member.worker_of and member.able}
 
 
 def _listed(heartbeats: Iterable[Heartbeat]) -> dict[str, ShardLoad]:
     """Of two that list a shard, the later claim."""
     listed: dict[str, ShardLoad] = {}
     for heartbeat in heartbeats:
-        for shard, load in heartbeat.shards.items():
+        for shard, load in heartbeat.loads.items():
             if shard not in listed or listed[shard].epoch < load.epoch:
-                listed[shard] = load if load.process else replace(load, process=heartbeat.name)
+                listed[shard] = load
     return listed
+
+
+def _is_claimed(listing: ShardLoad | None, owner: Member) -> bool:
+    return listing is not None and listing.process == owner.name and listing.epoch > 0
 
 
 def _shards(last: Assignment, listed: Mapping[str, ShardLoad], needed: Collection[str]) -> set[str]:
     unused = {shard for shard, load in listed.items() if load.unused}
     shards = (last.owners.keys() - unused).union(needed)
     return shards.union(sorted(listed.keys() - unused - shards)[: max(0, MAX_SHARDS - len(shards))])
-
-
-def _staying_owner(new: Assignment, shard: str, listing: ShardLoad | None) -> Member | None:
-    owner = new.members.get(new.owners.get(shard, ""))
-    if owner is None or owner.self_assigning:  # It has the shard only if it says so.
-        if listing is None:
-            return None
-        owner, taker = new.members.get(listing.process), new.members.get(listing.offered_to or "")
-        # An offer for balance is left alone, since release 0.2 could never take the shard back.
-        if owner and not owner.able and taker and taker.able and not taker.self_assigning:
-            owner = taker
-    return owner if owner and (owner.able or (owner.self_assigning and owner.live)) else None
-
-
-def _has_its_processes(heartbeat: Heartbeat, wanted: int) -> bool:
-    return 1 + len(heartbeat.workers or ()) >= min(wanted, heartbeat.most_processes)

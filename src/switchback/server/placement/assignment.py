@@ -1,7 +1,7 @@
 """Which processes there are, and which owns each shard. The assigner writes it, and every process obeys it.
 
 It may be wrong, and nothing but speed depends on it: a shard's log is guarded by its head. A shard that it
-does not name goes to its default owner, which holds the nodes and asks for the shard in its heartbeat.
+does not name goes to its default owner, which lets the nodes wait and asks for the shard in its heartbeat.
 """
 
 from collections.abc import Iterable
@@ -11,9 +11,10 @@ from typing import Literal
 import msgspec
 from blake3 import blake3
 
-from switchback.ledger.shards import cluster_of
+from switchback.ledger.shards import cluster_of, shard_for
 from switchback.server.placement.heartbeat import Member
 from switchback.wire.frames import decode
+from switchback.wire.messages import Hello
 
 ASSIGNMENT = "assignment"
 MAX_SHARDS = 4096
@@ -24,8 +25,6 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     format: Literal[1] = 1
     assigner: str = ""
     time_keeper: str = ""
-    processes: int = 1
-    """How many each server should run, if it has the cores."""
     members: dict[str, Member] = {}
     owners: dict[str, str] = {}
 
@@ -33,35 +32,37 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def servers(self) -> dict[str, Member]:
         return {name: member for name, member in self.members.items() if not member.worker_of}
 
-    @cached_property
-    def upgrading(self) -> bool:
-        """A server of release 0.2 is running. It cannot read a log that a later one has owned."""
-        return any(member.live and member.self_assigning for member in self.members.values())
-
     def shards_of(self, cluster: str) -> list[str]:
         return self._by_cluster.get(cluster) or [cluster]
 
+    def shard_of(self, hello: Hello) -> str:
+        return shard_for(hello.cluster, self.shards_of(hello.cluster), hello.stream, hello.role)
+
+    def owners_of(self, cluster: str) -> dict[str, Member | None]:
+        """By shard."""
+        return {shard: self.owner(shard) for shard in self.shards_of(cluster)}
+
+    def assigned_owner(self, shard: str) -> Member | None:
+        member = self.members.get(self.owners.get(shard, ""))
+        return member if member and member.worker_of else None
+
     def owner(self, shard: str) -> Member | None:
         """None while no process is able to own it."""
-        member = self.members.get(self.owners.get(shard, ""))
-        return member if member and member.live else self.default_owner(shard)
+        return self.assigned_owner(shard) or self.default_owner(shard)
 
     def default_owner(self, shard: str) -> Member | None:
-        return next((member for member in self.succession(shard) if member.able), None)
-
-    def succession(self, shard: str) -> list[Member]:
-        """One process of each server, in the order in which they would inherit the shard."""
-        order = _ranked(shard, tuple(self._heirs))
-        return [self.members[_ranked(shard, self._heirs[server])[0]] for server in order]
+        """The first owner of the server that is the shard's home, for as long as the same servers are
+        able."""
+        return self._first_able[_highest(shard, tuple(self._first_able))] if self._first_able else None
 
     @cached_property
-    def _heirs(self) -> dict[str, tuple[str, ...]]:
-        """By server. Release 0.2 ranks its workers as if they were servers, and must reach the same heir."""
-        able: dict[str, list[str]] = {name: [] for name in self.servers}
-        for name, member in self.members.items():
-            if member.able:
-                able.setdefault(name if member.self_assigning else member.server, []).append(name)
-        return {server: tuple(names or [server]) for server, names in able.items()}
+    def _first_able(self) -> dict[str, Member]:
+        """By server."""
+        first: dict[str, Member] = {}
+        for member in self.members.values():
+            if member.worker_of and member.able:
+                first.setdefault(member.worker_of, member)
+        return first
 
     @cached_property
     def _by_cluster(self) -> dict[str, list[str]]:
@@ -72,9 +73,9 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
 
 @lru_cache(maxsize=4 * MAX_SHARDS)
-def _ranked(shard: str, names: Iterable[str]) -> list[str]:
+def _highest(shard: str, names: Iterable[str]) -> str:
     """Rendezvous hashing: a change of names moves only the shards of those that came or went."""
-    return sorted(names, key=lambda name: blake3(f"{name}/{shard}".encode()).digest(), reverse=True)
+    return max(names, key=lambda name: blake3(f"{name}/{shard}".encode()).digest())
 
 
 _decoder = msgspec.msgpack.Decoder(Assignment)

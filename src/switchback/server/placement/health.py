@@ -1,7 +1,9 @@
 """Every judgement of whether a process works. There is no I/O here: others report what they see.
 
 There are three kinds of evidence. A server's heartbeat moves in the metadata store. It answers the direct
-call that each other server makes for its time. And its own writes of segments finish.
+call that each other server makes for its time. And its own writes of segments do not fail. Being slow is no
+evidence: moving a busy server's shards would only give the same work, and a replay, to others that are as
+busy.
 
 A heartbeat that stands still proves nothing while etcd chooses a leader, since none can move then. So it
 counts only if the server does not answer calls either, or for as long as our own heartbeats got through.
@@ -10,6 +12,7 @@ Heartbeats are dated, so the first look after an election can already find a sil
 
 import asyncio
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -26,11 +29,13 @@ CUT_OFF_AFTER_US = 3 * SECOND_US
 _ELECTIONS_US = 5 * SECOND_US
 """The limit instead while other servers answer. A slow election must not send every node away."""
 _MISSES_OF_THE_LOST = 2
+HUNG_AFTER_US = 15 * SECOND_US
+"""A worker that has not answered its server for this long is killed."""
 
 
 class Health(IntEnum):
     DOWN = 0
-    """Another server is taken for dead. This one sends its nodes away."""
+    """Another server is taken for dead. This one has lost the metadata store."""
     DOUBTED = 1
     """Another is probably lost. This one keeps its nodes, but its shards may have been given to others."""
     UNABLE = 2
@@ -49,6 +54,10 @@ class Contact(msgspec.Struct):
     """Servers whose last answer was that they are cut off."""
     given_up_by: set[str] = set()
     """Those whose last answer was that this one has been found dead."""
+    apart: set[str] = set()
+    """Those that do not answer this server, though their heartbeats say that they work."""
+    answered_us: int | None = None
+    """When any last answered."""
 
 
 @dataclass
@@ -70,7 +79,9 @@ class HealthMonitor:
         self._peers_needed = copies_needed - 1
         self._sightings: dict[str, _Sighting] = {}
         self._in_touch_since_us: float = math.inf
-        self._storing_since_us: float = math.inf
+        self._missed_us: dict[str, int] = {}
+        """By server: when it was first found not to answer."""
+        self._failing_since_us: float = math.inf
         self._stored_us: float = -math.inf
 
     def own(self) -> Health:
@@ -81,16 +92,27 @@ class HealthMonitor:
         lost = silent_us >= limit_us or self.contact.given_up_by or not self._reaches_peers()
         return Health.DOWN if lost else Health.DOUBTED
 
+    def is_cut_off(self) -> bool:
+        """Whether nodes would do better elsewhere. They would not while all servers lack the store alike."""
+        contact = self.contact
+        all_answer = (
+            contact.answered_us is not None
+            and self._clock.monotonic_us() - contact.answered_us < CUT_OFF_AFTER_US
+            and all(misses < _MISSES_OF_THE_LOST for misses in contact.misses.values())
+            and not contact.given_up_by
+        )
+        return self.own() is Health.DOWN and not (contact.heartbeat_us and all_answer)
+
     def of_store(self) -> Health:
         """A busy peer may be too slow to tell the time, and still take segments."""
         now_us = self._clock.monotonic_us()
         has_peers = self._reaches_peers() or now_us - self._stored_us < DOWN_AFTER_US
-        return Health.UP if has_peers and now_us - self._storing_since_us < DOWN_AFTER_US else Health.UNABLE
+        return Health.UP if has_peers and now_us - self._failing_since_us < DOWN_AFTER_US else Health.UNABLE
 
     def of_server(self, name: str) -> Health:
         """As of our last look. One whose heartbeat we do not read is UP, unless we cannot look at all."""
         seen = self._sightings.get(name)
-        silent = ((seen and seen.heartbeat.worker_of) or name) in self.unanswering()
+        silent = name in self.unanswering()
         if seen:
             watched_us = (self.contact.heartbeat_us or 0) - max(seen.first_us, self._in_touch_since_us)
             still_us = max(watched_us, seen.age_us if silent else 0)
@@ -102,9 +124,9 @@ class HealthMonitor:
             return Health.DOUBTED
         return Health.UNABLE if seen and not seen.heartbeat.able else Health.UP
 
-    def of_worker(self, asked_us: int | None) -> Health:
+    def of_worker(self, asked_us: int | None, is_paused: Callable[[], bool]) -> Health:
         """Given when its server sent the oldest briefing that it has not answered."""
-        if asked_us is None:
+        if asked_us is None or not is_paused():
             return Health.UP
         return Health.DOUBTED if self._clock.monotonic_us() - asked_us < OVERDUE_US else Health.DOWN
 
@@ -140,10 +162,17 @@ class HealthMonitor:
                 seen = _Sighting(heartbeat, revision, self.contact.heartbeat_us or 0)
             seen.age_us = fleet_us - heartbeat.at_us if fleet_us and heartbeat.at_us else 0
             self._sightings[name] = seen
+        self._find_apart()
 
     def called(self, name: str, *, answered: bool, alone: bool = False, gave_up: bool = False) -> None:
         before, contact = (self.unanswering(), self._reaches_peers()), self.contact
         contact.misses[name] = 0 if answered else contact.misses.get(name, _MISSES_OF_THE_LOST) + 1
+        if answered:
+            contact.answered_us = self._clock.monotonic_us()
+            self._missed_us.pop(name, None)
+        else:
+            self._missed_us.setdefault(name, self._clock.monotonic_us())
+        self._find_apart()
         contact.alone = contact.alone | {name} if alone else contact.alone - {name}
         contact.given_up_by = contact.given_up_by | {name} if gave_up else contact.given_up_by - {name}
         if before != (self.unanswering(), self._reaches_peers()):
@@ -154,13 +183,25 @@ class HealthMonitor:
         self.contact.alone &= servers
         self.contact.given_up_by &= servers
 
-    def store_began(self) -> None:
-        self._storing_since_us = self._clock.monotonic_us()
+    def store_failed(self) -> None:
+        self._failing_since_us = min(self._failing_since_us, self._clock.monotonic_us())
 
     def store_ended(self, stored: bool) -> None:
-        self._storing_since_us = math.inf
+        self._failing_since_us = math.inf
         if stored:
             self._stored_us = self._clock.monotonic_us()
+
+    def _find_apart(self) -> None:
+        """A server that is cut off from all its peers says so within two heartbeats, and loses its shards."""
+        looked_us = self.contact.heartbeat_us or 0
+        self.contact.apart = {
+            name
+            for name, missed_us in self._missed_us.items()
+            if (seen := self._sightings.get(name))
+            and seen.heartbeat.able
+            and seen.heartbeat.at_us
+            and looked_us - seen.age_us > missed_us + DOWN_AFTER_US
+        }
 
     def _reaches_peers(self) -> bool:
         reached = sum(misses < _MISSES_OF_THE_LOST for misses in self.contact.misses.values())

@@ -1,8 +1,4 @@
-"""What a server writes about itself, and about its workers, once a second.
-
-The servers of release 0.2 read every heartbeat, and decide for themselves. A heartbeat has all the fields
-that they need, so the two kinds can run side by side during an upgrade.
-"""
+"""What a server writes about itself, and about its owners, once a second."""
 
 from typing import Literal
 
@@ -14,20 +10,20 @@ SERVERS = "servers/"
 
 
 class Member(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """A process that can own shards: a server's own, or one of its workers."""
+    """A server, or one of its owners."""
 
     name: str
     api_url: str
     ingest_address: str
+    """A server's is for nodes, and an owner's for doors."""
     pid: int
     data_dir: str
     worker_of: str | None = None
-    """A worker has no disk, no heartbeat of its own, and no say in fleet time."""
+    """An owner's server."""
     live: bool = True
     able: bool = False
-    """It has fleet time and can store segments, so it may be given shards."""
-    self_assigning: bool = False
-    """It runs release 0.2, which takes no notice of the assignment."""
+    """An owner has fleet time and can store segments, so it may be given shards. A server has such an
+    owner."""
 
     @property
     def server(self) -> str:
@@ -42,8 +38,6 @@ class ShardLoad(msgspec.Struct, frozen=True, array_like=True):
     streams: int
     unsettled: bool = False
     """It has not been here for long enough to tell its work."""
-    offered_to: str | None = None
-    """Only release 0.2 offers shards."""
     process: str = ""
     unused: bool = False
     """No node has needed it for a long time."""
@@ -70,18 +64,13 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):
     has_time: bool = False
     able: bool = False
     stopped: bool = False
-    shards: dict[str, ShardLoad] = {}
-    """Its workers' too."""
+    loads: dict[str, ShardLoad] = {}
+    """Of its owners' shards."""
     at_us: int | None = None
     """Fleet time when it was made."""
     bookmark: Bookmark | None = None
-    workers: tuple[Member, ...] | None = None
-    """Those that answer. None from release 0.2, whose workers have heartbeats of their own."""
-    most_processes: int = 1
-    worker_of: str | None = None
-    """Only from release 0.2."""
-    full: bool = False
-    """Only from release 0.2: it wants no more shards."""
+    owners: tuple[Member, ...] = ()
+    """Those that are alive."""
 
     def member(self) -> Member:
         return Member(
@@ -90,9 +79,7 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):
             ingest_address=self.ingest_address,
             pid=self.pid,
             data_dir=self.data_dir,
-            worker_of=self.worker_of,
-            able=self.able and not self.full,
-            self_assigning=self.workers is None,
+            able=self.able,
         )
 
 

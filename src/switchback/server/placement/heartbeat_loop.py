@@ -19,7 +19,7 @@ from switchback.clock import SECOND_US, Clock
 from switchback.errors import UnavailableError
 from switchback.ledger.shards import cluster_of
 from switchback.log.chain import SPLITS
-from switchback.metadata.store import MAX_OPERATIONS, Outcome, WatchedStore
+from switchback.metadata.store import Outcome, WatchedStore
 from switchback.server.catalog.catalog import CATALOG, Catalog, CatalogRead
 from switchback.server.fleet_time import TIME_KEYS, FleetTime
 from switchback.server.placement.assigner import Assigner, is_sealing
@@ -27,8 +27,7 @@ from switchback.server.placement.assignment import ASSIGNMENT, Assignment, decod
 from switchback.server.placement.health import HEARTBEAT_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import SERVERS, Heartbeat, decode_heartbeat
 from switchback.server.placement.membership import Membership
-from switchback.server.placement.placement import Placement
-from switchback.server.placement.workers import Briefing, Workers
+from switchback.server.placement.workers import Workers
 
 SIGNALS = "placement/"
 ASSIGNED = SIGNALS + "assigned"
@@ -49,7 +48,6 @@ class HeartbeatLoop:
         health: HealthMonitor,
         time: FleetTime,
         catalog: Catalog,
-        placement: Placement,
         workers: Workers,
         meta: WatchedStore,
         clock: Clock,
@@ -58,7 +56,6 @@ class HeartbeatLoop:
         self._health = health
         self._time = time
         self._catalog = catalog
-        self._placement = placement
         self._workers = workers
         self._meta = meta
         self._clock = clock
@@ -70,13 +67,13 @@ class HeartbeatLoop:
         self._last_gist: object = None
         self._news = asyncio.Event()
 
-    async def run(self, brief: Callable[[Briefing], None]) -> None:
-        """`brief` tells the processes what each heartbeat has learned."""
+    async def run(self, brief: Callable[[CatalogRead | None], None]) -> None:
+        """`brief` is given the read of each heartbeat that gets through, and None for any other news."""
         async with asyncio.TaskGroup() as tasks:
             for key in CATALOG, SIGNALS, SPLITS:
                 tasks.create_task(self._watch(key))
-            for event in self._health.changed, self._workers.changed, self._placement.wants_briefing:
-                tasks.create_task(self._pass_on(event))
+            for event in self._health.changed, self._workers.changed:
+                tasks.create_task(self._pass_on(event, brief))
             while True:
                 began_us = self._clock.monotonic_us()
                 self._news.clear()
@@ -90,7 +87,7 @@ class HeartbeatLoop:
 
     async def leave(self) -> None:
         """Tell the others at once, so that they need not wait to find us dead."""
-        last = msgspec.structs.replace(self._heartbeat(), able=False, stopped=True, shards={}, workers=())
+        last = msgspec.structs.replace(self._heartbeat(), able=False, stopped=True, loads={}, owners=())
         with contextlib.suppress(UnavailableError):
             await self._meta.transact(put={self._key: msgspec.msgpack.encode(last), NOTICE: b""})
 
@@ -104,12 +101,13 @@ class HeartbeatLoop:
                     self._news.set()
             await asyncio.sleep(_UNEASY_US / SECOND_US)
 
-    async def _pass_on(self, event: asyncio.Event) -> None:
+    async def _pass_on(self, event: asyncio.Event, brief: Callable[[CatalogRead | None], None]) -> None:
         while await event.wait():
             event.clear()
+            brief(None)  # The heartbeat may be waiting for a store that it cannot reach.
             self._news.set()
 
-    async def _round(self, brief: Callable[[Briefing], None]) -> bool:
+    async def _round(self, brief: Callable[[CatalogRead | None], None]) -> bool:
         """Return whether to look again soon."""
         try:
             catalog = await self._beat()
@@ -118,8 +116,8 @@ class HeartbeatLoop:
             self._health.heartbeat_failed()
             catalog = None
         uneasy = catalog is None or self._is_uneasy()
-        briefing = Briefing(self._health.contact, self._time.fix, catalog, self._assignment)
-        brief(briefing)
+        self._membership.follow(self._assignment)
+        brief(catalog)
         return uneasy
 
     def _is_uneasy(self) -> bool:
@@ -141,8 +139,8 @@ class HeartbeatLoop:
             self._since_revision = 0
         heartbeat = self._heartbeat()
         put = {self._key: msgspec.msgpack.encode(heartbeat), **self._time.puts()}
-        asked_for = heartbeat.shards.keys() - self._assignment.owners.keys()
-        gist = heartbeat.since_revision, heartbeat.has_time, heartbeat.able, heartbeat.workers, asked_for
+        asked_for = heartbeat.loads.keys() - self._assignment.owners.keys()
+        gist = heartbeat.since_revision, heartbeat.has_time, heartbeat.able, heartbeat.owners, asked_for
         if gist != self._last_gist:
             put[NOTICE] = b""
         leads = self._assignment.assigner == self._membership.name
@@ -176,8 +174,8 @@ class HeartbeatLoop:
         return name == self._membership.name or not lives
 
     def _heartbeat(self) -> Heartbeat:
-        now, own, workers = self._time.now(), self._placement.report(), self._workers.reports()
-        me = own.member
+        now, me, reports = self._time.now(), self._membership.identity, self._workers.reports().values()
+        owners = tuple(report.member for report in reports if report.member)
         return Heartbeat(
             name=me.name,
             api_url=me.api_url,
@@ -186,19 +184,18 @@ class HeartbeatLoop:
             data_dir=me.data_dir,
             since_revision=self._since_revision,
             has_time=now is not None and self._since_revision > 0,
-            able=me.able,
-            shards={shard: load for report in (own, *workers) for shard, load in report.shards.items()},
+            able=any(owner.able for owner in owners),
+            loads={shard: load for report in reports for shard, load in report.shards.items()},
             at_us=now and now.middle_us,
             bookmark=self._time.bookmark(),
-            workers=tuple(report.member for report in workers),
-            most_processes=1 + self._workers.slots,
+            owners=owners,
         )
 
     def _see(self, outcome: Outcome, asked_us: int | None) -> None:
         heartbeats = {
             key.removeprefix(SERVERS): (decode_heartbeat(entry.value), entry.revision)
             for key, entry in outcome.entries.items()
-            if key.startswith(SERVERS)
+            if key.startswith(SERVERS) and key.count("/") == 1  # Stored format 1 has keys for workers too.
         }
         self._health.saw(heartbeats, asked_us)
 
@@ -213,11 +210,6 @@ class HeartbeatLoop:
     async def _assign(self, outcome: Outcome) -> None:
         """Given a read of every heartbeat."""
         last, heartbeats = self._assignment, self._health.heartbeats()
-        upgraded = {name for name, each in heartbeats.items() if each.workers is not None}
-        if left := [name for name, each in heartbeats.items() if each.worker_of in upgraded][:MAX_OPERATIONS]:
-            # The workers of release 0.2 had keys, and would look alive to each new assigner for a while.
-            await self._meta.transact(delete=[SERVERS + name for name in left])
-            heartbeats = {name: each for name, each in heartbeats.items() if each.worker_of not in upgraded}
         self._assigner = self._assigner or Assigner(self._membership.name, starting=self._starting)
         down = {name for name in heartbeats if self._health.of_server(name) is Health.DOWN}
         down |= {  # An earlier verdict stands until the heartbeat moves.

@@ -1,56 +1,46 @@
-"""A server's workers: more processes that own shards, so that it can use more cores.
+"""A server's workers: the fixed set of processes that do all but its heartbeat, its clock and its disk.
 
-A server has a fixed number of slots for them. A slot's process starts when the assignment first asks for that
-many, and runs until the server ends. It has no heartbeat and polls nothing. Its server briefs it after each
-of its own heartbeats, and it answers with a report that goes into the next.
+Doors hold the nodes' connections, and owners hold shards. So no flood of handshakes delays a commit, no
+commit delays a Pong or a halt, and neither delays the heartbeat. All start with the server, and one that ends
+or hangs is started again. journal/doors.md has the measurements.
 """
 
 import asyncio
 import logging
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from typing import Literal, NamedTuple, Protocol
 
-import msgspec
+from msgspec.structs import replace
 
-from switchback.clock import SECOND_US, Clock, Fix
+from switchback.clock import SECOND_US, Clock
 from switchback.errors import InputError
-from switchback.server.catalog.catalog import CatalogRead
-from switchback.server.halting.halts import AskedHalt
-from switchback.server.placement.assignment import Assignment
-from switchback.server.placement.health import Contact, Health, HealthMonitor
-from switchback.server.placement.heartbeat import Member, ShardLoad
+from switchback.server.placement.briefing import Briefing, Report
+from switchback.server.placement.health import HUNG_AFTER_US, Health, HealthMonitor
 
-LEAST_VARIABLE = "SWITCHBACK_WORKERS"
-"""Run at least this many, even when idle."""
-PROCESSES_VARIABLE = "SWITCHBACK_PROCESSES"
-"""Run exactly this many, the server's own included."""
-MOST_PROCESSES = 8
-"""Unless a variable asks for more. With these, a server stays within its 2 GB."""
-HUNG_AFTER_S = 15
-"""A worker that has not answered for this long is killed."""
-_RESTART_AFTER_S = 1
+CORES_VARIABLE = "SWITCHBACK_PROCESSES"
+"""How many cores to start workers for. It is unset by default, since a server counts its own, up to
+`USUAL_MOST_CORES`. Set it lower where servers share a machine, which saves 80 MB for each owner, and higher
+if the owners of a large machine are all busy. journal/doors.md has the costs."""
+USUAL_MOST_CORES = 8
+"""With workers for these, a server stays within its 2 GB."""
+MOST_CORES = 16
+_STARTS_WITHIN_S = 60
+_RESTART_AFTER_S = 0.5
 
 log = logging.getLogger(__name__)
 
-
-class Briefing(msgspec.Struct, frozen=True):
-    """What a heartbeat has learned. All of a server's processes read the same monotonic clock."""
-
-    contact: Contact
-    time: Fix | None
-    catalog: CatalogRead | None
-    assignment: Assignment | None
-    """None if it has not changed."""
-    halts: dict[str, AskedHalt] = {}
-    """Those that are not committed yet. They need no quorum, so a new one is sent between heartbeats."""
+Role = Literal["door", "owner"]
 
 
-class Report(msgspec.Struct, frozen=True):
-    member: Member
-    shards: dict[str, ShardLoad]
-    wants_briefing: bool = False
+class Slot(NamedTuple):
+    role: Role
+    number: int
+    """From 1, in each role."""
+
+    def __str__(self) -> str:
+        return f"{self.role} {self.number}"
 
 
 class Worker(Protocol):
@@ -61,14 +51,13 @@ class Worker(Protocol):
     async def receive(self) -> Report | None:
         """None once it has ended."""
 
+    def is_paused(self) -> bool: ...
+
     async def end(self) -> None: ...
 
 
-class Slots(NamedTuple):
-    start: Callable[[int], Awaitable[Worker]]
-    """Given a slot, which counts from 1. May raise OSError."""
-    most: int
-    least: int = 0
+StartWorker = Callable[[Slot], Awaitable[Worker]]
+"""May raise OSError."""
 
 
 @dataclass
@@ -76,98 +65,93 @@ class _Running:
     worker: Worker
     patience: asyncio.Timeout
     report: Report | None = None
-    told: Assignment | None = None
+    told: Briefing | None = None
     asked_us: int | None = None
     """When the oldest briefing that it has not answered was sent."""
 
 
-def worker_name(server: str, slot: int) -> str:
-    return f"{server}/{slot}"
+def owner_name(server: str, number: int) -> str:
+    return f"{server}/{number}"
 
 
-def slot_counts(ports: int, cores: int) -> tuple[int, int]:
-    """The most workers to run, and the least."""
-    if (processes := _number_in(PROCESSES_VARIABLE, 1, ports + 1)) is not None:
-        return processes - 1, processes - 1
-    least = _number_in(LEAST_VARIABLE, 0, ports) or 0
-    return max(least, min(ports, cores - 1, MOST_PROCESSES - 1)), least
-
-
-def _number_in(variable: str, least: int, most: int) -> int | None:
-    if not (text := os.environ.get(variable)):
-        return None
-    if text not in map(str, range(least, most + 1)):
-        raise InputError(f"{variable} must be a whole number from {least} to {most}, not {text[:40]!r}.")
-    return int(text)
+def slots_for(usable_cores: int) -> list[Slot]:
+    """Doors work only in bursts, when many nodes call at once, so they may share cores with the owners."""
+    cores = min(usable_cores, USUAL_MOST_CORES)
+    if text := os.environ.get(CORES_VARIABLE):
+        if text not in map(str, range(1, MOST_CORES + 1)):
+            raise InputError(
+                f"{CORES_VARIABLE} must be a whole number from 1 to {MOST_CORES}, not {text[:40]!r}."
+            )
+        cores = int(text)
+    counts: dict[Role, int] = {"owner": max(1, cores // 2), "door": max(min(cores, 2), cores // 4)}
+    return [Slot(role, number) for role, count in counts.items() for number in range(1, count + 1)]
 
 
 class Workers:
-    def __init__(self, health: HealthMonitor, clock: Clock, slots: Slots) -> None:
-        self.slots = slots.most
+    def __init__(
+        self, health: HealthMonitor, clock: Clock, slots: Sequence[Slot], start: StartWorker
+    ) -> None:
+        self.slots = slots
         self.changed = asyncio.Event()
         """Set when the server should not wait for its next heartbeat."""
         self._health = health
         self._clock = clock
-        self._start = slots.start
-        self._wanted = slots.least
-        self._more_wanted = asyncio.Event()
-        self._running: dict[int, _Running] = {}
+        self._start = start
+        self._running: dict[Slot, _Running] = {}
 
-    def reports(self) -> list[Report]:
-        """Of those that answer."""
-        return [
-            each.report
-            for _, each in sorted(self._running.items())
-            if each.report and self._health.of_worker(each.asked_us) > Health.DOWN
-        ]
+    @property
+    def ready(self) -> bool:
+        """Whether some worker of each role is."""
+        ready = {slot.role for slot, report in self.reports().items() if report.ready}
+        return ready == {slot.role for slot in self.slots}
+
+    def reports(self) -> dict[Slot, Report]:
+        """Of those that are alive."""
+        return {
+            slot: each.report
+            for slot, each in sorted(self._running.items())
+            if each.report and self._health_of(each) > Health.DOWN
+        }
 
     def healths(self) -> list[Health]:
-        return [self._health.of_worker(each.asked_us) for each in self._running.values() if each.report]
+        return [self._health_of(each) for each in self._running.values() if each.report]
 
     def brief(self, briefing: Briefing) -> None:
-        assignment = briefing.assignment
-        if assignment and (wanted := min(self.slots, assignment.processes - 1)) > self._wanted:
-            self._wanted = wanted
-            self._more_wanted.set()
         for each in self._running.values():
             if each.report:
-                news = None if each.told is assignment else assignment
-                each.worker.send(msgspec.structs.replace(briefing, assignment=news))
-                each.told = assignment
+                each.worker.send(_news_in(briefing, each.told))
+                each.told = briefing
                 if each.asked_us is None:
                     each.asked_us = self._clock.monotonic_us()
-                    each.patience.reschedule(asyncio.get_running_loop().time() + HUNG_AFTER_S)
+                    each.patience.reschedule(asyncio.get_running_loop().time() + HUNG_AFTER_US / SECOND_US)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for slot in range(1, self.slots + 1):
-                while slot > self._wanted:
-                    self._more_wanted.clear()
-                    await self._more_wanted.wait()
+            for slot in self.slots:
                 tasks.create_task(self._keep_running(slot))
 
-    async def _keep_running(self, slot: int) -> None:
+    def _health_of(self, each: _Running) -> Health:
+        return self._health.of_worker(each.asked_us, each.worker.is_paused)
+
+    async def _keep_running(self, slot: Slot) -> None:
         while True:
-            began_us = self._clock.monotonic_us()
-            log.info("starting worker %d", slot)
+            log.info("starting %s", slot)
             try:
                 await self._listen(slot, await self._start(slot))
-                log.warning("worker %d has ended", slot)
+                log.warning("%s has ended", slot)
             except TimeoutError:
-                log.warning("worker %d hangs, and has been killed", slot)
+                log.warning("%s hangs, and has been killed", slot)
             except OSError as error:
-                log.warning("cannot start worker %d: %s", slot, error)
-            ran_s = (self._clock.monotonic_us() - began_us) / SECOND_US
-            await asyncio.sleep(max(_RESTART_AFTER_S, HUNG_AFTER_S - ran_s))  # Its port may be taken.
+                log.warning("cannot start %s: %s", slot, error)
+            await asyncio.sleep(_RESTART_AFTER_S)
 
-    async def _listen(self, slot: int, worker: Worker) -> None:
+    async def _listen(self, slot: Slot, worker: Worker) -> None:
         try:
-            async with asyncio.timeout(HUNG_AFTER_S) as patience:
+            async with asyncio.timeout(_STARTS_WITHIN_S) as patience:
                 running = self._running[slot] = _Running(worker, patience)
                 while report := await worker.receive():
-                    was_down = self._health.of_worker(running.asked_us) is Health.DOWN
-                    last = running.report and running.report.member
-                    if was_down or report.wants_briefing or report.member != last:
+                    last, was_down = running.report, self._health_of(running) is Health.DOWN
+                    if last is None or was_down or report.wants_briefing or report.member != last.member:
                         self.changed.set()
                     running.report, running.asked_us = report, None
                     patience.reschedule(None)
@@ -175,3 +159,11 @@ class Workers:
             self._running.pop(slot, None)
             self.changed.set()
             await worker.end()
+
+
+def _news_in(briefing: Briefing, told: Briefing | None) -> Briefing:
+    if told and told.assignment is briefing.assignment:
+        briefing = replace(briefing, assignment=None)
+    if told and told.admissions == briefing.admissions:
+        briefing = replace(briefing, admissions=None)
+    return briefing

@@ -145,7 +145,7 @@ class LocalShards:
         report = SelfReport(
             server, waiting, rosters, caches, faults, traffic, device, room_bytes, next_shards
         )
-        denials = self._core.catalog.access.denials()
+        denials = self._core.denials()
         return msgspec.structs.replace(report, sights=sights, reaches=reaches, denials=denials)
 
     def _shard(self, name: str) -> OwnedShard:
@@ -258,7 +258,7 @@ class Owners:
     def _other_owner(self, shard: str, own: bool) -> Member | None:
         """Whom to ask. None if it is this process."""
         placement, name = self._core.placement, self._here.identity.name
-        owner = None if shard in placement.shards else placement.owner_of(shard)
+        owner = None if shard in placement.shards else self._core.membership.assignment.assigned_owner(shard)
         if owner and owner.worker_of == name:
             return owner
         if own or shard in placement.shards or (owner and owner.name == name):

@@ -5,8 +5,16 @@ commits. But the windows of a shard's busy senders add up to no more than two of
 server's memory is bounded however many nodes have a backlog. The rest waits in their spools.
 """
 
+from switchback.wire.messages import Close, Hello, Send
+
 BASE_BYTES = 32 << 10
 MOST_BYTES = 4 << 20
+_MESSAGE_OVERHEAD_BYTES = 64
+
+
+def weight_bytes(message: Hello | Send | Close) -> int:
+    """What a message counts for while it waits in a server's memory."""
+    return len(message.batch) + _MESSAGE_OVERHEAD_BYTES if isinstance(message, Send) else 0
 
 
 def window_bytes(answered_bytes: int, share_bytes: int) -> int:

@@ -1,9 +1,8 @@
-"""The nodes' port.
+"""The nodes' port, which all of a server's doors share.
 
-Only a few callers are accepted in each turn of the loop, and the rest wait in the kernel. If one turn shook
-every waiting hand, a stampede would time out the calls to etcd, the server would take itself for cut off and
-send its nodes away, and the stampede would never end. Nor would it if the server shook hands with callers
-who gave up while they waited, so it drops those unseen.
+A door begins only a few handshakes in each turn of its loop, after it has served the nodes that it has. So it
+admits callers at the rate at which it can finish with them, and the rest wait in the kernel, at no cost.
+Those who gave up while they waited are dropped unseen.
 """
 
 import asyncio
@@ -14,7 +13,7 @@ import socket
 import ssl
 from collections.abc import Callable
 
-from switchback.server.ingest.tls_transport import TlsTransport
+from switchback.server.door.tls_transport import TlsTransport
 
 ACCEPTS_PER_TURN = 4
 _LISTEN_BACKLOG = 8192
@@ -28,35 +27,43 @@ class Listener:
     def __init__(
         self, host: str, port: int, tls: ssl.SSLContext, protocol: Callable[[], asyncio.Protocol]
     ) -> None:
-        family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        self._socket = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
-        self._socket.setblocking(False)
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # accepted sockets inherit it
-        self.port: int = self._socket.getsockname()[1]
+        self._found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+        self._socket: socket.socket | None = None
         self._tls = tls
         self._protocol = protocol
         self._loop = asyncio.get_running_loop()
-        self._listen()
+
+    def open(self) -> None:
+        if self._socket is None:
+            family, *_, address = self._found
+            self._socket = socket.create_server(
+                address, family=family, backlog=_LISTEN_BACKLOG, reuse_port=True
+            )
+            self._socket.setblocking(False)
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Accepted sockets inherit it.
+            self._listen()
 
     def close(self) -> None:
-        self._loop.remove_reader(self._socket.fileno())
-        self._socket.close()
+        if self._socket:
+            self._loop.remove_reader(self._socket.fileno())
+            self._socket.close()
+            self._socket = None
 
     def _listen(self) -> None:
-        if self._socket.fileno() >= 0:
-            self._loop.add_reader(self._socket.fileno(), self._accept)
+        if self._socket:
+            self._loop.add_reader(self._socket.fileno(), self._accept, self._socket)
 
-    def _accept(self) -> None:
+    def _accept(self, listening: socket.socket) -> None:
         for _ in range(ACCEPTS_PER_TURN):
             try:
-                plain, _ = self._socket.accept()
+                plain, _ = listening.accept()
             except BlockingIOError:
                 return
             except ConnectionAbortedError:
                 continue
             except OSError as error:  # It is out of descriptors, say. Callers stay in the queue.
                 log.warning("cannot accept a node's connection: %s", error)
-                self._loop.remove_reader(self._socket.fileno())
+                self._loop.remove_reader(listening.fileno())
                 self._loop.call_later(_RETRY_S, self._listen)
                 return
             with plain, contextlib.suppress(OSError):

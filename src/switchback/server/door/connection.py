@@ -1,0 +1,229 @@
+"""One node's connection: its framing, its limits, and what it has sent that no owner has answered yet."""
+
+import asyncio
+from collections import deque
+from collections.abc import Iterable
+from typing import Literal, Protocol, cast
+
+from msgspec.structs import replace
+
+from switchback.clock import SECOND_US, Clock, Interval
+from switchback.errors import FormatError
+from switchback.server.feed_messages import AttachAgain, Progress, Reply
+from switchback.server.flow_control import BASE_BYTES, weight_bytes
+from switchback.timing import COMMIT_TICK_US
+from switchback.wire.frames import FROM_NODE, FrameReader, encode_frame
+from switchback.wire.limits import MAX_FRAME_BYTES, MAX_HELLO_BYTES
+from switchback.wire.messages import (
+    Close,
+    Hello,
+    NodeMessage,
+    Ping,
+    Pong,
+    Refuse,
+    Renew,
+    Send,
+    ServerMessage,
+)
+
+_MAX_REQUESTS_PER_S = 100
+"""Pings and renewals. They are answered outside the commit budget, so they need a limit of their own."""
+_MAX_UNREAD_BYTES = 4 << 20
+
+
+class Keeper(Protocol):
+    """The door, as a connection sees it."""
+
+    clock: Clock
+
+    def now(self) -> Interval | None: ...
+
+    def opened(self, connection: "Connection") -> None: ...
+
+    def greet(self, connection: "Connection") -> None: ...
+
+    def halted(self, hello: Hello) -> tuple[str, ...]: ...
+
+    def closed(self, connection: "Connection") -> None: ...
+
+
+class Carrier(Protocol):
+    """The feed to the owner of a connection's shard."""
+
+    def attach(self, connection: "Connection") -> None: ...
+
+    def forward(self, connection: "Connection", message: Send | Renew | Close) -> None: ...
+
+    def detach(self, connection: "Connection") -> None: ...
+
+
+class Connection(asyncio.Protocol):
+    hello: Hello
+    """Set before the door is asked to greet. Its `unanswered_seq` follows the Acks."""
+
+    def __init__(self, door: Keeper) -> None:
+        self.open = True
+        self.refusal: Refuse | None = None
+        self.heard_us = door.clock.monotonic_us()
+        self.called_us = 0
+        """When its Hello came, in fleet time."""
+        self.unanswered: deque[Send | Close] = deque()
+        self._door = door
+        self._feed: Carrier | None = None
+        self._frames = FrameReader(FROM_NODE, MAX_HELLO_BYTES)
+        self._hello_us: int | None = None
+        self._early: list[NodeMessage] | None = []
+        """What has followed Hello while the door lacks fleet time. None once the conversation has begun."""
+        self._paused = False
+        self._next_seq = 0
+        self._unanswered_bytes, self._credit_bytes = 0, BASE_BYTES
+        self._waiting_us: int | None = None
+        """Since when the node has been owed an answer, and has had none."""
+        self._requests, self._requests_since_us = 0, self.heard_us
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(_MAX_UNREAD_BYTES)
+        self._door.opened(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._end()
+
+    def pause_writing(self) -> None:
+        self.abort()
+
+    def data_received(self, data: bytes) -> None:
+        self._take_all(self._frames.feed(data))
+
+    def begin(self, now: Interval) -> None:
+        """Call once it is admitted and fleet time is known, and before `use`."""
+        assert self._hello_us is not None and self._early is not None
+        early, self._early = self._early, None
+        self.called_us = now.low_us - (self._door.clock.monotonic_us() - self._hello_us)
+        self._read_on(True)
+        self._take_all(early)
+
+    def hello_again(self) -> Hello:
+        """For an owner that has not heard of the node. It asks for no answer that the node has had."""
+        return replace(self.hello, unanswered_seq=max(self.hello.unanswered_seq, self._next_seq))
+
+    def use(self, feed: Carrier | None) -> None:
+        """With None, the node waits here until its shard has an owner."""
+        if feed is not self._feed:
+            if self._feed:
+                self._feed.detach(self)
+            self._feed = feed
+            if feed:
+                feed.attach(self)
+
+    def take(self, reply: Reply) -> None:
+        if reply.progress:
+            self._note(reply.progress)
+        self._write(reply.frames)
+        if isinstance(reply.last, AttachAgain):
+            feed = self._feed
+            self.use(None)
+            self.use(feed)
+        elif reply.last:
+            self.finish(reply.last)
+
+    def send(self, message: ServerMessage) -> None:
+        self._write(encode_frame(message))
+
+    def finish(self, last: ServerMessage) -> None:
+        if isinstance(last, Refuse):
+            if last.code == "unavailable":  # It will get no grant to tell it of a halt.
+                last = replace(last, halted=self._door.halted(self.hello))
+            self.refusal = last
+        self.send(last)
+        self._end()
+        self._transport.close()
+
+    def refuse(self, code: Literal["unavailable", "denied", "protocol", "limit"], message: str) -> None:
+        self.finish(Refuse(code, message))
+
+    def abort(self) -> None:
+        self._end()
+        self._transport.abort()
+
+    def _take_all(self, messages: Iterable[NodeMessage]) -> None:
+        try:
+            for message in messages:
+                if not self.open:
+                    return
+                self._receive(message)
+        except FormatError as error:
+            self.refuse("protocol", str(error))
+
+    def _read_on(self, wanted: bool) -> None:
+        if self.open and wanted == self._paused:
+            self._paused = not wanted
+            self._transport.resume_reading() if wanted else self._transport.pause_reading()
+
+    def _write(self, data: bytes) -> None:
+        if data and self.open and not self._transport.is_closing():
+            self._transport.write(data)
+
+    def _end(self) -> None:
+        if self.open:
+            self.open = False
+            self.use(None)
+            self._door.closed(self)
+
+    def _note(self, progress: Progress) -> None:
+        for _ in range(progress.batches):
+            self._unanswered_bytes -= weight_bytes(self.unanswered.popleft())
+        self._next_seq, self._credit_bytes = progress.next_seq, progress.credit_bytes
+        self._waiting_us = self._door.clock.monotonic_us() if self.unanswered else None
+        if self._unanswered_bytes < self._credit_bytes:
+            self._read_on(True)
+
+    def _receive(self, message: NodeMessage) -> None:
+        self.heard_us = self._door.clock.monotonic_us()
+        if self._hello_us is None:
+            if not isinstance(message, Hello):
+                raise FormatError("the first message must be Hello")
+            self.hello, self._frames.limit_bytes = message, MAX_FRAME_BYTES
+            self._hello_us = self._waiting_us = self.heard_us
+            self._door.greet(self)
+        elif self._early is not None:
+            self._early.append(message)
+            self._read_on(False)
+        elif isinstance(message, (Send, Close)):
+            self._keep(message)
+        elif isinstance(message, Hello):
+            raise FormatError("a connection carries one stream, and has one Hello")
+        else:
+            self._answer(message)
+
+    def _keep(self, message: Send | Close) -> None:
+        if self.unanswered and isinstance(self.unanswered[-1], Close):
+            raise FormatError("nothing may follow Close")
+        if isinstance(message, Close) and self.hello.courier:
+            raise FormatError("a courier may not close a stream")
+        if isinstance(message, Send) and self._is_past(message.deadline_us):
+            return self.refuse("unavailable", "the batch came after its deadline")
+        # An honest sender never gets here with its credit spent, so its Pings are never held up.
+        if self._unanswered_bytes > 4 * self._credit_bytes:
+            self._read_on(False)
+        self.unanswered.append(message)
+        self._unanswered_bytes += weight_bytes(message)
+        self._waiting_us = self._waiting_us or self.heard_us
+        if self._feed:
+            self._feed.forward(self, message)
+
+    def _is_past(self, deadline_us: int | None) -> bool:
+        return deadline_us is not None and ((now := self._door.now()) is None or now.high_us >= deadline_us)
+
+    def _answer(self, message: Ping | Renew) -> None:
+        if self.heard_us - self._requests_since_us > SECOND_US:
+            self._requests, self._requests_since_us = 0, self.heard_us
+        self._requests += 1
+        if self._requests > _MAX_REQUESTS_PER_S:
+            self.refuse("limit", f"more than {_MAX_REQUESTS_PER_S} pings and renewals in a second")
+        elif isinstance(message, Renew):
+            if self._feed:  # Or else the next owner sends a grant with its Welcome.
+                self._feed.forward(self, message)
+        elif now := self._door.now():
+            behind_us = self.heard_us - (self._waiting_us or self.heard_us) - COMMIT_TICK_US
+            self.send(Pong(message.sent_us, now.low_us, now.high_us, max(0, behind_us)))

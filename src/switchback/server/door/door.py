@@ -1,0 +1,242 @@
+"""A door: it lets nodes in, and keeps each attached to the present owner of its shard.
+
+A node stays connected whatever happens to that owner, so a move, a split or a stall costs no handshake. It is
+turned away only if another server's door would probably do better: when this server is cut off, or cannot
+reach an owner that works. A door that can serve nobody shuts its port, since a refusal costs a handshake too.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterable
+from typing import Protocol
+
+from switchback.clock import SECOND_US, Clock, Fix, Interval
+from switchback.server.catalog.credentials import Access
+from switchback.server.door.connection import Connection
+from switchback.server.door.feed import Dial, Feed
+from switchback.server.feed_messages import Introduce
+from switchback.server.placement.assignment import Assignment
+from switchback.server.placement.briefing import MOST_WITNESSES, Admissions, Briefing, Report
+from switchback.server.placement.health import HUNG_AFTER_US, HealthMonitor
+from switchback.server.placement.heartbeat import Member
+from switchback.wire.messages import PROTOCOL, Halted, Hello
+
+MAX_STRANGERS = 10_000
+"""Connections that have not shown a credential yet. Past this, the oldest is closed."""
+HELLO_WITHIN_US = 10 * SECOND_US
+QUIET_AFTER_US = 60 * SECOND_US
+RECHECK_EVERY_US = 2 * SECOND_US
+"""A token whose grace has run out is cut off within this time."""
+UNREACHABLE_AFTER_US = HUNG_AFTER_US + 5 * SECOND_US
+"""An owner that is silent for this long, and has not been replaced, is silent only to this door."""
+_SWEEP_US = 250_000
+
+
+class Port(Protocol):
+    """Both may be called at any time, and again."""
+
+    def open(self) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class Door:
+    def __init__(self, introduction: Introduce, dial: Dial, clock: Clock, copies_needed: int) -> None:
+        self.clock = clock
+        self._introduction = introduction
+        self._dial = dial
+        self._health = HealthMonitor(clock, copies_needed)
+        self._time: Fix | None = None
+        self._assignment = Assignment()
+        self._admissions = Admissions()
+        # Without fleet time a token's grace cannot be judged, and its node must still hear of a halt.
+        self._access = Access(lambda: self.now() or Interval(0, 0))
+        self._strangers: dict[Connection, None] = {}
+        self._admitted: dict[tuple[str, str], dict[Connection, None]] = {}
+        """By token and cluster."""
+        self._early: dict[Connection, None] = {}
+        """Those that are admitted, and wait for the server to know fleet time."""
+        self._witnesses: dict[str, int] = {}
+        self._feeds: dict[str, tuple[Feed, asyncio.Task[None]]] = {}
+        """By address."""
+        self._tasks = asyncio.TaskGroup()
+        self._refusals: Counter[str] = Counter()
+        self._checked_us = self._oldest_heard_us = clock.monotonic_us()
+
+    @property
+    def serving(self) -> bool:
+        return self._admissions.current and not self._health.is_cut_off()
+
+    def connection(self) -> Connection:
+        """The protocol factory for the nodes' port."""
+        return Connection(self)
+
+    async def work(
+        self, port: Port, briefings: AsyncIterator[Briefing], report: Callable[[Report], None]
+    ) -> None:
+        """Run until the briefings end."""
+
+        async def sweep() -> None:
+            while True:
+                await asyncio.sleep(_SWEEP_US / SECOND_US)
+                self._follow_health(port)
+                self._sweep()
+
+        async with self._tasks:
+            sweeping = self._tasks.create_task(sweep())
+            report(Report())
+            async for briefing in briefings:
+                self._follow(briefing)
+                self._follow_health(port)
+                report(self._report())
+            for task in sweeping, *(task for _, task in self._feeds.values()):
+                task.cancel()
+
+    def _report(self) -> Report:
+        return Report(
+            ready=self.serving and self._time is not None,
+            connections=sum(map(len, self._admitted.values())),
+            refusals=dict(self._refusals),
+            denials=self._access.denials(),
+            witnesses=dict(self._witnesses),
+        )
+
+    def now(self) -> Interval | None:
+        return self._time and self._time.at(self.clock.monotonic_us())
+
+    def halted(self, hello: Hello) -> tuple[str, ...]:
+        names = self._admissions.halted_in(hello.cluster)
+        return names if names and self._access.admit(hello.token, hello.cluster) else ()
+
+    def opened(self, connection: Connection) -> None:
+        self._strangers[connection] = None
+        if len(self._strangers) > MAX_STRANGERS:
+            next(iter(self._strangers)).abort()
+
+    def closed(self, connection: Connection) -> None:
+        if connection in self._strangers:
+            del self._strangers[connection]
+        else:
+            key = connection.hello.token, connection.hello.cluster
+            del self._admitted[key][connection]
+            self._early.pop(connection, None)
+            if not self._admitted[key]:
+                del self._admitted[key]
+        if connection.refusal:
+            self._refusals[connection.refusal.code] += 1
+
+    def greet(self, connection: Connection) -> None:
+        hello = connection.hello
+        if hello.protocol != PROTOCOL:
+            connection.refuse("protocol", f"this server speaks protocol {PROTOCOL}, not {hello.protocol}")
+        elif not self.serving:
+            connection.refuse("unavailable", "this server is starting, or is cut off from the others")
+        elif not self._admissions.restored:
+            connection.refuse("unavailable", "this install is waiting for `switchback restore` to finish")
+        elif not self._access.admit(hello.token, hello.cluster):
+            self._deny(connection)
+        else:
+            del self._strangers[connection]
+            self._admitted.setdefault((hello.token, hello.cluster), {})[connection] = None
+            _tell_of_halts([connection], self._admissions.halted_in(hello.cluster))
+            if now := self.now():
+                self._begin(connection, now)
+            else:
+                self._early[connection] = None
+                if hello.fleet_us is not None and len(self._witnesses) < MOST_WITNESSES:
+                    self._witnesses[hello.stream] = hello.fleet_us - self.clock.monotonic_us()
+
+    def _begin(self, connection: Connection, now: Interval) -> None:
+        connection.begin(now)
+        if connection.open:
+            self._route(connection)
+
+    def _follow(self, briefing: Briefing) -> None:
+        self._health.follow(briefing.contact)
+        self._time = briefing.time
+        if briefing.admissions:
+            self._follow_admissions(briefing.admissions)
+        if briefing.assignment:
+            last, self._assignment = self._assignment, briefing.assignment
+            for (_, cluster), alike in self._admitted.items():
+                if last.owners_of(cluster) != self._assignment.owners_of(cluster):
+                    for connection in alike:
+                        if connection not in self._early:
+                            self._route(connection)
+        if now := self.now():
+            early, self._early, self._witnesses = self._early, {}, {}
+            for connection in early:
+                self._begin(connection, now)
+
+    def _follow_admissions(self, admissions: Admissions) -> None:
+        last, self._admissions = self._admissions, admissions
+        self._access.load(admissions.credentials)
+        for (_, cluster), alike in list(self._admitted.items()):
+            if (names := admissions.halted_in(cluster)) != last.halted_in(cluster):
+                _tell_of_halts(list(alike), names)
+        self._recheck()
+
+    def _follow_health(self, port: Port) -> None:
+        if self.serving or self._admissions.halted:
+            port.open()
+        else:
+            port.close()
+        if not self.serving:
+            for connection in self._all_admitted():
+                connection.refuse("unavailable", "this server is cut off from the others")
+        for address, (feed, task) in list(self._feeds.items()):
+            apart = feed.server in self._health.contact.apart
+            if feed.silent_us >= (_SWEEP_US if apart else UNREACHABLE_AFTER_US):
+                for connection in list(feed.numbers):
+                    connection.refuse("unavailable", "this server cannot reach the shard's owner")
+            if feed.numbers:
+                feed.probe_if_quiet()
+            else:
+                del self._feeds[address]
+                task.cancel()
+
+    def _route(self, connection: Connection) -> None:
+        owner = self._assignment.owner(self._assignment.shard_of(connection.hello))
+        connection.use(self._feed_to(owner) if owner else None)
+
+    def _feed_to(self, owner: Member) -> Feed:
+        if (address := owner.ingest_address) not in self._feeds:
+            feed = Feed(address, owner.server, self._dial, self._introduction, self.clock)
+            self._feeds[address] = feed, self._tasks.create_task(feed.run())
+        return self._feeds[address][0]
+
+    def _sweep(self) -> None:
+        now_us = self.clock.monotonic_us()
+        for connection in [c for c in self._strangers if now_us - c.heard_us > HELLO_WITHIN_US]:
+            connection.abort()
+        if now_us - self._oldest_heard_us > QUIET_AFTER_US:
+            self._oldest_heard_us = now_us
+            for connection in self._all_admitted():
+                if now_us - connection.heard_us > QUIET_AFTER_US:
+                    connection.abort()
+                else:
+                    self._oldest_heard_us = min(self._oldest_heard_us, connection.heard_us)
+        if now_us - self._checked_us >= RECHECK_EVERY_US:
+            self._checked_us = now_us
+            self._recheck()
+
+    def _recheck(self) -> None:
+        for (token, cluster), alike in list(self._admitted.items()):
+            if not self._access.admit(token, cluster):
+                for connection in list(alike):
+                    self._deny(connection)
+
+    def _deny(self, connection: Connection) -> None:
+        hello = connection.hello
+        self._access.note_denied(hello)
+        connection.refuse("denied", f"the token is not a node credential for cluster {hello.cluster}")
+
+    def _all_admitted(self) -> list[Connection]:
+        return [connection for alike in self._admitted.values() for connection in alike]
+
+
+def _tell_of_halts(connections: Iterable[Connection], names: tuple[str, ...]) -> None:
+    """The owner's next grant says the same, but the owner may be busy, or dead."""
+    for connection in connections if names else ():
+        if connection.hello.hears_halts:
+            connection.send(Halted(names))

@@ -1,0 +1,80 @@
+"""The messages on a feed: the one connection from a door to an owner, which carries many nodes.
+
+    door                         owner
+    Introduce              ->
+    Attach                 ->    a node's Hello, under a number that is new on this feed
+    Forward, in order      ->
+                           <-    Reply, with what to tell the node
+    Detach                 ->    the node has gone, or its shard has another owner
+    Probe                  ->    Echo, at once
+
+The door keeps each batch until a Reply says that it is answered. So it can attach a node to any owner at any
+time, and the owner sees what it would see if the node had called again. An owner that does not have the
+node's shard lets it wait, since the door and the owner soon hear of the same assignment.
+"""
+
+import msgspec
+
+from switchback.wire.limits import MAX_FRAME_BYTES
+from switchback.wire.messages import Close, Closed, Hello, Message, Refuse, Renew, Send
+
+MAX_FEED_FRAME_BYTES = 4 * MAX_FRAME_BYTES
+"""A Reply may hold a Welcome, an Ack and a Grant."""
+
+
+class Introduce(Message, frozen=True, tag=64):
+    server_token: str
+    server: str
+
+
+class Attach(Message, frozen=True, tag=65):
+    number: int
+    hello: Hello
+    called_us: int
+    """When the Hello reached the door, in fleet time. Of a stream's connections, the latest is the live
+    one."""
+
+
+class Forward(Message, frozen=True, tag=66):
+    number: int
+    message: Send | Renew | Close
+
+
+class Detach(Message, frozen=True, tag=67):
+    number: int
+
+
+class Probe(Message, frozen=True, tag=68):
+    pass
+
+
+class AttachAgain(Message, frozen=True, tag=80):
+    """The owner has forgotten the node, because its shard has moved, split, or is being replayed."""
+
+
+class Progress(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the door needs to know of an Ack."""
+
+    batches: int
+    """How many more of the forwarded batches it answers."""
+    next_seq: int
+    credit_bytes: int
+
+
+class Reply(Message, frozen=True, tag=81):
+    number: int
+    frames: bytes
+    """For the node, as they are."""
+    progress: Progress | None = None
+    last: Closed | Refuse | AttachAgain | None = None
+
+
+class Echo(Message, frozen=True, tag=82):
+    pass
+
+
+DoorMessage = Introduce | Attach | Forward | Detach | Probe
+OwnerMessage = Reply | Echo
+
+FROM_DOOR: "msgspec.msgpack.Decoder[DoorMessage]" = msgspec.msgpack.Decoder(DoorMessage)
+FROM_OWNER: "msgspec.msgpack.Decoder[OwnerMessage]" = msgspec.msgpack.Decoder(OwnerMessage)

@@ -1,0 +1,157 @@
+"""An owner's end of the feeds from every door, and of each node's line through one."""
+
+import asyncio
+import logging
+import secrets
+from collections.abc import Callable
+from typing import Protocol, cast
+
+from switchback.clock import SECOND_US, Clock
+from switchback.errors import FormatError
+from switchback.server.feed_messages import (
+    FROM_DOOR,
+    MAX_FEED_FRAME_BYTES,
+    Attach,
+    AttachAgain,
+    Detach,
+    DoorMessage,
+    Echo,
+    Forward,
+    Introduce,
+    Probe,
+    Progress,
+    Reply,
+)
+from switchback.server.feed_writer import FeedWriter
+from switchback.server.ingest.senders import Sender
+from switchback.server.placement.assignment import Assignment
+from switchback.wire.frames import FrameReader, encode_frame
+from switchback.wire.limits import MAX_HELLO_BYTES
+from switchback.wire.messages import Close, Closed, Refuse, Renew, Send, ServerMessage
+
+QUIET_AFTER_US = 60 * SECOND_US
+"""A door probes a feed that has nodes long before this, and closes one that has none."""
+INTRODUCED_WITHIN_US = 10 * SECOND_US
+
+log = logging.getLogger(__name__)
+
+
+class Host(Protocol):
+    """Where a line leads: to its shard, or to where it waits for one."""
+
+    def receive(self, line: "Line", message: Send | Renew | Close) -> None: ...
+
+    def detach(self, line: "Line") -> None: ...
+
+
+class Line:
+    """One node's connection, as an owner sees it."""
+
+    host: Host
+
+    def __init__(self, feed: "FeedProtocol", attach: Attach) -> None:
+        self.sender = Sender(attach.hello, max(0, attach.called_us - attach.hello.age_us))
+        self.called_us = attach.called_us
+        self._feed = feed
+        self._number = attach.number
+
+    def reply(
+        self,
+        *messages: ServerMessage | None,
+        progress: Progress | None = None,
+        last: Closed | Refuse | AttachAgain | None = None,
+    ) -> None:
+        """With `last`, the line ends."""
+        frames = b"".join([encode_frame(message) for message in messages if message is not None])
+        if frames or last:
+            self._feed.writer.say(Reply(self._number, frames, progress, last))
+        if last:
+            self._feed.end_line(self._number)
+
+
+class Feeds:
+    def __init__(self, server_token: str, route: Callable[[Line], None], clock: Clock) -> None:
+        """`route` gives a new line its host."""
+        self.route = route
+        self.clock = clock
+        self.open: dict[FeedProtocol, None] = {}
+        self._token = server_token.encode()
+        self._live: set[str] = set()
+
+    def protocol(self) -> "FeedProtocol":
+        """The protocol factory for an owner's port."""
+        return FeedProtocol(self)
+
+    def admits(self, token: str) -> bool:
+        return secrets.compare_digest(token.encode(), self._token)
+
+    def sweep(self, assignment: Assignment) -> None:
+        """A machine that loses power closes nothing, and its nodes would seem to be connected."""
+        live, now_us = (
+            {name for name, server in assignment.servers.items() if server.live},
+            self.clock.monotonic_us(),
+        )
+        died, self._live = self._live - live, live
+        for feed in list(self.open):
+            patience_us = QUIET_AFTER_US if feed.server else INTRODUCED_WITHIN_US
+            if feed.server in died or now_us - feed.heard_us > patience_us:
+                feed.abort()
+
+
+class FeedProtocol(asyncio.Protocol):
+    def __init__(self, feeds: Feeds) -> None:
+        self.server = ""
+        """The door's, once it has shown the servers' token."""
+        self.heard_us = feeds.clock.monotonic_us()
+        self._feeds = feeds
+        self._lines: dict[int, Line] = {}
+        self._frames = FrameReader(FROM_DOOR, MAX_HELLO_BYTES)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.writer = FeedWriter(self._write)
+        self._feeds.open[self] = None
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._feeds.open.pop(self, None)
+        for number in list(self._lines):
+            self.end_line(number)
+        self.writer.discard()
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            for message in self._frames.feed(data):
+                self._receive(message)
+        except FormatError as error:
+            log.warning("closing a feed: %s", error)
+            self.abort()
+        if self.server:
+            self.heard_us = self._feeds.clock.monotonic_us()
+
+    def abort(self) -> None:
+        self.connection_lost(None)
+        self._transport.abort()
+
+    def end_line(self, number: int) -> None:
+        if line := self._lines.pop(number, None):
+            line.host.detach(line)
+
+    def _write(self, data: bytes) -> None:
+        if not self._transport.is_closing():
+            self._transport.write(data)
+
+    def _receive(self, message: DoorMessage) -> None:
+        if not self.server:
+            if not (isinstance(message, Introduce) and self._feeds.admits(message.server_token)):
+                raise FormatError("the caller is not a server of this install")
+            self.server, self._frames.limit_bytes = message.server, MAX_FEED_FRAME_BYTES
+        elif isinstance(message, Forward):
+            if line := self._lines.get(message.number):  # Or else the door has yet to hear that it ended.
+                line.host.receive(line, message.message)
+        elif isinstance(message, Attach):
+            line = self._lines[message.number] = Line(self, message)
+            self._feeds.route(line)
+        elif isinstance(message, Detach):
+            self.end_line(message.number)
+        elif isinstance(message, Probe):
+            self.writer.say(Echo())

@@ -1,0 +1,158 @@
+"""Obeying the assignment: opening and closing this process's shards, and leading each line to its own."""
+
+import asyncio
+import logging
+
+from msgspec.structs import replace
+
+from switchback.clock import SECOND_US, Clock
+from switchback.metadata.store import MetaStore
+from switchback.segments.store import SegmentStore
+from switchback.server.catalog.catalog import Catalog
+from switchback.server.fleet_time import FleetTime
+from switchback.server.ingest.feeds import Line
+from switchback.server.ingest.owned_shard import OwnedShard, Stage
+from switchback.server.ingest.pace import Pace
+from switchback.server.placement.assignment import MAX_SHARDS
+from switchback.server.placement.briefing import Report
+from switchback.server.placement.health import Health, HealthMonitor
+from switchback.server.placement.heartbeat import ShardLoad
+from switchback.server.placement.membership import Membership
+from switchback.timing import BATCH_INTERVAL_US
+from switchback.wire.messages import Close, Refuse, Renew, Send, Welcome
+
+_CLAIMS_AT_ONCE = 8
+"""Each needs a connection to etcd, and a hundred handshakes at once would all time out."""
+_REPLAYS_AT_ONCE = 4
+"""Each holds a chapter of its log in memory."""
+_FAULT_SHOWN_US = 60 * SECOND_US
+
+log = logging.getLogger(__name__)
+
+
+class _Lobby:
+    """Lines whose shard is not here. Either this process or their door has yet to hear of an assignment."""
+
+    def __init__(self) -> None:
+        self.lines: dict[Line, None] = {}
+
+    def receive(self, line: Line, message: Send | Renew | Close) -> None:
+        if not isinstance(message, Renew):
+            line.sender.put(message)
+
+    def detach(self, line: Line) -> None:
+        del self.lines[line]
+
+
+class OwnedShards:
+    def __init__(
+        self,
+        membership: Membership,
+        health: HealthMonitor,
+        time: FleetTime,
+        catalog: Catalog,
+        meta: MetaStore,
+        segments: SegmentStore,
+        clock: Clock,
+    ) -> None:
+        self.shards: dict[str, OwnedShard] = {}
+        self.wants_briefing = asyncio.Event()
+        """Set when it should not have to wait for the next heartbeat."""
+        self.name = membership.name
+        self.catalog = catalog
+        self.meta = meta
+        self.segments = segments
+        self.clock = clock
+        self.pace = Pace(clock)
+        self.claims = asyncio.Semaphore(_CLAIMS_AT_ONCE)
+        self.replays = asyncio.Semaphore(_REPLAYS_AT_ONCE)
+        self._membership = membership
+        self._health = health
+        self._time = time
+        self._lobby = _Lobby()
+        self._lives: dict[str, asyncio.Task[None]] = {}
+        self._briefed = asyncio.Event()
+
+    @property
+    def may_commit(self) -> bool:
+        return self._health.own() > Health.DOUBTED and self._time.now() is not None
+
+    def welcome(self) -> Welcome:
+        servers = sorted(self._membership.servers.values(), key=lambda server: not server.live)
+        return Welcome(tuple(server.ingest_address for server in servers), BATCH_INTERVAL_US)
+
+    def route(self, line: Line) -> None:
+        line.host, self._lobby.lines[line] = self._lobby, None
+        hello, assignment = line.sender.hello, self._membership.assignment
+        if (name := assignment.shard_of(hello)) not in self.shards and self._is_ours(name):
+            if name not in assignment.owners and len(self.shards.keys() | assignment.owners) >= MAX_SHARDS:
+                return line.reply(last=Refuse("limit", f"this install has {MAX_SHARDS} shards, the limit"))
+            self._open(name)
+            self.wants_briefing.set()
+        if name in self.shards and self.shards[name].may_hold(hello):
+            self.shards[name].attach(line)
+
+    def report(self) -> Report:
+        able = self._health.of_store() is Health.UP and self._time.now() is not None
+        shards = {name: self._load(shard) for name, shard in self.shards.items()}
+        return Report(ready=able, member=replace(self._membership.identity, able=able), shards=shards)
+
+    def obey(self) -> None:
+        """Call after each heartbeat."""
+        owners = self._membership.assignment.owners
+        for name, shard in list(self.shards.items()):
+            if not self._is_ours(name) or (name not in owners and self._load(shard).unused):
+                self._close(name)
+        for name, owner in owners.items():
+            if owner == self.name and name not in self.shards and self._is_ours(name):
+                self._open(name)
+        for line in list(self._lobby.lines):
+            self.route(line)
+        self._briefed.set()
+        self._briefed.clear()
+
+    async def confirm(self, shard: str, after_us: int) -> None:
+        def is_news() -> bool:
+            return (self._health.contact.heartbeat_us or 0) > after_us
+
+        if not is_news():
+            self.wants_briefing.set()
+        while not (
+            is_news()
+            and self._health.own() > Health.DOUBTED
+            and self._membership.assignment.owners.get(shard) == self.name
+        ):
+            await self._briefed.wait()
+
+    def close_all(self) -> None:
+        for name in list(self.shards):
+            self._close(name)
+
+    def faults(self) -> list[str]:
+        """A shard that keeps failing works for a moment after each replay, so a fault stays shown."""
+        since_us = self.clock.monotonic_us() - _FAULT_SHOWN_US
+        return [
+            f"The shard of {name} had a fault, and restarts by itself: {shard.fault.error}"
+            for name, shard in sorted(self.shards.items())
+            if shard.fault and shard.fault.at_us > since_us
+        ]
+
+    def _is_ours(self, name: str) -> bool:
+        owner = self._membership.assignment.owner(name)
+        return owner is not None and owner.name == self.name
+
+    def _open(self, name: str) -> None:
+        self.shards[name] = shard = OwnedShard(name, self)
+        self._lives[name] = asyncio.create_task(shard.live())
+
+    def _close(self, name: str) -> None:
+        shard = self.shards.pop(name)
+        log.info("giving up the shard of %s", name, extra={"cluster": name, "epoch": shard.epoch})
+        self._lives.pop(name).cancel()
+        shard.drop_ledger(Stage.RELEASED)
+
+    def _load(self, shard: OwnedShard) -> ShardLoad:
+        streams = len(shard.senders.by_stream)
+        return shard.meter.load(
+            self.clock.monotonic_us(), self.name, shard.epoch, streams, shard.measurements
+        )

@@ -1,0 +1,39 @@
+"""An owner's process, with real sockets. When its link to its server closes, it ends at once."""
+
+import asyncio
+import contextlib
+import socket
+
+from msgspec.structs import replace
+
+from switchback.server.core import OwnerCore
+from switchback.server.halting.growth import TotalsSource
+from switchback.server.http import metrics, status
+from switchback.server.placement.workers import owner_name
+from switchback.server.process import Process, identity
+from switchback.server.results.owners import LocalShards, Owners
+from switchback.server.settings import ServerSettings
+from switchback.server.worker_link import to_server
+from switchback.service.listener import bind
+
+
+async def own(settings: ServerSettings, number: int) -> None:
+    settings = replace(settings, ingest_port=settings.worker_ports[number - 1])
+    async with contextlib.AsyncExitStack() as cleanup:
+        private = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))  # Only its server calls it.
+        me = replace(
+            identity(settings),
+            name=owner_name(settings.name, number),
+            worker_of=settings.name,
+            api_url=f"https://127.0.0.1:{private.getsockname()[1]}",
+        )
+        process = Process(settings, me, cleanup)
+        core = OwnerCore(*process.core_parts(process.remote_segments()), settings.server_token)
+        owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
+        routes = [*status.peer_routes(owners), *metrics.worker_routes(core)]
+        await process.serve_api(core, [*routes, *TotalsSource(core, process.transport).routes()], private)
+        feeds = await asyncio.get_running_loop().create_server(
+            core.feeds.protocol, sock=bind(settings.bind, settings.ingest_port), ssl=settings.serving_tls()
+        )
+        cleanup.callback(feeds.close)
+        await core.work(*await to_server())
