@@ -79,6 +79,9 @@ _duration = partial(click.option, metavar="TIME", callback=_seconds)
 @click.option("--seed", type=int, help="Of the traffic. Default: 0.")
 @_duration("--day", "day_s", help="The length of the daily cycle. Default: 24h.")
 @_duration("--autoscale", "autoscale_s", help="How far back the autoscaler looks; 0 is off. Default: 10s.")
+@_duration(
+    "--database-autoscale", "database_autoscale_s", help="The same for the shared database. Default: 0."
+)
 @click.option("--deploys", type=int, help="Replace every app node this many times. Default: three a day.")
 @click.option(
     "--vanish", metavar="SHARE", callback=_share, help="Of machines, with their disks. Default: 5% a day."

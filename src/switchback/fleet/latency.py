@@ -14,6 +14,7 @@ APP_MS = 1.0
 """On an idle node. It grows as 1 / (1 - utilization)."""
 BACKEND_MS = 12.0
 """While every cluster's `query_cost` is 1."""
+DATABASE_POOLING = 1.5
 FAILURE_MS = 0.2
 TIMEOUT_MS = 2000.0
 FASTEST_MS = 1 / 16
@@ -49,10 +50,17 @@ class DatabaseUse(NamedTuple):
     query_cost: float
 
 
-def database_ms(uses: Sequence[DatabaseUse]) -> float:
-    """One database is behind all the caches, so each waits for the work that all of them make."""
+def mean_query_cost(uses: Sequence[DatabaseUse]) -> float:
     rate = sum(use.rate for use in uses)
-    return BACKEND_MS * (sum(use.rate * use.query_cost for use in uses) / rate if rate else 1)
+    return sum(use.rate * use.query_cost for use in uses) / rate if rate else 1.0
+
+
+def database_ms(query_cost: float, size: float = 1.0) -> float:
+    """One database is behind all the caches, so each waits for the work that all of them make.
+
+    A smaller one is slower by more than it is smaller, since fewer machines share its queue.
+    """
+    return float(BACKEND_MS * query_cost / size**DATABASE_POOLING)
 
 
 def pool_queueing(size: int | None, miss_load: float) -> Queueing:

@@ -13,7 +13,6 @@ from switchback.fleet.latency import (
     BACKEND_ERRORS,
     BACKEND_MS,
     FAILURE_MS,
-    DatabaseUse,
     database_ms,
     pool_queueing,
     work_ms,
@@ -78,7 +77,7 @@ def hit_rate(spec: FleetSpec, policy: Policy) -> float:
 def full_launch(spec: FleetSpec, given: Mapping[str, Any]) -> dict[str, float]:
     """The mean of each metric at the stated rate, once every cluster has settled on these settings."""
     settings, means = read_settings(given), np.zeros(3)
-    backend_ms = database_ms([DatabaseUse(spec.rate, settings.query_cost)])
+    backend_ms = database_ms(settings.query_cost, settings.query_cost if spec.database_autoscale_s else 1)
     for cluster in (clusters := layout.clusters(spec)):
         miss = 1 - _settled_hit_rate(spec, cluster, parse_policy(settings.policy))
         wait_ms, refused = pool_queueing(settings.pool_size, miss)

@@ -28,6 +28,7 @@ _LIMITS = {
     "seed": (0, 2**63),
     "day_s": (1, 1e8),
     "autoscale_s": (0, 1e8),
+    "database_autoscale_s": (0, 1e8),
     "deploys": (0, 100_000),
     "vanish": (0, 1),
     "cache_keys": (50, 1_000_000),
@@ -56,6 +57,8 @@ class FleetSpec(msgspec.Struct, frozen=True, kw_only=True):
     day_s: float = 86_400
     autoscale_s: float = 10
     """How far back the autoscaler looks. 0 turns it off."""
+    database_autoscale_s: float = 0
+    """The same for the shared database, which is then sized by the cost of its queries."""
     deploys: int | None = None
     """How many times every app node is replaced in the run. None is a real fleet's pace: see `turnover`."""
     vanish: float | None = None

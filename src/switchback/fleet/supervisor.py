@@ -5,6 +5,7 @@ with Fleet(FleetSpec(clusters=40, nodes=3000, rate=2e6), load_config()) as fleet
 """
 
 import contextlib
+import math
 import resource
 import shutil
 import socket
@@ -22,7 +23,7 @@ from switchback.errors import InputError, SwitchbackError, UnavailableError
 from switchback.fleet import layout, report
 from switchback.fleet.autoscaler import Autoscaler
 from switchback.fleet.child import Child
-from switchback.fleet.latency import database_ms
+from switchback.fleet.latency import database_ms, mean_query_cost
 from switchback.fleet.messages import NOTICE_TICKS, Orders, Setup, Staffing, Status
 from switchback.fleet.spec import TICK_S, FleetSpec
 from switchback.fleet.tally import Tally
@@ -75,6 +76,7 @@ class Fleet:
             for name, group in self._groups.items()
         }
         self._staffing = {name: Staffing(s.nodes, 0, s.utilization) for name, s in self._scalers.items()}
+        self._database_size = 1.0
         self._sizes = [self._size()] * 3
         """The first, the least and the most."""
         self._addresses = layout.cache_addresses(spec)
@@ -158,8 +160,11 @@ class Fleet:
         return max(0, int((time.monotonic() - self._start_s) / TICK_S) + NOTICE_TICKS)
 
     def _orders(self) -> Orders:
-        backend_ms = database_ms([use for status in self._statuses() for use in status.database_uses])
+        backend_ms = database_ms(self._query_cost(), self._database_size)
         return Orders(self._start_s, self._end_tick, self._staffing, self._histories, backend_ms)
+
+    def _query_cost(self) -> float:
+        return mean_query_cost([use for status in self._statuses() for use in status.database_uses])
 
     def _spawn(self, listeners: Mapping[layout.CachePlan, int]) -> None:
         """Start every process that has a node to run."""
@@ -210,6 +215,10 @@ class Fleet:
         if self._late_joined and self.late_join_s is None and self._start_s is not None:
             self.late_join_s = self._start_s + from_tick * TICK_S
             self.late_spawn_us = self.spec.true_us()
+        if window_s := self.spec.database_autoscale_s:
+            self._database_size -= (self._query_cost() - self._database_size) * math.expm1(
+                -elapsed_s / window_s
+            )
         statuses, staffing = self._statuses(), {}
         for name, scaler in self._scalers.items():
             if len(statuses) == len(self._children):
