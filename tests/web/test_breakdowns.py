@@ -106,6 +106,19 @@ def test_every_view_of_overruled_short_blocks_says_so(page, tmp_path, printed):
     assert f"Effect on latency_ms (mean) by route. {verdicts.OVERRULED}" in printed(view)
 
 
+@pytest.mark.parametrize(
+    ("guard", "label"),
+    [("bounded", "At most 5% worse"), ("unproven", "Harm not ruled out"), ("coarse", "Too coarse to tell")],
+)
+def test_only_a_guardrail_that_is_safe_looks_safe(guard, label):
+    view = view_of(*with_guardrails(1))
+    control = view.results.metrics[3].control
+    results = with_row(
+        view, 3, guard=guard, low=-1.0, high=1e-9, launch=Interval(0, -0.05 * control, 1)
+    ).results
+    assert verdicts.standing(results, results.metrics[3]) == ("undecided", label)
+
+
 def test_a_guardrail_that_is_surely_worse_says_so_with_its_margin(page, tmp_path, printed):
     view = view_of(
         *with_guardrails(

@@ -23,7 +23,7 @@ from switchback.schedule.files import MAX_FILE_BYTES, ExperimentFile, parse_expe
 from switchback.schedule.versions import Version
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary
 from switchback.wording.disk import outlook
-from switchback.wording.states import phase_of, standing
+from switchback.wording.states import LABELS, phase_of, standing
 
 BAND_BLOCKS = 60
 GROUP_BLOCKS = 10
@@ -140,7 +140,7 @@ def list_experiments(as_json: bool) -> None:
                 (
                     *(
                         one.name,
-                        one.state,
+                        LABELS[phase_of(one, all_sealed=True)].lower(),
                         one.version,
                         one.clusters,
                         format_duration(one.block_us),

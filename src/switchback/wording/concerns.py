@@ -4,7 +4,7 @@ import re
 import shlex
 from collections.abc import Iterator, Sequence
 
-from switchback.analysis.report import Verdict
+from switchback.analysis.report import FIX_RECORDING, Verdict
 from switchback.api.blocks import Node, WaitingBlock
 from switchback.api.status import Concern, Phase, ServerStatus
 from switchback.schedule.views import Summary
@@ -21,7 +21,6 @@ LABELS = {
     "exclusions": "Losing blocks",
 }
 """For a list of experiments, by kind."""
-FIX_RECORDING = "Fix the recording."
 _STOPPED = (
     "Too few are left to acknowledge or seal anything. Nodes spool their measurements, and run control "
     "when their lease ends."

@@ -36,7 +36,8 @@ def standing(results: Results, row: MetricResult) -> Standing:
     if not row.primary:
         return _of_guardrail(results, row)
     if results.verdict == "undecided" and row.verdict in ("better", "no_difference"):
-        return Standing("undecided", "Undecided")
+        guarded = any(each.guard in ("unproven", "coarse", "blind") for each in results.metrics)
+        return Standing("undecided", f"{label(row.verdict)} by itself" if guarded else "Undecided")
     return Standing(row.verdict, label(row.verdict))
 
 
@@ -44,19 +45,31 @@ def _of_guardrail(results: Results, row: MetricResult) -> Standing:
     if row.low is None or row.high is None:
         return Standing("undecided", "Undecided")
     least, most = (row.low, row.high) if row.better == "lower" else (-row.high, -row.low)
-    safe = row.margin is not None and most <= row.margin
     if least > 0:
-        return Standing("suspect", "Worse, within its margin") if safe else Standing("worse", "Worse")
-    if most < 0 and results.verdict != "undecided":
-        return Standing("better", "Better")
-    return Standing("no_difference", "Within its margin") if safe else Standing("undecided", "Undecided")
+        return (
+            Standing("suspect", "Worse, within its margin")
+            if row.guard == "safe"
+            else Standing("worse", "Worse")
+        )
+    if row.guard == "safe":
+        better = most < 0 and results.verdict != "undecided"
+        return Standing("better", "Better") if better else Standing("no_difference", "Within its margin")
+    if row.guard == "bounded":
+        worst = row.launch.high if row.better == "lower" else -(row.launch.low or 0)
+        return Standing("undecided", f"At most {_amount(row, worst or 0)} worse")
+    return Standing("undecided", "Too coarse to tell" if row.guard == "coarse" else "Harm not ruled out")
 
 
 def margin_of(row: MetricResult) -> str:
-    """Such as `20%`. Empty if it has none."""
-    if row.margin and row.control and row.relative.effect is not None:
-        return f"{number(float(f'{100 * row.margin / abs(row.control):.2g}'))}%"
-    return "" if row.margin is None else number(row.margin, row.unit)
+    """Empty if it has none."""
+    return "" if row.margin is None else _amount(row, row.margin)
+
+
+def _amount(row: MetricResult, value: float) -> str:
+    """Such as `20%`, or in the metric's units if it has no percent."""
+    if row.control and row.relative.effect is not None:
+        return f"{number(float(f'{100 * value / abs(row.control):.2g}'))}%"
+    return number(value, row.unit)
 
 
 def doubts(results: Results) -> list[tuple[MetricResult, Check]]:

@@ -90,12 +90,13 @@ def of_empty_clusters(histories: Histories, served: set[str], joined: set[str], 
     for history in _in_state(histories, now_us, "waiting", "running"):
         covered |= history.clusters()
         if empty := (_clusters_now(history, now_us) & served) - joined:
-            state = history.state(now_us)
+            running = history.state(now_us) == "running"
+            state = "is running" if running else "has not started"
             text = (
-                f"{history.name} is {state}, and has no node in {listed(empty)}. Start the nodes, or correct "
+                f"{history.name} {state}, and has no node in {listed(empty)}. Start the nodes, or correct "
                 "the cluster's name with `switchback edit`."
             )
-            found.append(Concern("nodes", text, urgent=state == "running", experiments=[history.name]))
+            found.append(Concern("nodes", text, urgent=running, experiments=[history.name]))
     if found and (uncovered := joined - covered):
         text = (
             f"No running or waiting experiment covers the nodes in {listed(uncovered)}. "
