@@ -1,6 +1,6 @@
 """Measurements are excluded for every span in which an unstamping cache was not vouched for."""
 
-import asyncio
+import contextlib
 import io
 import math
 from collections import Counter
@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.api.scans import Chunk
+from switchback.errors import UnavailableError
 from switchback.ledger.caches import MAX_CACHES, OTHERS, Caches
 from switchback.ledger.records import Join, Leave, Open, Sealed, Step, Withdraw
 from switchback.ledger.seal import Doubt
@@ -21,6 +22,7 @@ from switchback.log.retention import RETENTION
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.grants import Schedule
 from switchback.segments.expiry import Expiry
+from switchback.server.ingest.errands import Errands, Stores
 from switchback.server.ingest.refolder import Refolder
 from switchback.server.scans.audit import audit
 from switchback.server.scans.export import export
@@ -39,12 +41,13 @@ class RefoldingOwner(Owner):
 
     async def begin(self):
         await self.step(0)
-        self.refolder = Refolder(self.cluster, self.meta, self.store)
+        self.errands, self.undone = Errands(), []
+        self.refolder = Refolder(self.errands)
         return self
 
     async def take_over(self):
         self.refolder.stop()
-        self.refolder = Refolder(self.cluster, self.meta, self.store)
+        self.refolder = Refolder(self.errands)
         self.log = await LogWriter.claim(self.meta, self.cluster, "heir")
         before, self.ledger = self.ledger, await self.log.load(self.store)
         assert self.ledger.state.caches == before.state.caches
@@ -67,8 +70,10 @@ class RefoldingOwner(Owner):
         head = self.log.next_head(draft, *refs)
         outcome = await self.meta.transact(put={self.log.key: msgspec.msgpack.encode(head)})
         self.log.committed(head, outcome.revision, at(second))
-        if self.refolder._task:
-            await asyncio.wait([self.refolder._task])
+        self.undone = [each for each in self.undone + self.errands.take() if each.wanted and not each.result]
+        for errand in self.undone:
+            with contextlib.suppress(UnavailableError):
+                errand.result = await errand.work(Stores(self.meta, self.store))
 
     async def settle(self, second, **options):
         for later in (4, 4.25, 4.5):
@@ -127,7 +132,6 @@ async def test_a_silent_agent_leaves_the_rest_of_the_block_in_doubt(new_owner):
 
 
 async def test_a_block_in_doubt_whose_raw_data_has_expired_is_excluded_whole(new_owner, monkeypatch):
-    monkeypatch.setattr("switchback.server.ingest.refolder._RETRY_S", 0)
     owner = await new_owner()
     await owner.tick(12, agent("g"), owner.report("g", 12, (0, 12)))
     await owner.tick(20, *owner.apps(0))
@@ -218,8 +222,7 @@ def test_an_older_report_does_not_replace_what_a_cache_is_owed():
     assert caches.troubles("a", {"v"}, [], at(3)) == []
 
 
-async def test_a_block_waits_for_raw_data_that_cannot_be_read(new_owner, monkeypatch):
-    monkeypatch.setattr("switchback.server.ingest.refolder._RETRY_S", 0)
+async def test_a_block_waits_for_raw_data_that_cannot_be_read(new_owner):
     owner = await new_owner()
     await owner.tick(20, agent("g"), *owner.apps(0), owner.report("g", 20, (3, 20)))
     owner.store.hidden = {owner.log.head.tail}

@@ -300,9 +300,7 @@ async def test_a_new_owner_counts_no_silence_from_before_it_held_the_shard():
     server = world.install.machines["s1"].server
     writer = await LogWriter.claim(server.meta, CLUSTER, "s1")
     ledger = await writer.load(server.store)
-    shard = Shard(
-        writer, ledger, Senders(), server.core.catalog, server.meta, server.store, *[lambda: None] * 2
-    )
+    shard = Shard(writer, ledger, Senders(), server.core.catalog)
     for worked_us in (0, SECOND_US):
         shard.step(true_us(), 5 * SECOND_US + worked_us, 1, ())
         assert ledger.state.worked_us == worked_us

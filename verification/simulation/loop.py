@@ -21,6 +21,17 @@ T = TypeVar("T")
 _PROCESS: contextvars.ContextVar["Process"] = contextvars.ContextVar("process")
 
 
+class _Task(asyncio.Task[T]):
+    """asyncio keeps tasks in sets. With hashes from their addresses, it would cancel them in any order."""
+
+    def __init__(self, number: int, work: Any, **options: Any) -> None:
+        self._number = number
+        super().__init__(work, **options)
+
+    def __hash__(self) -> int:
+        return self._number
+
+
 class VirtualLoop(asyncio.BaseEventLoop):
     _ready: deque[asyncio.Handle]
 
@@ -33,6 +44,9 @@ class VirtualLoop(asyncio.BaseEventLoop):
         self._now_s = 0.0
         self._timers: list[tuple[float, int, asyncio.TimerHandle]] = []
         self._order = itertools.count()
+        self.set_task_factory(
+            lambda loop, work, **options: _Task(next(self._order), work, loop=loop, **options)
+        )
 
     def time(self) -> float:
         return self._now_s

@@ -1,32 +1,27 @@
 """The owner's part in keeping a ledger small: moving old marks and late answers out, and bringing them back.
 
-Both happen beside the shard's steps, which never wait for a read. What has been stored leaves the ledger by
+Both are errands. What has been stored leaves the ledger by
 a record, and a mark that comes back rides in a Join, so a replay needs no archive. A message whose answer
 needs the archive stays in its inbox until `recall` has it.
 """
 
-import asyncio
-import logging
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from copy import copy
 from functools import partial
 from itertools import islice
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
-from switchback.errors import UnavailableError
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import AnswersArchived, MarksArchived
+from switchback.ledger.state import State
 from switchback.log import archive
-from switchback.segments.store import SegmentStore
 from switchback.server.ingest import limits
+from switchback.server.ingest.errands import Errand, Errands, Stores, drop
 from switchback.wire.messages import LateAnswer
 
-T = TypeVar("T")
-_RETRY_S = 1.0
-
-log = logging.getLogger(__name__)
+_ARCHIVE = "its archive"
 
 
 class OldAnswers(NamedTuple):
@@ -39,9 +34,9 @@ class OldAnswers(NamedTuple):
 NO_ANSWERS = OldAnswers((), True)
 
 
-class _FoundMark(NamedTuple):
+class _FoundMarks(NamedTuple):
     root: bytes
-    mark: DedupeMark
+    marks: dict[str, DedupeMark]
 
 
 class _Search(NamedTuple):
@@ -49,42 +44,45 @@ class _Search(NamedTuple):
     from_seq: int
 
 
+MakeRecord = Callable[[], MarksArchived | AnswersArchived]
+"""Of what has been stored. It is made only as it is applied, since the ledger may have moved on."""
+
+
 class Archiver:
-    def __init__(self, cluster: str, segments: SegmentStore, wake: Callable[[], None]) -> None:
-        self._wake = wake
-        self._cluster = cluster
-        self._segments = segments
-        self._storing: asyncio.Task[Callable[[], MarksArchived | AnswersArchived]] | None = None
-        self._finding_marks: asyncio.Task[None] | None = None
-        self._marks: dict[str, _FoundMark | None] = {}
-        """By connected stream. None while it is wanted."""
-        self._answers: dict[object, tuple[_Search, asyncio.Task[OldAnswers]]] = {}
+    def __init__(self, errands: Errands) -> None:
+        self._errands = errands
+        self._storing: Errand[MakeRecord] | None = None
+        self._finding_marks: Errand[_FoundMarks] | None = None
+        self._wanted_marks: dict[str, None] = {}
+        """The connected streams that no search has found yet."""
+        self._marks: dict[str, tuple[bytes, DedupeMark]] = {}
+        """By connected stream, with the root under which each was found."""
+        self._answers: dict[object, tuple[_Search, Errand[OldAnswers]]] = {}
         """By connection."""
-        self._searches = asyncio.Semaphore(limits.ANSWER_SEARCHES)
+        self._searching: list[Errand[OldAnswers]] = []
 
     def stop(self) -> None:
-        for task in self._storing, self._finding_marks, *(task for _, task in self._answers.values()):
-            if task:
-                task.cancel()
+        drop(self._storing, self._finding_marks, *self._searching)
         self._storing = self._finding_marks = None
-        self._marks, self._answers = {}, {}
+        self._wanted_marks, self._marks, self._answers, self._searching = {}, {}, {}, []
 
     def forget(self, stream: str, asker: object) -> None:
+        self._wanted_marks.pop(stream, None)
         self._marks.pop(stream, None)
         if search := self._answers.pop(asker, None):
-            search[1].cancel()
+            drop(search[1])
 
     def stored(self, ledger: Ledger) -> MarksArchived | AnswersArchived | None:
         """The record of what has been stored since the last call. It must be applied before the next."""
-        if (task := self._storing) is None:
+        if self._storing is None:
             state = ledger.state
             if len(state.progress) - len(state.roster.streams) - len(state.late) >= limits.ARCHIVE_MARKS:
-                self._storing = asyncio.create_task(self._store_marks(ledger))
+                self._storing = self._errands.add(_store_marks(state))
             elif ledger.late_bytes >= limits.ARCHIVE_ANSWERS_BYTES or len(state.late) >= limits.ARCHIVE_MARKS:
-                self._storing = asyncio.create_task(self._store_answers(ledger))
-        elif task.done():
+                self._storing = self._errands.add(_store_answers(state))
+        elif make_record := self._storing.result:
             self._storing = None
-            return task.result()()
+            return make_record()
         return None
 
     def recall_mark(self, ledger: Ledger, stream: str) -> DedupeMark | None:
@@ -92,20 +90,21 @@ class Archiver:
         state = ledger.state
         if mark := state.progress.get(stream):
             return mark
-        if state.archived_marks is None:
+        if (root := state.archived_marks) is None:
             return DedupeMark()
-        if (found := self._marks.get(stream)) and found.root == state.archived_marks:
-            return found.mark
-        if self._finding_marks and self._finding_marks.done():  # Only one that failed is still there.
-            self._finding_marks.result()
-        self.want_mark(ledger, stream)
+        if self._finding_marks and (found := self._finding_marks.result):
+            self._finding_marks = None
+            for each in self._wanted_marks.keys() & found.marks.keys():
+                del self._wanted_marks[each]
+                self._marks[each] = found.root, found.marks[each]
+        if stream in self._marks and self._marks[stream][0] == root:
+            return self._marks[stream][1]
+        self._wanted_marks[stream] = None
+        if self._finding_marks is None:
+            self._finding_marks = self._errands.add(
+                Errand(_ARCHIVE, partial(self._find_marks, root), urgent=True)
+            )
         return None
-
-    def want_mark(self, ledger: Ledger, stream: str) -> None:
-        if ledger.state.archived_marks is not None and stream not in ledger.state.progress:
-            self._marks[stream] = None
-            if self._finding_marks is None:
-                self._finding_marks = asyncio.create_task(self._find_marks(ledger))
 
     def recall_answers(
         self, asker: object, stream: str, mark: DedupeMark, from_seq: int
@@ -115,76 +114,72 @@ class Archiver:
         if newest is None or newest.last_seq < from_seq:
             return NO_ANSWERS
         if asker in self._answers:
-            search, task = self._answers[asker]
-            if not task.done():
+            search, errand = self._answers[asker]
+            if (found := errand.result) is None:
                 return None
-            found = task.result()
             covers = search.from_seq == from_seq or (search.from_seq < from_seq and found.complete)
             if search.newest == newest and covers:
                 return found
-        search = _Search(newest, from_seq)
-        task = asyncio.create_task(self._insist(partial(self._find_answers, stream, search)))
-        self._answers[asker] = search, task
+        self._searching = [each for each in self._searching if each.wanted and each.result is None]
+        if len(self._searching) < limits.ANSWER_SEARCHES:
+            search = _Search(newest, from_seq)
+            errand = self._errands.add(Errand(_ARCHIVE, partial(_find_answers, stream, search)))
+            self._answers[asker] = search, errand
+            self._searching.append(errand)
         return None
 
-    async def _store_answers(self, ledger: Ledger) -> Callable[[], AnswersArchived]:
-        state, room_bytes = ledger.state, limits.ANSWER_PAGE_BYTES
-        streams: dict[str, archive.StreamAnswers] = {}
-        for stream, answers in state.late.items():
-            if room_bytes <= 0:
+    async def _find_marks(self, root: bytes, stores: Stores) -> _FoundMarks:
+        """Of all that are wanted by the time it begins."""
+        wanted = list(self._wanted_marks)
+        marks = await archive.find_marks(stores.segments, root, wanted)
+        return _FoundMarks(root, {stream: marks.get(stream) or DedupeMark() for stream in wanted})
+
+
+def _store_answers(state: State) -> Errand[MakeRecord]:
+    newest, room_bytes = state.archived_answers, limits.ANSWER_PAGE_BYTES
+    streams: dict[str, archive.StreamAnswers] = {}
+    for stream, answers in state.late.items():
+        if room_bytes <= 0:
+            break
+        entry = streams[stream] = archive.StreamAnswers(state.progress[stream].archived_answers, [])
+        for answer in answers:
+            entry.answers.append(answer)
+            if (room_bytes := room_bytes - answer_bytes(answer)) <= 0:
                 break
-            entry = streams[stream] = archive.StreamAnswers(state.progress[stream].archived_answers, [])
-            for answer in answers:
-                entry.answers.append(answer)
-                if (room_bytes := room_bytes - answer_bytes(answer)) <= 0:
-                    break
-        page = await self._insist(
-            partial(archive.add_answers, self._segments, state.archived_answers, streams)
-        )
+
+    async def store(stores: Stores) -> MakeRecord:
+        page = await archive.add_answers(stores.segments, newest, streams)
         return lambda: AnswersArchived(
             page, {stream: len(entry.answers) for stream, entry in streams.items()}
         )
 
-    async def _store_marks(self, ledger: Ledger) -> Callable[[], MarksArchived]:
-        state = ledger.state
+    return Errand(_ARCHIVE, store)
 
-        def unused(stream: str) -> bool:
-            return stream not in state.roster.streams and stream not in state.late
 
-        streams = islice(filter(unused, state.progress), limits.MOST_MARKS_AT_ONCE)
-        marks = {stream: copy(state.progress[stream]) for stream in streams}
-        root = await self._insist(partial(archive.add_marks, self._segments, state.archived_marks, marks))
+def _store_marks(state: State) -> Errand[MakeRecord]:
+    def unused(stream: str) -> bool:
+        return stream not in state.roster.streams and stream not in state.late
+
+    old_root, streams = (
+        state.archived_marks,
+        islice(filter(unused, state.progress), limits.MOST_MARKS_AT_ONCE),
+    )
+    marks = {stream: copy(state.progress[stream]) for stream in streams}
+
+    async def store(stores: Stores) -> MakeRecord:
+        root = await archive.add_marks(stores.segments, old_root, marks)
         return lambda: MarksArchived(root, [s for s in marks if unused(s) and state.progress[s] == marks[s]])
 
-    async def _find_marks(self, ledger: Ledger) -> None:
-        while wanted := [stream for stream, found in self._marks.items() if found is None]:
-            root = ledger.state.archived_marks
-            assert root is not None
-            marks = await self._insist(partial(archive.find_marks, self._segments, root, wanted))
-            for stream in self._marks.keys() & wanted:
-                self._marks[stream] = _FoundMark(root, marks.get(stream) or DedupeMark())
-        self._finding_marks = None
+    return Errand(_ARCHIVE, store)
 
-    async def _find_answers(self, stream: str, search: _Search) -> OldAnswers:
-        answers: deque[LateAnswer] = deque()
-        size_bytes, complete = 0, True
-        async with self._searches:
-            async for answer in archive.find_answers(self._segments, stream, *search):
-                answers.appendleft(answer)
-                size_bytes += answer_bytes(answer)
-                while size_bytes > limits.ACK_ANSWERS_BYTES and len(answers) > 1:
-                    size_bytes -= answer_bytes(answers.pop())
-                    complete = False
-        return OldAnswers(tuple(answers), complete)
 
-    async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
-        while True:
-            try:
-                result = await attempt()
-            except UnavailableError as error:
-                about = {"cluster": self._cluster}
-                log.warning("the shard of %s waits for its archive: %s", self._cluster, error, extra=about)
-                await asyncio.sleep(_RETRY_S)
-            else:
-                self._wake()
-                return result
+async def _find_answers(stream: str, search: _Search, stores: Stores) -> OldAnswers:
+    answers: deque[LateAnswer] = deque()
+    size_bytes, complete = 0, True
+    async for answer in archive.find_answers(stores.segments, stream, *search):
+        answers.appendleft(answer)
+        size_bytes += answer_bytes(answer)
+        while size_bytes > limits.ACK_ANSWERS_BYTES and len(answers) > 1:
+            size_bytes -= answer_bytes(answers.pop())
+            complete = False
+    return OldAnswers(tuple(answers), complete)

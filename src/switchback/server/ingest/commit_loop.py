@@ -17,14 +17,13 @@ from functools import partial
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
-from switchback.clock import SECOND_US
+from switchback.clock import SECOND_US, Interval
 from switchback.errors import DiskFullError, UnavailableError
-from switchback.ledger import sealing
 from switchback.log.chain import Move
 from switchback.log.parts import put_whole
 from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata import audit_trail
-from switchback.metadata.store import MAX_OPERATIONS
+from switchback.metadata.store import MAX_OPERATIONS, Outcome
 from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest import limits
@@ -38,8 +37,6 @@ from switchback.timing import COMMIT_TICK_US
 
 OUTAGE_US = 2 * SECOND_US
 """A cycle that takes longer was not working: its time counts towards nobody's silence."""
-_TRANSIT_US = 200_000
-"""For a report to get here once it is cut."""
 _TIMER_ERROR_US = 2_000
 _RETRY_US = 100_000
 
@@ -51,6 +48,10 @@ class _Period(NamedTuple):
     number: int
     revision: int
     """Of the retention key that gave it."""
+
+    @staticmethod
+    def of(outcome: Outcome) -> "_Period":
+        return _Period(policy_in(outcome).period, outcome.revision_of(RETENTION))
 
 
 class _Taken(NamedTuple):
@@ -83,22 +84,27 @@ class CommitLoop:
         self._clock = owned.clock
         self._health = health
         self._period = _Period(0, 0)
+        self._tick_us = 0
+        """When all shards next step together, on the monotonic clock."""
         self._full = False
         self._may_seal = False
         """While they are full, the disks still have room on the kept packs."""
 
     async def run(self) -> None:
-        last_us = tick_us = self._clock.monotonic_us()
+        last_us = self._tick_us = self._clock.monotonic_us()
         worked_us = 0
         while True:
             if self._full:
                 self._full = not await self._has_room("raw")
                 self._may_seal = await self._has_room("kept")
+                if not self._full:  # Or else the whole backlog would be stored twice, on disks just freed.
+                    with suppress(UnavailableError):
+                        self._period = _Period.of(await self._meta.transact(read=[RETENTION]))
             began_us = self._clock.monotonic_us()
             if not self._owned.may_commit:
-                await self._pace.wait(began_us, began_us + EARLY_GAP_US)
+                await asyncio.sleep(EARLY_GAP_US / SECOND_US)
                 continue
-            shards, asking = list(self._owned.shards.values()), self._pace.take_asking()
+            shards, asking = list(self._owned.shards.values()), self._pace.begin()
             if began_us - last_us <= OUTAGE_US:
                 worked_us += began_us - last_us
             else:
@@ -106,30 +112,16 @@ class CommitLoop:
                     if owned.held:
                         owned.held.resume()
             last_us = began_us
-            if began_us >= tick_us - _TIMER_ERROR_US:
-                tick_us = began_us + COMMIT_TICK_US
+            if began_us >= self._tick_us - _TIMER_ERROR_US:
+                self._tick_us = began_us + COMMIT_TICK_US
             else:
                 shards = [owned for owned in shards if owned in asking]
-            left_over = await self._cycle(shards, worked_us)
-            tick_us = min(tick_us, self._next_seal_us(shards))
-            for owned in left_over:
-                self._pace.wake(owned)
-            if left_over:
-                await asyncio.sleep(0)
-            else:
-                await self._pace.wait(began_us, tick_us if self._owned.shards else None)
+            await self._cycle(shards, worked_us)
+            if self._owned.shards:
+                self._pace.begin_by(self._tick_us)
+            await self._pace.wait()
 
-    def _next_seal_us(self, shards: list[OwnedShard]) -> int:
-        """When one of them next needs a step for a seal's sake, on the monotonic clock."""
-        now_us, now = self._clock.monotonic_us(), self._time.now()
-        states = (owned.held.ledger.state for owned in shards if owned.held and not self._full)
-        times_us = [time_us for state in states if (time_us := sealing.next_step_us(state, _TRANSIT_US))]
-        if not (now and times_us):
-            return now_us + COMMIT_TICK_US
-        return max(now_us + min(times_us) - now.high_us + 2 * _TIMER_ERROR_US, now_us + _TIMER_ERROR_US)
-
-    async def _cycle(self, shards: list[OwnedShard], worked_us: int) -> list[OwnedShard]:
-        """Return those that had more to do than their steps had room for."""
+    async def _cycle(self, shards: list[OwnedShard], worked_us: int) -> None:
         guard = self._catalog.guard
         steps = await self._step(shards, worked_us)
         if writes := [step for step in steps if step.ready.draft]:
@@ -141,7 +133,15 @@ class CommitLoop:
             await asyncio.gather(*moves)
             self._meters.committed([s.ready for s in writes if s.held], self._clock.monotonic_us() - began_us)
         self._answer(steps)
-        return [step.owned for step in steps if step.ready.unfinished]
+
+    def _plan_next(self, owned: OwnedShard, ready: Ready, now: Interval) -> None:
+        for errand in ready.errands:
+            owned.begin(errand)
+        if ready.unfinished:
+            self._pace.ask(owned, gap_us=0)
+        if ready.next_step_us:  # The tick moves, since the other shards' blocks end together with this one's.
+            wait_us = max(0, ready.next_step_us - now.high_us + _TIMER_ERROR_US) + _TIMER_ERROR_US
+            self._tick_us = min(self._tick_us, self._clock.monotonic_us() + wait_us)
 
     async def _step(self, shards: list[OwnedShard], worked_us: int) -> list[_Taken]:
         """The shards share the budget equally. The least busy go first, and leave the rest to the others."""
@@ -161,6 +161,8 @@ class CommitLoop:
                     ready = split
                 elif ready := shard.step(now.high_us, worked_us, share_bytes, owned.marks):
                     owned.note_load(ready.cost_bytes, worked_us)
+            if ready:
+                self._plan_next(owned, ready, self._time.now() or now)
             if ready and (ready.draft or ready.answers or ready.marks):
                 steps.append(_Taken(owned, shard, ready))
                 budget_bytes -= ready.cost_bytes
@@ -256,7 +258,7 @@ class CommitLoop:
                     elif outcome.revision_of(key) != step.shard.log.revision:
                         step.drop()
                 stored_in = period.number
-                period = self._period = _Period(policy_in(outcome).period, outcome.revision_of(RETENTION))
+                period = self._period = _Period.of(outcome)
                 if period.number != stored_in and any(step.ready.kind == "raw" for step in heads):
                     # No earlier attempt can commit any more.
                     heads = dict(await self._store(list(heads), period))

@@ -18,8 +18,7 @@ import contextlib
 import logging
 from collections.abc import AsyncIterator, Iterable, Iterator
 from enum import Enum, auto
-from functools import partial
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from switchback.clock import SECOND_US, Clock
 from switchback.errors import NotFoundError, UnavailableError
@@ -32,10 +31,13 @@ from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.feed_messages import AttachAgain, Progress
+from switchback.server.ingest import errands
+from switchback.server.ingest.errands import Errand, Stores
 from switchback.server.ingest.feeds import Line
-from switchback.server.ingest.pace import Pace
+from switchback.server.ingest.pace import EARLY_GAP_US, Pace
 from switchback.server.ingest.senders import Sender, Senders
-from switchback.server.ingest.shard import Ready, Shard, ShardView
+from switchback.server.ingest.shard import Ready, Shard
+from switchback.server.ingest.views import ShardView, view_of
 from switchback.server.placement.load import LoadMeter
 from switchback.wire.messages import Close, Grant, Hello, Refuse, Renew, Send, Welcome
 from switchback.wire.vouch import CacheQuestion
@@ -102,7 +104,7 @@ class OwnedShard:
         self._asking = asyncio.Lock()
         self._restored_us: int | None = None
         """The last restore that the nodes with `on_flip` were told of."""
-        self._wake, self._hurry = partial(owner.pace.wake, self), partial(owner.pace.hurry, self)
+        self._errands: dict[asyncio.Task[None], None] = {}
         self._lines: dict[Sender, Line] = {}
         self._marks: list[tuple[Mark, asyncio.Future[bool]]] = []
 
@@ -126,8 +128,8 @@ class OwnedShard:
 
     def drop_ledger(self, stage: Stage = Stage.WAITING) -> None:
         """The log has all that was answered."""
-        if self.held:
-            self.held.stop()
+        for errand in list(self._errands):
+            errand.cancel()
         self.held, self.stage = None, stage
         self._lost_ledger.set()
         for line in list(self._lines.values()):
@@ -171,11 +173,9 @@ class OwnedShard:
             except UnavailableError as error:
                 log.warning("the shard of %s waits for its log: %s", self.name, error, extra=self._about)
                 await asyncio.sleep(_RETRY_REPLAY_S)
-        self.held = Shard(
-            writer, ledger, self.senders, owner.catalog, owner.meta, owner.segments, self._wake, self._hurry
-        )
+        self.held = Shard(writer, ledger, self.senders, owner.catalog)
         self.stage = Stage.SERVING
-        self._wake()
+        self._owner.pace.ask(self)
         log.info(
             "owning the shard of %s, epoch %d, after %d ms to replay it",
             self.name,
@@ -183,6 +183,16 @@ class OwnedShard:
             (owner.clock.monotonic_us() - began_us) // 1000,
             extra=self._about | {"epoch": self.epoch},
         )
+
+    def begin(self, errand: Errand[Any]) -> None:
+        task = asyncio.create_task(self._run(errand))
+        self._errands[task] = None
+        task.add_done_callback(self._errands.pop)
+
+    async def _run(self, errand: Errand[Any]) -> None:
+        with self.containing_faults():
+            await errands.run(errand, Stores(self._owner.meta, self._owner.segments), self.name)
+            self._owner.pace.ask(self, 0 if errand.urgent else EARLY_GAP_US)
 
     def may_hold(self, hello: Hello) -> bool:
         """False if a split has given the stream to a shard that the assignment does not name yet."""
@@ -198,8 +208,7 @@ class OwnedShard:
         line.host, self._lines[sender] = self, line
         self.senders.add(sender)
         if self.held:
-            self.held.arrived(sender)
-            self._wake()
+            self._owner.pace.ask(self)
 
     def detach(self, line: Line) -> None:
         del self._lines[line.sender]
@@ -212,7 +221,7 @@ class OwnedShard:
             return line.reply(self._grant(line.sender))
         self.senders.put(line.sender, message)
         if not (isinstance(message, Send) and message.can_wait):
-            self._wake()
+            self._owner.pace.ask(self)
 
     def follow_catalog(self) -> bool:
         """Give every node a new grant if the cluster's experiments have changed, and return whether they
@@ -245,7 +254,7 @@ class OwnedShard:
         self._shard()  # There must be one to take it.
         done = asyncio.get_running_loop().create_future()
         self._marks.append((Mark(stream, gone, by), done))
-        self._wake()
+        self._owner.pace.ask(self)
         if not await done:
             raise NotFoundError(f"Stream {stream} is not on the roster of {self.name}.")
 
@@ -274,7 +283,7 @@ class OwnedShard:
         return self._shard().ledger.state
 
     def view(self) -> ShardView:
-        return self._shard().view()
+        return view_of(self.state, self.epoch, self.senders.by_stream)
 
     def cache_troubles(self) -> list[CacheTrouble]:
         return self._shard().cache_troubles()

@@ -1,8 +1,8 @@
 """When the next commit begins.
 
 A commit costs two calls to peers, three syncs and a transaction, however little it carries. So all shards
-step together on a fixed tick, and when a seal needs it. Between ticks a shard steps only if it asks to,
-because somebody is waiting: a node that registers, flushes, closes or has a backlog, or an operator.
+step together on a fixed tick. Between ticks a shard steps only if it has a deadline, because somebody is
+waiting: a node that registers, flushes, closes or has a backlog, an operator, or a seal.
 """
 
 import asyncio
@@ -11,41 +11,41 @@ from contextlib import suppress
 from switchback.clock import SECOND_US, Clock
 
 EARLY_GAP_US = 200_000
-"""The least between the beginnings of two commits, unless the first left work undone, or a shard hurries."""
+"""Between the beginnings of two commits, for all that can share the next. Five a second cost a tenth of a
+core, and a shorter gap would gain a waiting node less than its round trips take."""
 
 
 class Pace:
+    """Its times are on the monotonic clock."""
+
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._asking: set[object] = set()
-        self._asked = asyncio.Event()
-        self._hurried = asyncio.Event()
+        self._began_us = clock.monotonic_us() - EARLY_GAP_US
+        self._deadline_us: int | None = None
+        self._moved = asyncio.Event()
 
-    def wake(self, shard: object) -> None:
+    def ask(self, shard: object, gap_us: int = EARLY_GAP_US) -> None:
+        """For a step, as soon as that long has passed since the last commit began."""
         self._asking.add(shard)
-        self._asked.set()
+        self.begin_by(self._began_us + gap_us)
 
-    def hurry(self, shard: object) -> None:
-        """A split cluster's seal takes four commits in a row, which have no time for gaps between them."""
-        self.wake(shard)
-        self._hurried.set()
+    def begin_by(self, time_us: int) -> None:
+        if self._deadline_us is None or time_us < self._deadline_us:
+            self._deadline_us = time_us
+            self._moved.set()
 
-    def take_asking(self) -> set[object]:
+    def begin(self) -> set[object]:
+        """Return the shards that have asked."""
         asking, self._asking = self._asking, set()
-        self._asked.clear()
-        self._hurried.clear()
+        self._began_us, self._deadline_us = self._clock.monotonic_us(), None
         return asking
 
-    async def wait(self, began_us: int, until_us: int | None) -> None:
-        """After a commit that began at `began_us`. Both are on the monotonic clock."""
+    async def wait(self) -> None:
+        """Until the deadline, which may be set or brought forward meanwhile."""
         await asyncio.sleep(0)
         with suppress(TimeoutError):
-            async with asyncio.timeout(self._seconds_to(min(began_us + EARLY_GAP_US, until_us or 1 << 62))):
-                await self._hurried.wait()
-        self._hurried.clear()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(None if until_us is None else self._seconds_to(until_us)):
-                await self._asked.wait()
-
-    def _seconds_to(self, time_us: int) -> float:
-        return max(0, time_us - self._clock.monotonic_us()) / SECOND_US
+            while (by_us := self._deadline_us) is None or by_us > self._clock.monotonic_us():
+                self._moved.clear()
+                async with asyncio.timeout(by_us and (by_us - self._clock.monotonic_us()) / SECOND_US):
+                    await self._moved.wait()

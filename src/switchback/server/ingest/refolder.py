@@ -8,7 +8,6 @@ If a block's raw data has expired, what was in doubt cannot be told from the res
 """
 
 import asyncio
-import logging
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from typing import NamedTuple
@@ -21,15 +20,12 @@ from switchback.ledger.seal import Doubt
 from switchback.log.chain import Head, read_since
 from switchback.log.expiry import whole_since_us
 from switchback.log.retention import RETENTION, policy_in
-from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
+from switchback.server.ingest.errands import Errand, Errands, Stores, drop
 
 _BLOCKS_AT_ONCE = 64
-_RETRY_S = 1.0
 DoubtsOf = Callable[[BlockPlan], tuple[Doubt, ...]]
-
-log = logging.getLogger(__name__)
 
 
 class _Question(NamedTuple):
@@ -38,18 +34,20 @@ class _Question(NamedTuple):
     confirmed: int
 
 
+class _Findings(NamedTuple):
+    answers: dict[_Question, Withdraw]
+    whole_since_us: int = 0
+    """A block that began before this has lost raw data."""
+
+
 class Refolder:
-    def __init__(
-        self, cluster: str, meta: MetaStore, segments: SegmentStore, wake: Callable[[], None] = lambda: None
-    ) -> None:
-        self._wake = wake
-        self._cluster = cluster
-        self._meta = meta
+    def __init__(self, errands: Errands) -> None:
+        self._errands = errands
+        self._head = Head()
+        """The latest, since what an earlier one leads to may expire."""
         self._whole_since_us = 0
-        """A block that began before this has lost raw data."""
-        self._segments = segments
         self._answers: dict[_Question, Withdraw] = {}
-        self._task: asyncio.Task[None] | None = None
+        self._reading: Errand[_Findings] | None = None
 
     def ready(
         self, ledger: Ledger, head: Head, due: Iterable[BlockPlan], doubts_of: DoubtsOf | None = None
@@ -58,9 +56,11 @@ class Refolder:
 
         `doubts_of` is for a shard that does not know its cluster's caches itself.
         """
-        if self._task and self._task.done():
-            task, self._task = self._task, None
-            task.result()
+        if self._reading and (found := self._reading.result):
+            self._reading = None
+            self._answers |= found.answers
+            self._whole_since_us = max(self._whole_since_us, found.whole_since_us)
+        self._head = head
         stuck: set[str] = set()
         unanswered = []
         for plan in due:
@@ -83,48 +83,46 @@ class Refolder:
                 yield plan, taken
         if self._answers:
             self._answers = {q: a for q, a in self._answers.items() if ledger.is_open(q.plan)}
-        if unanswered and self._task is None:
-            self._task = asyncio.create_task(self._answer(head, unanswered))
+        if unanswered and self._reading is None:
+            self._reading = self._errands.add(
+                Errand("raw measurements", lambda stores: _answer(self._head, unanswered, stores))
+            )
 
     def stop(self) -> None:
-        if self._task:
-            self._task.cancel()
-        self._task, self._answers = None, {}
+        drop(self._reading)
+        self._reading, self._answers = None, {}
 
-    async def _answer(self, head: Head, questions: list[_Question]) -> None:
-        try:
-            await self._read(head, questions)
-            self._wake()
-        except (UnavailableError, FormatError) as error:
-            log.warning(
-                "a block of %s waits for its raw measurements: %s",
-                self._cluster,
-                error,
-                extra={"cluster": self._cluster},
-            )
-            with suppress(UnavailableError, FormatError):
-                expiry = policy_in(await self._meta.transact(read=[RETENTION])).expiry
-                since_us = min(question.plan.start_us for question in questions)
-                if (whole_us := await whole_since_us(self._segments, head, since_us, expiry)) > since_us:
-                    self._whole_since_us = whole_us
-            await asyncio.sleep(_RETRY_S)
 
-    async def _read(self, head: Head, questions: list[_Question]) -> None:
-        """A question stays unanswered if some of its measurements are in a step that `head` lacks."""
-        unopened = {question.plan: question for question in questions}
-        refolds: dict[_Question, Refold] = {}
-        _, steps = await read_since(self._segments, head, min(plan.start_us for plan in unopened))
-        async for step in steps:
-            for record in step.records:
-                if isinstance(record, Deliver):
-                    for refold in refolds.values():
-                        refold.add(record, step.at_us)
-                elif isinstance(record, Open) and (question := unopened.pop(record.plan, None)):
-                    refolds[question] = Refold(question.plan, question.doubts)
-            for question, refold in list(refolds.items()):
-                refold.fold()
-                if refold.seen == question.confirmed:
-                    self._answers[question] = refolds.pop(question).finish()
-            if not (refolds or unopened):
-                return
-            await asyncio.sleep(0)
+async def _answer(head: Head, questions: list[_Question], stores: Stores) -> _Findings:
+    try:
+        return _Findings(await _read(stores.segments, head, questions))
+    except (UnavailableError, FormatError) as error:
+        expiry = policy_in(await stores.meta.transact(read=[RETENTION])).expiry
+        since_us = min(question.plan.start_us for question in questions)
+        with suppress(FormatError):
+            if (whole_us := await whole_since_us(stores.segments, head, since_us, expiry)) > since_us:
+                return _Findings({}, whole_us)
+        raise UnavailableError(str(error)) from error
+
+
+async def _read(segments: SegmentStore, head: Head, questions: list[_Question]) -> dict[_Question, Withdraw]:
+    """A question stays unanswered if some of its measurements are in a step that `head` lacks."""
+    unopened = {question.plan: question for question in questions}
+    refolds: dict[_Question, Refold] = {}
+    answers = {}
+    _, steps = await read_since(segments, head, min(plan.start_us for plan in unopened))
+    async for step in steps:
+        for record in step.records:
+            if isinstance(record, Deliver):
+                for refold in refolds.values():
+                    refold.add(record, step.at_us)
+            elif isinstance(record, Open) and (question := unopened.pop(record.plan, None)):
+                refolds[question] = Refold(question.plan, question.doubts)
+        for question, refold in list(refolds.items()):
+            refold.fold()
+            if refold.seen == question.confirmed:
+                answers[question] = refolds.pop(question).finish()
+        if not (refolds or unopened):
+            break
+        await asyncio.sleep(0)
+    return answers

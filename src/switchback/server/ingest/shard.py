@@ -1,13 +1,15 @@
-"""A shard as a state machine with no sockets: messages and time go in, and a `Ready` comes out.
+"""A shard as a state machine with no sockets, stores or clock: messages and time go in, and a `Ready` comes
+out.
 
-A step changes the ledger at once. Its caller must store the draft, move the head, and only then send the
-answers. If any of that fails, the shard is thrown away and replayed from its log.
+A step changes the ledger at once. Its caller must begin the errands, store the draft, move the head, and only
+then send the answers. If the commit fails, the shard is thrown away and replayed from its log.
 """
 
 import logging
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from math import inf
+from typing import Any
 
 import msgspec
 
@@ -17,19 +19,18 @@ from switchback.ledger.caches import CacheTrouble
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT, Report
-from switchback.ledger.shards import END
 from switchback.ledger.sources import uncounted_from_us
 from switchback.ledger.split import upper_half
 from switchback.log.chain import Draft, LogWriter
 from switchback.log.lanes import chapter_lane, step_lane
 from switchback.metadata.audit_trail import Act, marking
-from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
-from switchback.segments.store import Lane, SegmentKind, SegmentStore
+from switchback.segments.store import Lane, SegmentKind
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.feed_messages import AttachAgain
 from switchback.server.ingest import joint_sealing, limits
 from switchback.server.ingest.archiver import Archiver
+from switchback.server.ingest.errands import Errand, Errands
 from switchback.server.ingest.refolder import DoubtsOf, Refolder
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.siblings import Siblings
@@ -43,38 +44,11 @@ from switchback.wire.vouch import CacheQuestion
 ROUND_STEPS = 10
 """However far behind a shard is, every sender is answered within this many steps."""
 _UPKEEP_EVERY_US = 10 * SECOND_US
+_TRANSIT_US = 200_000
+"""For a report to get here once it is cut."""
 _MARKED_GONE = Refuse("unavailable", "the stream was marked gone, and must register again")
 
 log = logging.getLogger(__name__)
-
-
-class StreamView(msgspec.Struct, frozen=True):
-    stream: str
-    node: str
-    role: str
-    connected: bool
-    watermark_us: int
-    silent_us: int
-    marked: bool
-
-
-class WaitingView(msgspec.Struct, frozen=True):
-    experiment: str
-    block: int
-    end_us: int
-    streams: list[str]
-    """Whom it waits for. If nobody, it waits for new nodes to register, or for the block before it."""
-
-
-class ShardView(msgspec.Struct, frozen=True):
-    """The owner's present state. It has no metrics, and may run one commit ahead of the log."""
-
-    cluster: str
-    epoch: int
-    streams: list[StreamView]
-    waiting: list[WaitingView]
-    end: str = END
-    """Of its range of stream ids."""
 
 
 @dataclass(eq=False, frozen=True)
@@ -85,7 +59,7 @@ class Ready:
     draft: Draft | None
     """None if there is nothing to log, only duplicates to answer."""
     kind: SegmentKind
-    """For the step and its checkpoint."""
+    """Which packs take the step and its checkpoint: "kept" while the disks are too full for measurements."""
     has_records: bool
     """If not, the ledger is still as the log has it."""
     answers: list[tuple[Sender, Answer]]
@@ -100,30 +74,23 @@ class Ready:
     cost_bytes: int
     unfinished: bool
     """More messages wait to be taken, or more blocks to be opened or sealed."""
+    errands: list[Errand[Any]]
+    """To begin at once. When one has a result, the shard needs a step."""
+    next_step_us: int | None
+    """The fleet time at which a seal needs a step, whether or not any message comes."""
 
 
 class Shard:
-    def __init__(
-        self,
-        log: LogWriter,
-        ledger: Ledger,
-        senders: Senders,
-        catalog: Catalog,
-        meta: MetaStore,
-        segments: SegmentStore,
-        wake: Callable[[], None],
-        hurry: Callable[[], None],
-    ) -> None:
+    def __init__(self, log: LogWriter, ledger: Ledger, senders: Senders, catalog: Catalog) -> None:
         self.cluster = ledger.state.cluster
         self.log = log
         self.ledger = ledger
         self._senders = senders
         self._catalog = catalog
-        self._wake = wake
-        """Asks for a step before the tick."""
-        self._refolder = Refolder(self.cluster, meta, segments, wake)
-        self._archiver = Archiver(self.cluster, segments, wake)
-        self._siblings = Siblings(log, meta, segments, hurry)
+        self._errands = Errands()
+        self._refolder = Refolder(self._errands)
+        self._archiver = Archiver(self._errands)
+        self._siblings = Siblings(log, self._errands)
         self._splitting = Splitting()
         self._ready_blocks: dict[str, int] = {}
         self._left_us = dict.fromkeys(ledger.state.roster.streams, ledger.state.worked_us)
@@ -133,17 +100,9 @@ class Shard:
         self._owner_worked_us = 0
         self._upkeep_worked_us = 0
 
-    def stop(self) -> None:
-        self._refolder.stop()
-        self._archiver.stop()
-        self._siblings.stop()
-
     def resume(self) -> None:
         """The time since the last step was an outage."""
         self._resumed = True
-
-    def arrived(self, sender: Sender) -> None:
-        self._archiver.want_mark(self.ledger, sender.hello.stream)
 
     def left(self, sender: Sender) -> None:
         state, stream = self.ledger.state, sender.hello.stream
@@ -166,26 +125,6 @@ class Shard:
                 restored_us=state.caches.restores.latest_us,
             )
         return None
-
-    def view(self) -> ShardView:
-        state = self.ledger.state
-        streams = [
-            StreamView(
-                stream=stream_id,
-                node=stream.node,
-                role=stream.role,
-                connected=stream_id in self._senders.by_stream,
-                watermark_us=stream.watermark_us,
-                silent_us=state.worked_us - stream.heard_worked_us,
-                marked=stream.marked,
-            )
-            for stream_id, stream in state.roster.streams.items()
-            if stream.ended_us is None
-        ]
-        waiting = [
-            WaitingView(plan.experiment, plan.block, plan.end_us, who) for plan, who in sealing.waiting(state)
-        ]
-        return ShardView(self.cluster, self.log.head.epoch, streams, waiting, state.end)
 
     def cache_troubles(self) -> list[CacheTrouble]:
         state = self.ledger.state
@@ -247,7 +186,8 @@ class Shard:
         if self._resumed or (at := self._splitting.where(state)) is None:
             return None
         log.info("splitting the shard of %s at %s", self.log.shard, at, extra={"cluster": self.cluster})
-        self.stop()  # What they are reading and storing is of the whole range.
+        for each in self._refolder, self._archiver, self._siblings:
+            each.stop()  # What they are reading and storing is of the whole range.
         self._splitting = Splitting()
         upper = upper_half(ledger, at)
         step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
@@ -313,6 +253,8 @@ class Shard:
             late=step.late,
             cost_bytes=cost_bytes,
             unfinished=unfinished,
+            errands=self._errands.take(),
+            next_step_us=sealing.next_step_us(state, _TRANSIT_US) if kind == "raw" else None,
         )
 
     def _take_messages(self, step: StepBuilder, budget_bytes: int) -> int:
@@ -376,7 +318,7 @@ class Shard:
                 step.apply(Mark(stream, gone=True, by=None))
 
     def _seal(self, step: StepBuilder) -> bool:
-        """Return whether the step had no room for more."""
+        """Seal the blocks that are due. Return whether the step had no room for more."""
         waiting, state = self._senders.waiting(), self.ledger.state
         born_us = min(
             (s.born_us for s in waiting if not (s.welcomed or state.roster.active(s.hello.stream))),
@@ -388,6 +330,7 @@ class Shard:
         for dropped in sealing.unscheduled(state, self._catalog.histories):
             step.apply(dropped)
         due, siblings = list(sealing.due(state, queued, born_us, limits.PARTS_AHEAD)), self._siblings
+        siblings.take_news()
         self._ready_blocks = joint_sealing.ready_in(state, due)
         for record in joint_sealing.parts_to_drop(state, siblings):
             step.apply(record)

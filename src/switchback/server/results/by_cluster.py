@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from switchback.api.blocks import Marked, MarkRequest, Node, WaitingBlock
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.ledger.shards import END, FIRST, shard_name
-from switchback.server.ingest.shard import ShardView, WaitingView
+from switchback.server.ingest.views import ShardView, WaitingView
 
 NAMED_STREAMS = 10
 _NEW_SHARD_TRIES = 20

@@ -34,8 +34,8 @@ from switchback.segments.replicated.local import reserve_bytes
 from switchback.server.catalog.credentials import Denial
 from switchback.server.core import Core
 from switchback.server.ingest.owned_shard import OwnedShard
-from switchback.server.ingest.shard import ShardView
 from switchback.server.ingest.traffic import traffic_of
+from switchback.server.ingest.views import ShardView
 from switchback.server.placement.heartbeat import Member
 from switchback.server.results.blindness import Sight, sights_of
 from switchback.server.results.by_cluster import (
@@ -324,9 +324,7 @@ async def mark_in(shard: OwnedShard, request: MarkRequest, by: str) -> ShardMark
 
 
 def nodes_of(view: ShardView) -> list[Node]:
-    return sorted(
-        msgspec.convert(view.streams, list[Node], from_attributes=True), key=attrgetter("node", "stream")
-    )
+    return sorted(view.streams, key=attrgetter("node", "stream"))
 
 
 def awaited(view: ShardView, streams: list[str]) -> list[Node]:
@@ -337,7 +335,7 @@ def awaited(view: ShardView, streams: list[str]) -> list[Node]:
 
 
 def _roster_summary(view: ShardView) -> RosterSummary:
-    nodes = msgspec.convert(view.streams, list[Node], from_attributes=True)
+    nodes = view.streams
     away = sorted((node for node in nodes if not node.connected), key=lambda node: -node.silent_us)
     slowest, longest_away = min(nodes, key=attrgetter("watermark_us")), away[:NAMED_STREAMS]
     return RosterSummary(view.cluster, len(view.streams), len(away), longest_away, slowest, liveliest(nodes))
