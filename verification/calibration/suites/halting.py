@@ -90,15 +90,17 @@ def _harmless(outcomes: Sequence[Outcome]) -> list[Figure]:
     ]
 
 
-def _harmful(first_s: float | None, outcomes: Sequence[Outcome]) -> list[Figure]:
+def _harmful(harm: Harm | None, outcomes: Sequence[Outcome]) -> list[Figure]:
     def slow(values: list[float]) -> float:
         return float(np.quantile(values, 0.95, method="higher"))
 
+    first_s = 120 if harm and harm.does == "hang" else None
+    in_all_s = None if harm and harm.does == "slow" else HOUR_S  # A washout is allowed to be slow.
     harm_s = [each.harm_minutes * MINUTE_S for each in outcomes]
     return [
         Figure("halted", share(each.halted for each in outcomes), least=0.95),
         Figure("harm in all, median", float(np.median(harm_s)), "s"),
-        Figure("harm in all, in 19 of 20 runs", slow(harm_s), "s", most=HOUR_S),
+        Figure("harm in all, in 19 of 20 runs", slow(harm_s), "s", most=in_all_s),
         Figure(
             "first spell, in 19 of 20 runs", slow([each.first_harm_s for each in outcomes]), "s", most=first_s
         ),
@@ -150,7 +152,7 @@ def _cases(fleet: Fleet) -> list[Case]:
 
     return [
         *(case(name, world, _harmless) for name, world in harmless.items()),
-        *(case(name, w, partial(_harmful, 120 if "hangs" in name else None)) for name, w in harmful.items()),
+        *(case(name, w, partial(_harmful, w[0].harm)) for name, w in harmful.items()),
     ]
 
 

@@ -21,6 +21,7 @@ ENOUGH = 7.0
 """To halt, for harm to the whole fleet. Harm to a tenth of the traffic has ten times the chances to occur."""
 PROMPT, SUSPICIOUS = 0.25, 1.5
 """To stand in the way of shipping: for harm to much of the traffic, and for any."""
+MUCH_TRAFFIC = 0.1
 PER_TRY = 1.25
 """What each later incident takes off, since it is one more chance of a coincidence."""
 REFUTED = 4.0
@@ -82,6 +83,12 @@ def after_recovery(
     tries = len(earlier) - earlier.index(other) - (returned >= PROMPT_RETURN)
     recurred = max(returned, of_same_age(one, other, block_us)) - PER_TRY * tries
     return max(own + max(other.evidence + recurred, 0), 0)
+
+
+def is_suspect(total: float, share: float, explained: int) -> bool:
+    """In a run that has had many unrelated incidents, one that ended as we withdrew is to be expected."""
+    least = PROMPT if share >= MUCH_TRAFFIC else SUSPICIOUS - math.log(share)
+    return total >= least + math.log(1 + explained)
 
 
 def patience_us(earlier: Sequence[Suspension], returned: float, washout_us: int, draw: Random) -> float:

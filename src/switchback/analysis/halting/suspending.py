@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from switchback.analysis.halting import evidence
-from switchback.analysis.halting.evidence import BLUR_US, MINUTE_US
+from switchback.analysis.halting.evidence import BLUR_US, MINUTE_US, MUCH_TRAFFIC
 from switchback.analysis.halting.exposure import Exposure
 from switchback.analysis.halting.monitor import Monitor
 from switchback.analysis.halting.signals import Flags, Floats, signals_of
@@ -29,7 +29,6 @@ LEAST_LOCAL_HARM_US = 75 * SECOND_US
 """For harm to less than `MUCH_TRAFFIC` of what is on treatment, or harm inside a washout."""
 MOST_PATIENCE_FOR_TRAFFIC_US = 90 * SECOND_US
 FIRST_MINUTES_US = 3 * MINUTE_US
-MUCH_TRAFFIC = 0.1
 LONGEST_WAIT_US, LONGEST_GRAVE_WAIT_US = 15 * MINUTE_US, 6 * 60 * MINUTE_US
 """For harm to end. A meltdown may be slow to drain, and must not get its cause back meanwhile."""
 
@@ -129,8 +128,7 @@ class Suspender:
             one = replace(one, recovered_us=max(one.from_us, int(monitor.last_bad_s[cell] * SECOND_US)))
             returned = self._returned(earlier, one.witness, one.harmed_us)
             total = evidence.after_recovery(one, earlier, returned, monitor.spells[cell], block_us)
-            prompt = total >= evidence.PROMPT and share >= MUCH_TRAFFIC
-            suspect = prompt or total >= evidence.SUSPICIOUS - math.log(share)
+            suspect = evidence.is_suspect(total, share, sum(not each.suspect for each in before))
             one = replace(one, evidence=round(total, 2), suspect=suspect)
         assert one.recovered_us is not None
         if self._broke_limit_from_the_start(one, cell[1]):
@@ -225,4 +223,4 @@ class Suspender:
 
 def _refuted(one: Suspension) -> Suspension:
     left = round(max(one.evidence - evidence.REFUTED, 0), 2)
-    return replace(one, evidence=left, suspect=left >= evidence.SUSPICIOUS)
+    return replace(one, evidence=left, suspect=one.suspect and left >= evidence.SUSPICIOUS)
