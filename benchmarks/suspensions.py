@@ -96,16 +96,18 @@ def watch(install: Install, options: argparse.Namespace) -> None:
     harm_s = start_s + hold * BLOCK_S + FAIL_AFTER_S
     print(run("create", "-", text=text_of("x", start_s, **fields)), end="")
     if not melts:
-        both = "{ fail_share = 0.2 }"
-        outside = {"control": both, "treatment": both, "more": "auto_halt = false"}
-        run("create", "-", text=text_of("incident", harm_s, duration_s=INCIDENT_S, **outside))
+        # Two more experiments, whose arms are alike, make the incident and end it.
+        for name, from_s, share in ("incident", harm_s, 0.2), ("repair", harm_s + INCIDENT_S, 0.0):
+            both = dict.fromkeys(("control", "treatment"), f"{{ fail_share = {share} }}")
+            text = text_of(name, from_s, duration_s=INCIDENT_S, more="auto_halt = false", **both)
+            run("create", "-", text=text)
     print(f"The hold begins at {hold * BLOCK_S} s, and failures at {harm_s - start_s} s.", flush=True)
 
     def kill_watcher() -> None:
         name = watcher(install)
         install.kill(name)
         print(f"{time.time() - start_s:5.0f} s  killed {name}", flush=True)
-        time.sleep(20)
+        time.sleep(60)
         install.up(3)
 
     kills = 2 * options.kill

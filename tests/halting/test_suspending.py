@@ -115,6 +115,15 @@ def test_a_lasting_change_becomes_usual_and_hides_no_later_harm():
     assert run.spans_s[0][1] < 1600 and 3000 < run.spans_s[1][0] < 3050 and run.trip
 
 
+def test_harm_that_hides_behind_an_incident_is_tested_again():
+    def errors(second, age_s, _):
+        aftershock = 680 <= second < 800
+        return 0.5 if aftershock or (second >= 600 and age_s is not None) else 0.01
+
+    run = live(PLAIN, errors, 7200)
+    assert run.trip and 5 * sum(second >= 600 for second in run.treated_s) <= 1200
+
+
 def test_a_grave_meltdown_that_is_slow_to_drain_does_not_get_its_cause_back():
     run = live(PLAIN, incident(600, 4000, 0.5), 4500)
     assert not [second for second in run.treated_s if 650 < second < 4000] and run.spans_s[0][1]

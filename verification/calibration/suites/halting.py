@@ -131,6 +131,7 @@ def _cases(fleet: Fleet) -> list[Case]:
         "meltdown-busiest": replace(meltdown, shared=False, busiest_only=True),
         "meltdown-in-2-to-5-hours": replace(meltdown, after_s=(2 * HOUR_S, 5 * HOUR_S)),
         "meltdown-slow-to-heal": replace(meltdown, heals_s=5 * MINUTE_S),
+        "meltdown-very-slow-to-heal": replace(meltdown, heals_s=15 * MINUTE_S),
         "meltdown-creeping": replace(meltdown, ramp_s=HOUR_S),
         "meltdown-wear-stays": replace(meltdown, wear_stays=True),
         "meltdown-hangs": replace(meltdown, does="hang", size=1),

@@ -194,7 +194,7 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
         now_us = min(int(now_s * SECOND_US), plan.end_us - 1)
         if fleet.takeover and spell_s - step_s < 20 <= spell_s:
             suspender = Suspender(version, now_us)
-            suspender.monitor.recall(recent.typical())
+            suspender.monitor.bars.recall(recent.typical())
             continue
         suspensions, trip = suspender.look(history, reading.transpose(1, 2, 0), now_us)
         history = replace(history, suspensions=suspensions)

@@ -27,7 +27,9 @@ PER_TRY = 1.25
 REFUTED = 4.0
 """What harm without treatment takes off."""
 PROMPT_RETURN = 1.2
-MOST_PER_RETURN = 3.0
+MOST_PER_RETURN, MOST_PER_AGE = 3.0, 5.5
+SAME_AGE = 3.0
+"""Ages within about a twentieth of each other."""
 BLUR_US = 15 * SECOND_US
 """Times are known no better than this, since nodes report every ten seconds."""
 SLOWEST_RECOVERY_US = 30 * MINUTE_US
@@ -59,11 +61,13 @@ def of_same_age(one: Suspension, other: Suspension, block_us: int) -> float:
     if min(ages_us) < max(0 if in_one_hold else 2 * block_us, MINUTE_US):
         return 0
     chance = math.log((max(ages_us) + BLUR_US) / min(ages_us))
-    return min(max(-math.log(chance), 0), MOST_PER_RETURN)
+    return min(max(-math.log(chance), 0), MOST_PER_AGE)
 
 
-def are_alike(one: Suspension, other: Suspension) -> bool:
-    """Whether recovery took about as long. A cause heals at its own pace."""
+def are_alike(one: Suspension, other: Suspension, block_us: int) -> bool:
+    """Whether the harm took as long to go, or just as long to come. A cause works at its own pace."""
+    if of_same_age(one, other, block_us) >= SAME_AGE:
+        return True
     quick_us, slow_us = sorted((lag_us(one), lag_us(other)))
     return slow_us <= min(1.5 * quick_us + 2 * BLUR_US, SLOWEST_RECOVERY_US)
 
@@ -75,9 +79,11 @@ def after_recovery(
 
     It counts for less where there have lately been `spells` of such harm that treatment did not cause.
     """
-    spells += sum(not are_alike(one, each) and each.from_us > one.from_us - LATELY_US for each in earlier)
+    spells += sum(
+        not are_alike(one, each, block_us) and each.from_us > one.from_us - LATELY_US for each in earlier
+    )
     own = math.log(1 + (one.from_us - one.harmed_us) / max(lag_us(one), BLUR_US)) - math.log(1 + spells)
-    other = next((each for each in reversed(earlier[-LOOK_BACK:]) if are_alike(one, each)), None)
+    other = next((each for each in reversed(earlier[-LOOK_BACK:]) if are_alike(one, each, block_us)), None)
     if other is None:
         return max(own, 0)
     tries = len(earlier) - earlier.index(other) - (returned >= PROMPT_RETURN)

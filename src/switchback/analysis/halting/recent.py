@@ -10,8 +10,8 @@ its errors excluded.
 import numpy as np
 from numpy.typing import NDArray
 
+from switchback.analysis.halting.bars import FACTOR, TRAFFIC_FACTOR
 from switchback.analysis.halting.comparisons import RECENT_BLOCKS, KeptWindows, follows_the_coin
-from switchback.analysis.halting.monitor import FACTOR, TRAFFIC_FACTOR
 from switchback.analysis.halting.signals import Floats, Signal, Totals, signals_of
 from switchback.clock import SECOND_US
 from switchback.schedule.plan import KEPT

@@ -1,4 +1,4 @@
-"""What is watched for harm in an experiment, and where each thing's bar stands."""
+"""What is watched for harm in an experiment."""
 
 from collections.abc import Mapping
 from typing import NamedTuple
@@ -13,9 +13,6 @@ Floats = NDArray[np.float64]
 Flags = NDArray[np.bool_]
 Totals = Mapping[str, tuple[float, float]]
 """By recorded metric: a count and a sum."""
-
-LEAST_SHARE_CHANGE = 0.01
-"""Errors that go from 0.01% to 0.03% are twice as bad, but no emergency."""
 
 
 class Signal(NamedTuple):
@@ -63,12 +60,3 @@ def signals_of(experiment: Experiment) -> list[Signal]:
         counted = (experiment.metrics[name].ratio or (name,))[-1]
         signals.append(Signal(Trip(metric=name, rule="traffic_vanished"), -1, counted))
     return signals
-
-
-def times_as_bad(level: Floats, factor: Floats | float, sign: Floats, is_share: Flags) -> Floats:
-    """A share is judged by its odds, so that a success rate and its failure rate reach the bar together."""
-    rising = sign > 0
-    bad_share = np.where(rising, level, 1 - level).clip(0, 1)
-    worse = np.maximum(factor * bad_share / (1 + (factor - 1) * bad_share), bad_share + LEAST_SHARE_CHANGE)
-    as_share = np.where(rising, worse, np.maximum(1 - worse, level / factor))
-    return np.where(is_share | (level == 0), as_share, level * factor**sign)

@@ -89,7 +89,7 @@ class Suspender:
 
     def _traffic(self) -> Floats:
         """Each cluster's share, as measured, or else as the file has it."""
-        measured = self.monitor.requests_per_s
+        measured = self.monitor.bars.requests_per_s
         weights = np.array([self._experiment.weights[name] for name in self._clusters])
         chosen = measured if measured.sum() > 0 else weights
         return np.asarray(chosen / chosen.sum())
@@ -118,7 +118,7 @@ class Suspender:
         if monitor.bad[cell] and one.recovered_us is not None:
             return replace(_refuted(one), until_us=now_us), False
         if monitor.bad[cell]:
-            grave = monitor.grave[cell] and monitor.knows_usual[cell]
+            grave = monitor.grave[cell] and monitor.bars.learned[cell]
             if now_us - one.from_us < (LONGEST_GRAVE_WAIT_US if grave else LONGEST_WAIT_US):
                 return one, False
             return replace(one, until_us=now_us, suspect=False), False
@@ -134,7 +134,8 @@ class Suspender:
         if self._broke_limit_from_the_start(one, cell[1]):
             return one, True
         enough = one.evidence >= evidence.ENOUGH - math.log(share)
-        calm_us = now_us - one.recovered_us if monitor.calm[cell] else 0
+        # A relapse may be beginning. But a witness that falls silent must not keep treatment off for ever.
+        calm_us = now_us - one.recovered_us - (0 if monitor.calm[cell] else LONGEST_WAIT_US)
         if enough:
             return one, calm_us >= evidence.calm_to_halt_us(one, earlier, block_us)
         resumes = calm_us >= evidence.calm_to_resume_us(one, self._draw(one.from_us))
@@ -187,7 +188,7 @@ class Suspender:
         start_us, began_us = self._experiment.start_us, int(self.monitor.began_s[row, column] * SECOND_US)
         if self.signals[column].is_traffic:
             return max(began_us, int(self.exposure.flipped_us[row]))  # Silence on control is only silence.
-        if now_us < start_us + FIRST_MINUTES_US and not self.monitor.knows_usual[row, column]:
+        if now_us < start_us + FIRST_MINUTES_US and not self.monitor.bars.learned[row, column]:
             return start_us  # It has never been seen well, though this server may have begun to watch late.
         return began_us
 

@@ -55,6 +55,8 @@ class Announcer:
             for verdict in get_args(Verdict):
                 gauge("experiment_verdict", "1 for its present verdict.", verdict == present, verdict=verdict)
             gauge("experiment_halted_itself", "1 if it was halted automatically.", history.trip is not None)
+            suspended = len(history.suspended(self._now_us()))
+            gauge("experiment_suspensions", "That are in force, to test a suspicion of harm.", suspended)
             gauge("webhook_undelivered_events", "That its webhook has not taken.", len(announced.undelivered))
 
     def _recent(self) -> dict[str, History]:

@@ -54,7 +54,8 @@ class HarmWatch:
             while True:
                 pause = asyncio.create_task(asyncio.sleep(LOOK_EVERY_S))
                 if self._core.is_senior and (now := self._core.time.now()):
-                    await step(now.low_us)
+                    async with _contained("the experiments"):
+                        await step(now.low_us)
                 await pause
 
         await asyncio.gather(repeat(self._look), repeat(self._read_seals))
@@ -121,7 +122,7 @@ class HarmWatch:
         async with _contained(name):
             news = await self._add_seals(watched, now_us)
             if not watched.recalled:
-                watched.suspender.monitor.recall(await asyncio.to_thread(watched.recent.typical))
+                watched.suspender.monitor.bars.recall(await asyncio.to_thread(watched.recent.typical))
                 watched.recalled = True
             if news and (trip := await asyncio.to_thread(watched.recent.trip, now_us)):
                 self._halt(name, trip, now_us)

@@ -1,0 +1,145 @@
+"""What is usual for each signal of each cluster, and so where its bar stands.
+
+The bar is the user's limit, or twice as bad as usual, or a quarter of the usual traffic. The usual level is
+learned only from calm looks, and twelve times more slowly under treatment, so harm cannot creep up on it.
+
+Arrays are by cluster and signal, and NaN stands for what is not known. A reading has one such array for each
+part that `Signal.read` gives.
+"""
+
+import numpy as np
+
+from switchback.analysis.halting.signals import Flags, Floats, Signal
+
+FACTOR, TRAFFIC_FACTOR, GRAVE_FACTOR = 2, 4, 10
+LEAST_SHARE_CHANGE = 0.01
+"""Errors that go from 0.01% to 0.03% are twice as bad, but no emergency."""
+LEAST_MEASUREMENTS = 20
+"""To know a level, or to miss the traffic."""
+USUAL_S, USUAL_TRAFFIC_S = 3600, 600
+TREATED_WEIGHT = 1 / 12
+LIMIT_CLEARANCE = 0.1
+"""A limit within this share of the usual level would be crossed by chance, so it moves by up to as much."""
+SLACK_PER_SPELL = 0.25
+"""Each recent bad spell that treatment did not cause adds this to the logarithm of the factor."""
+
+
+def over(top: Floats, bottom: Floats) -> Floats:
+    return np.divide(top, bottom, out=np.full_like(top, np.nan), where=bottom > 0)
+
+
+class Bars:
+    def __init__(self, clusters: int, signals: list[Signal]) -> None:
+        shape = clusters, len(signals)
+        self.sign = np.array([signal.sign for signal in signals], float)
+        self.traffic = np.array([signal.is_traffic for signal in signals], bool)
+        self.limit = np.array([signal.limit for signal in signals], float)
+        self.usual = self.bar = self.gap = np.full(shape, np.nan)
+        """As last set. The gap is between the other two."""
+        self._sums, self._pending = np.zeros((4, *shape)), np.zeros((4, *shape))
+        """Weighted sums of a reading's three parts, and of its squared distance from the usual level."""
+        self._factor = np.full(shape, float(FACTOR))
+        self._is_share = np.broadcast_to(~self.traffic, shape).copy()
+        self._signed, self._by_peers = np.zeros(shape, bool), np.zeros(shape, bool)
+        self._only_treated = np.ones(clusters, bool)
+        """All that has been learned of these clusters may be harm."""
+
+    @property
+    def learned(self) -> Flags:
+        return np.asarray(self._sums[2] > 0)
+
+    @property
+    def requests_per_s(self) -> Floats:
+        """By cluster. NaN where traffic is not watched or not known."""
+        if not self.traffic.any():
+            return np.full(len(self.bar), np.nan)
+        return over(*self._sums[:2, :, self.traffic.argmax()])
+
+    @property
+    def grave_bar(self) -> Floats:
+        return np.where(np.isnan(self.limit), self._times_as_bad(self.usual, GRAVE_FACTOR), self.bar)
+
+    def recall(self, typical: Floats) -> None:
+        """Take a reading from sealed blocks as what is usual."""
+        known = typical[1] > 0
+        self._sums[:3, known], self._sums[3, known] = typical[:, known], 0
+        self._only_treated &= ~known.any(axis=1)
+        self._note_kinds(typical)
+
+    def set_for(self, reading: Floats, treated: Flags, calm: Flags, spells: Floats) -> None:
+        """`treated` is by cluster."""
+        self._note_kinds(reading)
+        self._only_treated &= treated
+        total, divisor, count, squares = self._sums
+        usual = over(total, divisor * ((count >= LEAST_MEASUREMENTS) | self.traffic))
+        noise = np.sqrt(np.maximum(squares, self._is_share * np.minimum(total, divisor - total).clip(1)))
+        lenient = np.where(self.traffic, usual, usual + self.sign * 2 * over(noise, divisor))
+        self._factor = np.minimum(FACTOR * np.exp(SLACK_PER_SPELL * spells.clip(0, 100)), GRAVE_FACTOR)
+        self._factor[:, self.traffic] = TRAFFIC_FACTOR
+        usual, bar = self._against_peers(usual, self._times_as_bad(lenient.clip(0), self._factor))
+        bar[self._signed] = np.nan
+        too_near = self.sign * (lenient - self.limit) + LIMIT_CLEARANCE * np.abs(lenient)
+        moved = np.minimum(np.fmax(too_near, 0), LIMIT_CLEARANCE * np.abs(self.limit))
+        bar = np.where(np.isnan(self.limit), bar, self.limit + self.sign * moved)
+        # A spell that began with only the peers to go by keeps that bar through its suspension.
+        kept = np.isnan(bar) & ~calm & ~self._signed
+        self._set(np.where(kept, self.usual, usual), np.where(kept, self.bar, bar))
+
+    def accept(self, levels: Floats) -> None:
+        """Until the next reading, those that are not NaN take the place of what is usual."""
+        raised = levels + self._times_as_bad(np.abs(levels), self._factor) - np.abs(levels)
+        unchanged = np.isnan(levels)
+        self._set(np.where(unchanged, self.usual, levels), np.where(unchanged, self.bar, raised))
+
+    def events_beyond(self, reading: Floats) -> Floats:
+        """How far the reading is past the bar, in failed requests or what is worth as much in its noise."""
+        by_noise = over(over(self._sums[3], self._sums[1]), self.gap)
+        event = np.fmax(np.fmax(self._event(reading), by_noise), 1e-100)
+        return np.asarray(self.sign * (reading[0] - self.bar * reading[1]) / event)
+
+    def learn(self, reading: Floats, treated: Flags, calm: Flags, bad: Flags, passed_s: float) -> None:
+        """A reading waits until its signal is calm, and is dropped if it turns out to begin a bad spell."""
+        self._sums[:, bad & self._by_peers] = 0
+        distance = self.sign * (reading[0] - self.usual * reading[1])
+        distance = np.fmin(distance, np.fmax(2 * self.gap * reading[1], 3 * self._event(reading)))
+        slowly = treated[:, None] & ~self.traffic & (self._sums[2] >= LEAST_MEASUREMENTS)
+        weight = np.where(slowly, TREATED_WEIGHT, 1)
+        self._pending[:3] += weight * reading
+        self._pending[3] += weight * np.where(np.isnan(self.usual), 0, distance) ** 2
+        self._pending[:, bad & ~self.traffic] = 0
+        kept = np.exp(-weight * passed_s / np.where(self.traffic, USUAL_TRAFFIC_S, USUAL_S))
+        fades = calm & ((self._sums[2] > 10 * LEAST_MEASUREMENTS) | self.traffic)
+        self._sums = self._sums * np.where(fades, kept, 1) + self._pending * calm
+        self._pending[:, calm] = 0
+
+    def _set(self, usual: Floats, bar: Floats) -> None:
+        self.usual, self.bar = usual, bar
+        self.gap = np.where(np.isnan(usual), np.abs(bar) / 2, np.abs(bar - usual))
+
+    def _note_kinds(self, reading: Floats) -> None:
+        total, divisor, _ = reading
+        self._is_share &= (total % 1 == 0) & (total <= divisor) & (total >= 0)
+        self._signed |= total < 0
+
+    def _event(self, reading: Floats) -> Floats:
+        return np.where(self._is_share, 1, 2 * self.gap * over(reading[1], reading[2]))
+
+    def _against_peers(self, usual: Floats, bar: Floats) -> tuple[Floats, Floats]:
+        """A cluster that starts on treatment may be no more than gravely worse than those that did not."""
+        self._by_peers[:] = False
+        if not self._only_treated.any():
+            return usual, bar
+        known = (column[~np.isnan(column)] for column in usual[~self._only_treated].T)
+        peers = np.array([np.median(levels) if levels.size else np.nan for levels in known])
+        by_peers = self._times_as_bad(peers, GRAVE_FACTOR)
+        stricter = ~(self.sign * (bar - by_peers) <= 0) & ~np.isnan(by_peers)
+        self._by_peers = stricter & self._only_treated[:, None] & ~self.traffic & np.isnan(self.limit)
+        return np.where(self._by_peers, peers, usual), np.where(self._by_peers, by_peers, bar)
+
+    def _times_as_bad(self, level: Floats, factor: Floats | float) -> Floats:
+        """A share is judged by its odds, so a success rate and its failure rate reach the bar together."""
+        rising = self.sign > 0
+        failing = np.where(rising, level, 1 - level).clip(0, 1)
+        worse = np.maximum(factor * failing / (1 + (factor - 1) * failing), failing + LEAST_SHARE_CHANGE)
+        as_share = np.where(rising, worse, np.maximum(1 - worse, level / factor))
+        return np.asarray(np.where(self._is_share | (level == 0), as_share, level * factor**self.sign))
