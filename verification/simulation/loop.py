@@ -2,7 +2,8 @@
 
 The loop jumps to the next timer where a real one would wait. Every callback belongs to the process in whose
 context it was scheduled. A paused process's callbacks are held back, and a killed one's never run: no
-`finally` block tidies up after it, as none would after SIGKILL.
+`finally` block tidies up after it, as none would after SIGKILL. Code takes no time, unless its process is
+charged for it. Its later callbacks then wait their turn.
 """
 
 import asyncio
@@ -10,7 +11,7 @@ import contextvars
 import functools
 import heapq
 import itertools
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -41,6 +42,10 @@ class VirtualLoop(asyncio.BaseEventLoop):
         self.errors: list[BaseException] = []
         """Raised by a callback, or by a task that nobody waits for."""
         self.processes: list[Process] = []
+        self.cores = 2
+        """Of each machine."""
+        self.busy: Counter[str] = Counter()
+        """How many processes are, by machine."""
         self._now_s = 0.0
         self._timers: list[tuple[float, int, asyncio.TimerHandle]] = []
         self._order = itertools.count()
@@ -79,10 +84,10 @@ class VirtualLoop(asyncio.BaseEventLoop):
             handle: Any = ready.popleft()
             if not handle._cancelled:
                 process = handle._context.get(_PROCESS)
-                if process is None or process.held is None:
+                if process is None or (process.held is None and process.backlog is None):
                     handle._run()
                 else:
-                    process.held.append(handle)
+                    (process.backlog if process.held is None else process.held).append(handle)
 
 
 def virtual_loop() -> VirtualLoop:
@@ -107,6 +112,9 @@ class Process:
         """Its machine, as the network knows it."""
         self.dead = False
         self.held: list[asyncio.Handle] | None = None
+        self.backlog: deque[asyncio.Handle] | None = None
+        """The callbacks that wait while it is busy."""
+        self._owed_s = 0.0
         self.at_death: dict[Callable[[], object], None] = {}
         """What the kernel does for it: reset its connections."""
         self.after_write: Callable[[], object] | None = None
@@ -116,6 +124,7 @@ class Process:
         self.context = contextvars.Context()
         self.context.run(_PROCESS.set, self)
         self._remains: set[asyncio.Task[Any]] = set()
+        self.parent = parent
         self._children: list[Process] = []
         if parent:
             parent._children.append(self)
@@ -144,6 +153,29 @@ class Process:
     def watch(self, task: asyncio.Task[Any]) -> None:
         """Fail the run if the task raises."""
         task.add_done_callback(lambda _: task.cancelled() or task.result())
+
+    def spend(self, cpu_s: float) -> None:
+        """Be busy for that long, or longer if more of the machine's processes are busy than it has cores."""
+        self._owed_s += cpu_s
+        if cpu_s and self.backlog is None:
+            self.backlog = deque()
+            self._loop.busy[self.place] += 1
+            self._loop.call_soon(self._work_off, context=contextvars.Context())
+
+    def _work_off(self) -> None:
+        loop, backlog = self._loop, self.backlog
+        assert backlog is not None
+        while backlog and not self._owed_s and self.held is None:
+            if not (handle := backlog.popleft())._cancelled:
+                handle._run()
+        if self._owed_s:
+            took_s, self._owed_s = self._owed_s * max(1, loop.busy[self.place] / loop.cores), 0
+            loop.call_later(took_s, self._work_off)
+        else:
+            if self.held is not None:
+                self.held[:0] = backlog
+            self.backlog = None
+            loop.busy[self.place] -= 1
 
     def pause(self) -> None:
         if self.held is None:

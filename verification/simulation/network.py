@@ -4,11 +4,11 @@ A connection keeps TCP's promise, so within one a loss shows as a delay or a res
 """
 
 import asyncio
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Coroutine
 from functools import partial
 from random import Random
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from switchback.errors import UnavailableError
 from verification.simulation.loop import Process
@@ -24,11 +24,21 @@ _CONNECT_TIMEOUT_S = 1.2
 _HANDSHAKE_TIMEOUT_S = 10.0
 
 
+class Costs(NamedTuple):
+    """CPU-seconds for a server. In most runs nothing costs any, so that they can be about other things."""
+
+    handshake_s: float = 0
+    read_s: float = 0
+    write_s: float = 0
+    """These three are for a node's connection."""
+
+
 class Network:
     def __init__(self, random: Random, counts: Counter[str]) -> None:
         self.random = random
         self.counts = counts
         self.latency_s = 0.002
+        self.costs = Costs()
         self.trouble = 0.0
         """The share of messages that are lost or long delayed."""
         self.echo = 0.0
@@ -36,6 +46,7 @@ class Network:
         self.listeners: dict[str, tuple[Process, Callable[[], asyncio.Protocol]]] = {}
         self._loop = asyncio.get_running_loop()
         self._kernel = Process("network")
+        self._accepting: defaultdict[Process, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._cuts: list[tuple[Side, Side]] = []
         self._held: list[tuple[str, str, Callable[[], object]]] = []
 
@@ -115,6 +126,8 @@ class Network:
 
     async def connect(self, caller: Process, address: str) -> "Socket":
         """With the timing of `node.tls`: TCP tries twice, and TLS waits longer for a paused server."""
+        from_server = any(caller.place == each.place for each, _ in self.listeners.values())
+        costs: Callable[[], Costs] = Costs if from_server else lambda: self.costs
         there = address.partition(":")[0]
 
         def silent() -> bool:
@@ -133,9 +146,30 @@ class Network:
         async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
             while not (server.running or server.dead):
                 await asyncio.sleep(0.1)
+            if costs().handshake_s and not server.dead:
+                await self._shake_hands(server)
         if server.dead:
             raise ConnectionRefusedError
-        return Socket(self, caller, server, protocol())
+        return Socket(self, caller, server, protocol(), costs)
+
+    async def _shake_hands(self, server: Process) -> None:
+        """Callers queue, and one who gives up while waiting costs nothing. One who is being served does."""
+        turn, done = self._accepting[server], self._loop.create_future()
+
+        async def serve() -> None:
+            async with turn:
+                if not done.done():
+                    self.counts["handshakes"] += 1
+                    server.spend(self.costs.handshake_s)
+                    await asyncio.sleep(0)
+                    settle(done, None)
+
+        server.at_death[reset := partial(settle, done, None)] = None
+        server.start(serve())
+        try:
+            await done
+        finally:
+            server.at_death.pop(reset, None)
 
 
 def settle(future: asyncio.Future[T], result: T) -> None:
@@ -177,14 +211,19 @@ class Socket:
     """A client's end of a connection: a `node.dialer.Connection`."""
 
     def __init__(
-        self, network: Network, client: Process, server: Process, protocol: asyncio.Protocol
+        self,
+        network: Network,
+        client: Process,
+        server: Process,
+        protocol: asyncio.Protocol,
+        costs: Callable[[], Costs],
     ) -> None:
         self._network = network
         self._client = client
         self._server_place = server.place
         self._inbox: asyncio.Queue[bytes] = asyncio.Queue()
         down = _Lane(network, server.place, client.place, self._inbox.put_nowait)
-        self.far_end = _Transport(server, protocol, down)
+        self.far_end = _Transport(server, protocol, down, costs)
         self._up = _Lane(network, client.place, server.place, partial(server.soon, self.far_end.receive))
         client.at_death[self.abort] = None
 
@@ -213,8 +252,11 @@ class Socket:
 class _Transport(asyncio.Transport):
     """A server's end of a connection."""
 
-    def __init__(self, server: Process, protocol: asyncio.Protocol, lane: _Lane) -> None:
+    def __init__(
+        self, server: Process, protocol: asyncio.Protocol, lane: _Lane, costs: Callable[[], Costs]
+    ) -> None:
         super().__init__()
+        self._costs = costs
         self.unread: deque[bytes] = deque()
         self._server = server
         self._protocol = protocol
@@ -227,11 +269,13 @@ class _Transport(asyncio.Transport):
         self.unread += data
         while self.unread and self._reading and not self._lane.ended:
             if part := self.unread.popleft():
+                self._server.spend(self._costs().read_s)
                 self._protocol.data_received(part)
             else:
                 self.close()
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
+        self._server.spend(self._costs().write_s)
         self._lane.write(bytes(data))
         if self._server.after_write:
             self._server.after_write()
