@@ -28,7 +28,7 @@ servers:
 #     listen: true    # serve OFREP and record calls to other pods, behind the agents' token
 #   cache-02:         # measures with the pods' own metrics, scraped or sent over OTLP
 #     args: [--cluster, cache-02, --valkey-cluster, "valkey://valkey.cache-02.svc:6379",
-#            --discover, "http://discovery.monitoring.svc/targets", --otlp, "0.0.0.0:4318"]
+#            --discover, "http://discovery.monitoring.svc/targets", --otlp, "[::]:4318"]
 agents: {}
 
 agentDefaults:

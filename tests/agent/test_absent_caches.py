@@ -85,6 +85,6 @@ def test_a_wrong_address_retires_nothing_and_neither_does_a_wrong_name(rig, traf
     assert not next_block(rig)["included"]
     assert "`switchback agent --cluster a --name 'a b' --retire`" in rig.cli("status").stdout
     wrong = rig.cli("agent", "--cluster", "a", "--name", "ab", "--retire", check=False)
-    assert wrong.returncode == 1 and "no cache named 'ab'" in wrong.stderr
+    assert wrong.returncode == 1 and "no agent named 'ab'" in wrong.stderr
     rig.cli("agent", "--cluster", "a", "--name", "a b", "--retire")
     assert next_block(rig)["included"] and not rig.troubles()

@@ -25,7 +25,7 @@ def test_it_names_each_cache_that_could_not_run_the_experiment(three_servers, ba
     until(lambda: "two of b: It is not on control: policy is 'volatile-lru'" in check(rig)[1])
     second.client.config_set("maxmemory-policy", LRU)
     until(lambda: check(rig)[0])
-    assert "policy on 2 of its caches" in check(rig)[1]
+    assert "policy: Agents drive it on one, two. Each is on control, and can take treatment." in check(rig)[1]
 
     ok, said = check(rig, treatment="allkeys-lfuu")
     assert not ok and said.count("It would refuse treatment") == 2

@@ -63,7 +63,7 @@ def test_a_cache_that_differs_from_control_is_named_and_not_touched(rig, policy)
 def test_a_value_that_an_operator_sets_during_treatment_stays(rig):
     cache = Cache(rig, "maxmemory 4mb")
     agent = treating(rig, cache, arms=SIZED)
-    until(lambda: "The cache is on" in agent.said())
+    until(lambda: "It is on" in agent.said())
     cache.client.config_set("maxmemory", "200mb")
     fill(cache)
     until(lambda: cache.policy() == LRU or cache.client.dbsize() < 1000)
@@ -133,7 +133,7 @@ def test_a_saved_treatment_that_it_may_not_undo_is_named_and_watched(rig, monkey
     monkeypatch.setenv("SWITCHBACK_VALKEY_PASSWORD", "secret")
     treating(rig, cache)
     cache.client.config_rewrite()
-    rig.cli("halt", "e")
+    assert "Run CONFIG REWRITE" in rig.cli("halt", "e", check=False).stderr
     until(lambda: cache.policy() == LRU and rig.troubles() == {"v": "left_on_treatment"})
     assert "Run CONFIG REWRITE" in rig.cli("status").stdout
     cache.kill()
@@ -147,7 +147,7 @@ def test_a_killed_container_is_named_until_a_fresh_one_restores_control(rig, cac
     agent = treating(rig, cache, under=container)
     psutil.Process(agent.process.pid).children()[0].kill()
     agent.process.wait(60)
-    rig.cli("halt", "e")
+    assert rig.cli("halt", "e", check=False).returncode == 1
     shutil.rmtree(rig.folder / "state")
     assert cache.policy() == LFU
     assert "The cache v of" in (said := rig.cli("status").stdout) and "MAY BE LEFT ON TREATMENT" in said

@@ -59,7 +59,8 @@ def test_a_dead_watchdog_is_replaced_and_its_heir_waits_for_the_cache(rig, cache
     (first,) = psutil.Process(agent.process.pid).children()
     first.kill()
     until(lambda: "watchdog died" in agent.said())
-    cache.client.config_set("maxmemory-policy", LRU)
+    cache.kill()
+    cache.start()
     until(lambda: cache.policy() == LFU)
     rig.strays += psutil.Process(agent.process.pid).children()
     cache.process.send_signal(signal.SIGSTOP)
@@ -82,7 +83,7 @@ def test_if_both_are_killed_the_next_agent_restores_control_without_a_server(rig
 
 def test_a_restart_is_put_right_until_a_halt_and_a_manual_rollback_is_not(rig, cache):
     agent = treating(rig, cache)
-    until(lambda: "The cache is on" in agent.said())
+    until(lambda: "It is on" in agent.said())
     cache.client.config_set("maxmemory-policy", LRU)
     until(lambda: "put it back on control" in agent.said())
     assert cache.policy() == LRU

@@ -117,7 +117,7 @@ class Kubelet:
         self.fill_volumes(name)
         (container,), address = self.pods[name]["containers"], self.addresses[name]
         assert container["securityContext"]["readOnlyRootFilesystem"]
-        places, mounts = {"$(POD_NAME)": name, "0.0.0.0": address}, []
+        places, mounts = {"$(POD_NAME)": name, "[::]": address}, []
         for mount in container["volumeMounts"]:
             places[mount["mountPath"]] = str(folder := self._rig.folder / name / mount["name"])
             mounts.append(["mount", "--bind", "-o", "ro" if mount.get("readOnly") else "rw", folder, folder])

@@ -7,6 +7,7 @@ import subprocess
 from contextlib import suppress
 
 import pytest
+import yaml
 
 from switchback.deploy.certificates import issue, new_authority
 from switchback.deploy.kubernetes import servers_of
@@ -85,6 +86,36 @@ def test_the_chart_runs_an_experiment_read_only_with_renewed_certificates(bare_r
     assert rig.json("audit", "e")["ok"]
     kubelet.processes["switchback-agent-a-0"].terminate()
     assert kubelet.processes["switchback-agent-a-0"].wait(30) == 0 and cache.policy() == LRU
+
+
+def rendered(kind, *values):
+    command = [program("helm"), "template", CHART, "--set", "image.repository=x", *values]
+    documents = yaml.safe_load_all(subprocess.run(command, capture_output=True, text=True, check=True).stdout)
+    return [each["spec"] for each in documents if each["kind"] == kind]
+
+
+def test_a_server_is_not_stopped_while_another_is_down(three_servers, bare_rig):  # noqa: F811
+    ((container,),) = (each["template"]["spec"]["containers"] for each in rendered("StatefulSet"))
+    probe = container["readinessProbe"]
+    assert (probe["successThreshold"] - 1) * probe["periodSeconds"] >= 30
+    name, *arguments, folder = container["lifecycle"]["preStop"]["exec"]["command"]
+    assert f"--work-dir={folder}" in container["args"]
+
+    three_servers.kill("s1")
+    down, working = (
+        bare_rig.start(BIN / name, *arguments, three_servers.bundle(s).folder) for s in ("s1", "s2")
+    )
+    assert down.wait(60) == 0
+    with pytest.raises(subprocess.TimeoutExpired):
+        working.wait(8)
+    three_servers.up(3)
+    assert working.wait(60) == 0
+
+
+@pytest.mark.parametrize("args", ["{--otlp,[::]:4318}", "{--otlp=0.0.0.0:4318,--cluster,a}"])
+def test_an_agents_service_has_its_otlp_port(args):
+    services = rendered("Service", "--set", "servers.count=0", "--set", f"agents.a.args={args}")
+    assert [port["port"] for port in services[0]["ports"]] == [8016, 4318]
 
 
 @pytest.mark.parametrize(

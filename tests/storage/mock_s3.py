@@ -42,6 +42,11 @@ class MockS3:
         if request.method == "PUT":
             self.objects[key] = body
             return web.Response(headers=_HEADERS)
+        if request.method == "DELETE":
+            if key in self.held:
+                return error(403, "AccessDenied")
+            self.objects.pop(key, None)
+            return web.Response(status=204)
         if key not in self.objects:
             return error(404, "NoSuchKey")
         data, span = self.objects[key], request.http_range

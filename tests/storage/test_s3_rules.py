@@ -55,6 +55,25 @@ async def test_an_object_that_cannot_be_deleted_is_reported_and_holds_up_no_othe
     assert not mock.objects
 
 
+@pytest.mark.parametrize(("status", "code"), [(400, "NotImplemented"), (405, "MethodNotAllowed"), (404, "")])
+async def test_a_store_without_bulk_deletes_works(mock, store, status, code):
+    mock.fault = lambda request: error(status, code) if request.method == "POST" else None
+    await check(mock)
+    mock.held = {f"i/raw/1/{0:032x}"}
+    mock.objects = {f"i/raw/1/{n:032x}": b"" for n in range(100)}
+    with pytest.raises(UnavailableError, match=r"cannot delete.*AccessDenied"):
+        await store.expire(Expiry(10))
+    assert mock.objects.keys() == mock.held
+
+
+async def test_a_store_that_cannot_delete_at_all_is_refused(mock):
+    mock.fault = lambda request: (
+        error(405, "MethodNotAllowed") if request.method in ("POST", "DELETE") else None
+    )
+    with pytest.raises(InputError, match="cannot delete objects"):
+        await check(mock)
+
+
 @pytest.mark.parametrize(
     ("status", "code"), [(503, "SlowDown"), (500, "InternalError"), (429, "TooMany"), (400, "RequestTimeout")]
 )

@@ -3,6 +3,7 @@
 {{- $own := mergeOverwrite (deepCopy $.Values.agentDefaults) $given }}
 {{- $pod := dict "root" $ "own" $own }}
 {{- $labels := printf "%s\napp.kubernetes.io/component: agent\nswitchback/agent: %q" (include "switchback.labels" $) $key }}
+{{- $otlp := join " " $own.args | regexFind "--otlp[ =][^ ]+" | regexFind "[0-9]+$" }}
 ---
 apiVersion: v1
 kind: Service
@@ -14,6 +15,9 @@ spec:
   selector: {{- $labels | nindent 4 }}
   ports:
     - {name: http, port: 8016}
+    {{- with $otlp }}
+    - {name: otlp, port: {{ . }}, appProtocol: http}
+    {{- end }}
 ---
 # A StatefulSet never runs two at once, and gives the next agent the last one's spool.
 apiVersion: apps/v1
@@ -38,7 +42,7 @@ spec:
             - agent
             - --name={{ $name }}
             - --state-dir=/var/lib/switchback
-            - {{ if $own.listen }}--listen{{ else }}--monitor{{ end }}=0.0.0.0:8016
+            - "{{ if $own.listen }}--listen{{ else }}--monitor{{ end }}=[::]:8016"
             {{- range $own.args }}
             - {{ quote . }}
             {{- end }}
@@ -52,6 +56,9 @@ spec:
             {{- end }}
           ports:
             - {name: http, containerPort: 8016}
+            {{- with $otlp }}
+            - {name: otlp, containerPort: {{ . }}}
+            {{- end }}
           livenessProbe:
             httpGet: {port: http, path: /health/live}
             initialDelaySeconds: 15

@@ -37,8 +37,6 @@ spec:
   serviceName: {{ $name }}
   # None becomes ready until all have started once.
   podManagementPolicy: Parallel
-  # Time for etcd's member and the disk to catch up, before the next server is restarted.
-  minReadySeconds: 30
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
@@ -48,6 +46,8 @@ spec:
       {{- include "switchback.pod" $pod | nindent 6 }}
       # The pause container then reaps whatever a killed server leaves behind.
       shareProcessNamespace: true
+      # The longest that preStop waits for another server to come back.
+      terminationGracePeriodSeconds: 3600
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -86,6 +86,13 @@ spec:
             httpGet: {scheme: HTTPS, port: api, path: /health/ready}
             periodSeconds: 5
             timeoutSeconds: 3
+            # 30 s for etcd's member and the disk to catch up, before a rollout or a drain takes the next server.
+            # Not minReadySeconds: drains ignore that, and so do rollouts of Parallel pods on Kubernetes 1.33.
+            successThreshold: 7
+          lifecycle:
+            preStop:
+              exec:
+                command: [python, -m, switchback.deploy.spare, /run/switchback/bundle]
           volumeMounts:
             - {name: bundles, mountPath: /etc/switchback, readOnly: true}
             - {name: work, mountPath: /run/switchback}

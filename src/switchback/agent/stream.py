@@ -37,7 +37,8 @@ class AgentStream(GrantHolder):
         self.first_state: CacheState | None = None
         """What the ledger held on the cache when the first grant was sent."""
         self.debt, self._debt_seq = b"", 0
-        """The debt in the last report, and the first batch since which every report has had it."""
+        self._members: tuple[str, ...] = ()
+        """The debt and the members in the last report, and the first batch since which all have had them."""
         self.question: CacheQuestion | None = None
         self.describe: Callable[[], NodeReport | None] = lambda: None
         self._committed_seq = 0
@@ -46,8 +47,8 @@ class AgentStream(GrantHolder):
     def has_room(self) -> bool:
         return self.spool.backlog.room_bytes >= ROOM_NEEDED_BYTES
 
-    def has_committed(self, debt: bytes) -> bool:
-        return self.debt == debt and self._committed_seq > self._debt_seq
+    def has_committed(self, debt: bytes = b"", members: tuple[str, ...] = ()) -> bool:
+        return (self.debt, self._members) == (debt, members) and self._committed_seq > self._debt_seq
 
     def cut(
         self,
@@ -69,8 +70,12 @@ class AgentStream(GrantHolder):
         report = replace(seen.report or CacheReport(), node=node, call=call) if node else seen.report
         self.spool.log(batches + self.spool.batches_of(last, watermark_us, True, seen.dropped, report))
         state = seen.report.state if seen.report else None
-        if state and state.debt != self.debt:
-            self.debt, self._debt_seq = state.debt, self.spool.progress.next_seq - 1
+        if state and (state.debt, state.members) != (self.debt, self._members):
+            self.debt, self._members, self._debt_seq = (
+                state.debt,
+                state.members,
+                self.spool.progress.next_seq - 1,
+            )
         self.link.poke(hurry=self._committed_seq <= self._debt_seq or bool(self.question))
 
     def on_fix(self, fix: Fix) -> None:

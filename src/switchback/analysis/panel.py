@@ -8,6 +8,7 @@ one thread.
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
+import msgspec
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
@@ -98,7 +99,8 @@ class Panel:
 
         clusters, blocks, values = part.rows.arrays(SEAL_FIELDS)
         tallies = Tallies(*values[:_TALLY_FIELDS])
-        tallies = tallies._replace(cause=cause_of[tallies.cause.astype(np.int64)])
+        cause, applied = (cause_of[each.astype(np.int64)] for each in (tallies.cause, tallies.applied))
+        tallies = tallies._replace(cause=cause, applied=applied)
         put(self._sealed, clusters, blocks, True)
         put(
             self._digests,
@@ -144,6 +146,14 @@ class Panel:
 
     def exclusion_causes(self, clusters: Sequence[str], blocks: range) -> NDArray[np.object_]:
         return np.array(list(self._causes), object)[self.tallies(clusters, blocks).cause.astype(np.int64)]
+
+    def applied(
+        self, clusters: Sequence[str], blocks: range
+    ) -> list[tuple[list[str] | None, NDArray[np.bool_]]]:
+        """Each value of `Seal.applied`, and where it stands."""
+        numbers, texts = self.tallies(clusters, blocks).applied.astype(np.int64), list(self._causes)
+        used = np.flatnonzero(np.bincount(numbers.ravel()))
+        return [(msgspec.json.decode(texts[each] or "null"), numbers == each) for each in used]
 
     def series(self, name: str, metric: Metric, clusters: Sequence[str], blocks: range) -> Series:
         grid, merged = self._metric(name)

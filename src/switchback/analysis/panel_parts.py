@@ -54,6 +54,8 @@ class Tallies(NamedTuple):
     """With the washout."""
     cause: Floats
     """Numbers the main cause of exclusion."""
+    applied: Floats
+    """Numbers the seal's `applied`, as JSON, among the same texts."""
 
 
 SEAL_FIELDS = len(Tallies._fields) + len(Absences._fields)
@@ -179,7 +181,8 @@ class PartBuilder:
         excluded = sum(by_reason.values())
         off_arm = excluded if seal.plan.arm == Arm.TREATMENT else sum(by_reason.get(why, 0) for why in _STUCK)
         cause = self._causes.setdefault(_exclusion_cause(seal), len(self._causes))
-        tallies = confirmed, excluded, off_arm, sum(seal.counts.values()), cause
+        applied = self._causes.setdefault(msgspec.json.encode(seal.applied).decode(), len(self._causes))
+        tallies = confirmed, excluded, off_arm, sum(seal.counts.values()), cause, applied
         self._rows.append(place, (*tallies, *absences_of(seal, confirmed + excluded)))
         self._digests += bytes.fromhex(digest)
         for name, summary in seal.metrics.items():

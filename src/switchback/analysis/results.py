@@ -28,6 +28,7 @@ from switchback.analysis.ratios import ratio_series
 from switchback.analysis.report import Conclusion, LateCounts, Results, SealsUsed, Verdict
 from switchback.analysis.set_aside import with_set_asides
 from switchback.analysis.table import NO_ARM, Flags, Round, Schedule, Series, Stage, Table, ratio
+from switchback.analysis.unapplied import despite_unapplied
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
@@ -50,13 +51,15 @@ def _judged(panel: Panel, history: History, aside: Collection[int]) -> tuple[Res
         return analyze(replace(table, series=series, settles_within_us=experiment.settles_within_us)).verdict
 
     found = despite_edits(analyze(table), seen, verdict_under)
+    first = history.version_at(table.first_block).experiment
+    found, unapplied = despite_unapplied(found, panel, table, first)
     if history.trip:
         found = announced(found, _after_trip(found, history.trip))
     elif suspected := despite_suspicion(found, history):
         found = announced(found, suspected)
     assert table.late is not None
     late = LateCounts(*(int(table.late[table.schedule.arms == arm].sum()) for arm in Arm))
-    notes += edit_notes(seen)
+    notes += [*unapplied, *edit_notes(seen)]
     if late.control or late.treatment:
         notes.append(
             f"{late.control + late.treatment:,} measurements came after their blocks were sealed: "

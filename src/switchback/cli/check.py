@@ -63,7 +63,7 @@ def _check_settings(experiment: Experiment, checks: Checks, found: Findings) -> 
         hint = suggestion(setting, {name for check in undriven.values() for name in check.driven})
         who = []
         if caches := [cache for some in driving.values() for cache in some]:
-            who.append(f"Agents drive {setting} on {len(caches)} of its caches.")
+            who.append(f"Agents drive it on {listed(cache.cache for cache in caches)}.")
             if not any(cache.problem for cache in caches):
                 tried = all(cache.tried_treatment for cache in caches)
                 who.append(f"Each is on control{', and can take treatment' * tried}.")
@@ -87,7 +87,7 @@ def _check_settings(experiment: Experiment, checks: Checks, found: Findings) -> 
                 f"Nobody would apply {setting} in {listed(nobody)}: no agent there drives it, and no app is "
                 f"connected.{hint}"
             )
-        found.settings.append(Finding(setting, " ".join(who) or "Its caches gave no answer."))
+        found.settings.append(Finding(setting, " ".join(who) or "Its agents gave no answer."))
 
 
 def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> None:

@@ -21,6 +21,7 @@ from switchback.deploy.work_dir import linked_bundle
 from switchback.durable import write_secret
 from switchback.errors import InputError
 from switchback.segments.bucket import Bucket, parse_bucket
+from switchback.service.listener import every_address
 
 s3_option = click.option(
     "--s3",
@@ -106,7 +107,7 @@ def kubernetes(
 @click.command()
 @click.argument("folder", metavar="BUNDLE", type=FOLDER)
 @click.option("--data", type=FOLDER, required=True, help="The folder for all that this server stores.")
-@click.option("--bind", metavar="IP", help="Default: the bundle's address, or 0.0.0.0 if that is a DNS name.")
+@click.option("--bind", metavar="IP", help="Default: the bundle's address, or all if that is a DNS name.")
 @click.option("--work-dir", type=FOLDER, help="A folder for the server's notes, if the bundle is read-only.")
 @click.option(
     "--certificate", type=Path, help="One of your own to show, as PEM. It needs --key and --work-dir."
@@ -126,7 +127,7 @@ def server(
     source = Bundle(folder.absolute() if work_dir else folder.resolve())
     host = source.machine().server.host
     if bind is None:
-        bind = host if is_ip(host) else "127.0.0.1" if host == "localhost" else "0.0.0.0"
+        bind = host if is_ip(host) else "127.0.0.1" if host == "localhost" else every_address()
     if not is_ip(bind):
         raise InputError(f"--bind takes an IP address, not {bind!r}.")
     if work_dir:

@@ -32,6 +32,7 @@ from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.server.settings import HALTS_FILE, STANDBY_VARIABLE
 from switchback.service.http import json_response
+from switchback.service.listener import bind
 
 MAX_LOG_BYTES = 16 << 20
 RENEWAL_POLL_S = 5.0
@@ -91,7 +92,7 @@ class Launcher:
             app.router.add_post("/excuse", self._excuse)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
-        await web.TCPSite(runner, self._bind, self._me.port + 2, ssl_context=self._serving_tls).start()
+        await web.SockSite(runner, bind(self._bind, self._me.port + 2), ssl_context=self._serving_tls).start()
         return runner
 
     async def _state(self, _: web.Request) -> web.Response:

@@ -39,12 +39,15 @@ SWEEP_TIMEOUT_S = 60.0
 _PROBE = "probe"
 _PROBE_BYTES = b"Switchback writes this to test the store.\n"
 _FAILURES = (BaseError, OSError)
+_NO_USE_SINGLY = "AccessDenied", "SlowDown"
+_DELETES_AT_ONCE = 32
 
 
 class S3Segments:
     def __init__(self, bucket: Bucket, install: str) -> None:
         self._url = bucket.url
         self._store = _open(bucket, install, timeout_s=TIMEOUT_S + packs.MAX_PACK_BYTES / SLOWEST_BYTES_PER_S)
+        self._singly = _open(bucket, install, timeout_s=2 * TIMEOUT_S, bulk_delete=False)
         self._failure = ""
         self._written_s = -math.inf
         self._swept = Expiry()
@@ -90,10 +93,8 @@ class S3Segments:
         try:
             async with asyncio.timeout(SWEEP_TIMEOUT_S) as deadline:
                 async for keys in self._expired_keys(expiry):
-                    try:
-                        await self._store.delete_async(keys)
-                    except BaseError as error:  # One object under a legal hold must not keep all the rest.
-                        refusal = _reason(error)
+                    # One object under a legal hold must not keep all the rest.
+                    refusal = await self._delete(keys) or refusal
                     deadline.reschedule(asyncio.get_running_loop().time() + SWEEP_TIMEOUT_S)
         except _FAILURES as error:
             refusal = _reason(error)
@@ -120,6 +121,28 @@ class S3Segments:
             failure=self._failure,
             bucket=self._url,
         )
+
+    async def _delete(self, keys: list[str]) -> str:
+        """Return why some remain, if any do. Not every store has DeleteObjects, but all have DELETE."""
+        try:
+            await self._store.delete_async(keys)
+        except _FAILURES as error:
+            if _reason(error) in _NO_USE_SINGLY:
+                return _reason(error)
+        else:
+            return ""
+        turns = asyncio.Semaphore(_DELETES_AT_ONCE)
+
+        async def delete(key: str) -> str:
+            try:
+                async with turns:
+                    with contextlib.suppress(FileNotFoundError):  # Another server was first.
+                        await self._singly.delete_async(key)
+            except BaseError as error:
+                return _reason(error)
+            return ""
+
+        return max(await asyncio.gather(*map(delete, keys)))
 
     async def _expired_keys(self, expiry: Expiry) -> AsyncIterator[list[str]]:
         """A thousand at most at a time, which is what S3 lists or deletes in one request."""
@@ -154,7 +177,7 @@ def _pack_at(key: str) -> str | None:
 
 
 def check_bucket(bucket: Bucket, install: str) -> None:
-    """Write an object, read part of it back and find it in a list, or say what to fix. It blocks."""
+    """Write an object, read part of it back, list and delete, or say what to fix. It blocks."""
     try:
         store = _open(bucket, install, timeout_s=2 * TIMEOUT_S)
         store.put(_PROBE, _PROBE_BYTES, use_multipart=False)
@@ -165,6 +188,10 @@ def check_bucket(bucket: Bucket, install: str) -> None:
                 f"{bucket.url} does not list what was written. The bucket goes after the host, and not in "
                 "it: https://s3.REGION.amazonaws.com/BUCKET."
             )
+        if why := _cannot_delete(store) and _cannot_delete(
+            _open(bucket, install, 2 * TIMEOUT_S, bulk_delete=False)
+        ):
+            raise InputError(f"{bucket.url} cannot delete objects ({why}), so raw data would never expire.")
     except FileNotFoundError as error:
         raise InputError(f"{bucket.endpoint} has no bucket {bucket.name}. Create it first.") from error
     except (PermissionDeniedError, UnauthenticatedError) as error:
@@ -181,6 +208,16 @@ def check_bucket(bucket: Bucket, install: str) -> None:
         ) from error
 
 
+def _cannot_delete(store: S3Store) -> str:
+    try:
+        store.delete("probes/deleted")
+    except (FileNotFoundError, PermissionDeniedError):
+        pass  # Only retention needs the right to delete, and it says so.
+    except _FAILURES as error:
+        return "" if _reason(error) == "AccessDenied" else _reason(error)
+    return ""
+
+
 def _lists_probe(store: S3Store) -> bool:
     try:
         return any(item["path"] == _PROBE for item in store.list_with_delimiter()["objects"])
@@ -188,7 +225,7 @@ def _lists_probe(store: S3Store) -> bool:
         return _reason(error) != "NoSuchKey"  # Only retention needs the right to list, and it says so.
 
 
-def _open(bucket: Bucket, install: str, timeout_s: float) -> S3Store:
+def _open(bucket: Bucket, install: str, timeout_s: float, *, bulk_delete: bool = True) -> S3Store:
     os.environ.setdefault("TOKIO_WORKER_THREADS", "2")  # The library would start one for each core.
     # It also reads these, and a stray one could send segments or keys elsewhere.
     plain = bucket.endpoint.startswith("http:")
@@ -202,6 +239,7 @@ def _open(bucket: Bucket, install: str, timeout_s: float) -> S3Store:
             region=bucket.region,
             access_key_id=bucket.access_key_id,  # With keys, it never asks a metadata service for any.
             secret_access_key=bucket.secret_access_key,
+            disable_bulk_delete=not bulk_delete,
             client_options={
                 "allow_http": plain,
                 "timeout": timedelta(seconds=timeout_s),

@@ -69,6 +69,8 @@ class Follower:
         self._complete = True
         """No server can be serving but the topology's members."""
         self._drivers: dict[str, Membership] = {}
+        self._recorded: tuple[str, ...] = ()
+        """The servers that the ledger is sure to name to the next agent. No other may get treatment."""
         self._inherited = False
         self._known_since_us: int | None = None
         self._known_until_us = 0
@@ -170,9 +172,11 @@ class Follower:
     def _follow(self, tasks: asyncio.TaskGroup) -> None:
         members = self._topology.members
         self._start(tasks, members)
+        if (state := self.observer.state) and self._stream.has_committed(members=state.members):
+            self._recorded = state.members
         for address, membership in self._drivers.items():
-            membership.listed = address in members
-            if self._complete and not (membership.listed or membership.left):
+            membership.listed = address in members and address in self._recorded
+            if self._complete and not (address in members or membership.left):
                 log.info("%s has left the deployment, and is retired.", address)
                 membership.left, self._known_since_us = True, None
             if membership.left and membership.observer:

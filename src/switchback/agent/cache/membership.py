@@ -15,7 +15,7 @@ class Membership:
     fellows: Collection["Membership"] = ()
     """Of every driver in its deployment."""
     listed: bool = True
-    """False for a server that is only remembered. What is owed to it is restored, and nothing else is set."""
+    """Until its deployment and the ledger both list it, what it is owed is restored, and nothing else set."""
     left: bool = False
     """Its deployment has given it up, so it is retired as its driver stops."""
     stop: asyncio.Event = field(default_factory=asyncio.Event)

@@ -44,6 +44,6 @@ async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> N
         raise UnavailableError(f"No server confirmed it: {stream.link.dialer.problem}. Try again.")
     if not stream.first_state:
         raise NotFoundError(
-            f"{cache.cluster} has no cache named {cache.name!r}, so nothing was retired. "
-            "`switchback status` names each cache that has no agent."
+            f"{cache.cluster} has had no agent named {cache.name!r}, so nothing was retired. "
+            "`switchback status` names each that is absent."
         )

@@ -128,7 +128,7 @@ class Reconciler:
         decisions, until_us = due(grant_state, ended_us)
         self._note_unaffected()
         if self._stream.halted_here:
-            self._troubles["A halt file on its agent's machine keeps the cache on control."] = "unconfirmed"
+            self._troubles["A halt file on its agent's machine keeps it on control."] = "unconfirmed"
         if isinstance(reading, Reading):
             self._claim(reading)
         drives = self._membership.listed and not (self._stopping or self._membership.left or self._twin)
@@ -142,7 +142,7 @@ class Reconciler:
                 self._held = {}
         else:
             if self._observer.unreadable:
-                log.info("The cache can be read again.")
+                log.info("It can be read again.")
             if bounds_us:
                 self._observe(Look(reading, *bounds_us, decisions))
             self._notice(reading, decisions)
@@ -219,20 +219,18 @@ class Reconciler:
         driving = {name for decision in decisions.values() for name in self._driven_values(decision)}
         owed = self._debt.control.keys() - driving
         if owed and (self._debt.saved or not self._observer.down):
-            self._troubles[f"Cannot read the cache, and so cannot restore control: {error}"] = (
-                "left_on_treatment"
-            )
+            self._troubles[f"Cannot read it, and so cannot restore control: {error}"] = "left_on_treatment"
         elif self._observer.idle:
-            self._troubles[f"The cache is not running, so it excludes nothing: {error}"] = "down"
+            self._troubles[f"It is not running, so it excludes nothing: {error}"] = "down"
         else:
-            self._troubles[f"Cannot read the cache, so its cluster is excluded: {error}"] = "unconfirmed"
+            self._troubles[f"Cannot read it, so its cluster is excluded: {error}"] = "unconfirmed"
 
     def _notice(self, reading: Reading, decisions: Mapping[str, Decision]) -> None:
         last, self._last = self._last, reading
         applied, self._just_applied = self._just_applied, None
         self._debt = self._debt.after(self._actuator, last, reading)
         if last and last.instance != reading.instance:
-            log.warning("The cache has restarted.")
+            log.warning("It has restarted.")
             return
         for grant in self._stream.grant_state.experiments:
             held = self._held.get(grant.name, {})
@@ -248,7 +246,7 @@ class Reconciler:
             if self._may_try(applied[0]):
                 self._fail(applied[0], f"Cannot apply {applied[1]!r}", f"it reads back as {found!r}")
         elif applied:
-            log.info("The cache is on %r, for %s.", applied[1], applied[0].strip("()"))
+            log.info("It is on %r, for %s.", applied[1], applied[0].strip("()"))
             self._failures.pop(applied[0], None)
 
     async def _correct(self, reading: Reading, decisions: Mapping[str, Decision]) -> bool:
@@ -340,7 +338,7 @@ class Reconciler:
 
     def _is_on_control(self, name: str, reading: Reading, control: Settings) -> bool:
         if found := differences(self._actuator, reading, control):
-            text = f"The cache is not on the control of {name}, so it is left alone: {found}."
+            text = f"It is not on the control of {name}, so it is left alone: {found}."
             self._troubles[text] = "differs_from_control"
         return not found
 

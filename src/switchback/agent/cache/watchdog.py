@@ -125,7 +125,9 @@ class Watchdog:
         process.stdin.write(msgspec.json.encode(beats) + b"\n")
         with process.stdout:
             if not process.stdout.read(1):
-                raise UnavailableError("The watchdog did not start, so the agent must not touch the cache.")
+                raise UnavailableError(
+                    "The watchdog did not start, so the agent must not change any setting."
+                )
         os.set_blocking(process.stdin.fileno(), False)
         return process
 
@@ -221,7 +223,7 @@ class _Restorer:
             with contextlib.suppress(NotFoundError):
                 asyncio.run(send_notice(self._orders.cache, state, retire=self._down))
         except UnavailableError as error:
-            log.warning("The watchdog could not report on the cache. %s", error)
+            log.warning("The watchdog could not tell the servers. %s", error)
 
 
 class _Duties:

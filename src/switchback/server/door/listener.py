@@ -14,6 +14,7 @@ import ssl
 from collections.abc import Callable
 
 from switchback.server.door.tls_transport import TlsTransport
+from switchback.service.listener import bind
 
 ACCEPTS_PER_TURN = 4
 _LISTEN_BACKLOG = 8192
@@ -27,7 +28,7 @@ class Listener:
     def __init__(
         self, host: str, port: int, tls: ssl.SSLContext, protocol: Callable[[], asyncio.Protocol]
     ) -> None:
-        self._found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+        self._address = host, port
         self._socket: socket.socket | None = None
         self._tls = tls
         self._protocol = protocol
@@ -35,10 +36,7 @@ class Listener:
 
     def open(self) -> None:
         if self._socket is None:
-            family, *_, address = self._found
-            self._socket = socket.create_server(
-                address, family=family, backlog=_LISTEN_BACKLOG, reuse_port=True
-            )
+            self._socket = bind(*self._address, _LISTEN_BACKLOG, reuse_port=True)
             self._socket.setblocking(False)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Accepted sockets inherit it.
             self._listen()

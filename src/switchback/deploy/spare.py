@@ -1,0 +1,34 @@
+"""`python -m switchback.deploy.spare BUNDLE`: wait until the install can do without this server.
+
+The chart runs it before a pod is stopped. A StatefulSet whose pods start together also replaces them without
+looking at the others, so a rollout would take a second server down beside one that has failed.
+"""
+
+import sys
+import time
+from pathlib import Path
+
+from switchback.deploy.bundle import Bundle
+from switchback.deploy.remote import not_whole
+
+_LOOK_EVERY_S = 1.0
+_ELECTION_S = 10.0
+_TOGETHER_S = 5.0
+"""Servers that are all told to stop, as at an uninstall, have each looked before the first one goes."""
+
+
+def await_spare(bundle: Bundle) -> None:
+    """A server that does not work is no loss, so it may stop. An election is no such time."""
+    machine, tls = bundle.machine(), bundle.tls()
+    others = [member for member in machine.members if member.name != machine.server.name]
+    worked_s = time.monotonic()
+    while time.monotonic() - worked_s < _ELECTION_S:
+        if not not_whole(tls, machine.server):
+            worked_s = time.monotonic()
+        if not any(not_whole(tls, other) for other in others):
+            return time.sleep(_TOGETHER_S if others else 0)
+        time.sleep(_LOOK_EVERY_S)
+
+
+if __name__ == "__main__":
+    await_spare(Bundle(Path(sys.argv[1])))
