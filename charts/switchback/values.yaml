@@ -8,7 +8,7 @@ image:
 servers:
   # As given to `switchback kubernetes`: 1, or from 3 to 64. With 0, the release has only agents.
   count: 3
-  # The processes of each server that take measurements. Each has a port for nodes, and can use one core.
+  # How many cores each server starts workers for.
   processes: 2
   storage: 500Gi
   storageClass: ""

@@ -78,8 +78,8 @@ spec:
             - {name: launcher, containerPort: 7402}
             - {name: etcd, containerPort: 7403}
             - {name: etcd-peers, containerPort: 7404}
-            {{- range $index := until (int (sub $own.processes 1)) }}
-            - {name: ingest-{{ add 1 $index }}, containerPort: {{ add 7405 $index }}}
+            {{- range $index := until (int (max 1 (div $own.processes 2))) }}
+            - {name: owner-{{ add 1 $index }}, containerPort: {{ add 7405 $index }}}
             {{- end }}
           # There is no liveness probe: the launcher restarts its children, and may rightly wait for a quorum.
           readinessProbe:
