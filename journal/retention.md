@@ -47,7 +47,8 @@ An expired stretch in the middle of a log would have cut off the experiments bef
 and chapters go to a lane that outlasts all of the cluster's others. That leaves about 0.1% of a busy cluster's bytes behind.
 
 The same lanes let an unsealed block keep its raw data for as long as it waits. Before, that held every pack, so its claim was ended after `missing_after`.
-Now an overdue cluster writes to packs of its own, and pins them by name.
+Now overdue clusters write to packs apart from the others, and pin them by name. They share those packs, so one that is stuck for days holds back
+what another wrote while it was briefly overdue. A pack for each would cost a sync for each cluster in every commit, just when many are behind.
 
 ## A clock that is ahead
 

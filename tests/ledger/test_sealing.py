@@ -105,7 +105,8 @@ def test_lateness_is_decided_for_each_measurement_and_experiment(driver):
     (seal,) = driver.seal()
     (note,) = driver.send("b", 70, rows([stamp(0), stamp(0, "slow")], [50, 59, 60, 65]))
     assert (note.experiment, note.block, note.count, seal.counts["included"]) == ("e", 0, 2, 1)
-    assert Ledger.restore(driver.ledger.checkpoint()).state.late == {"b": [LateAnswer(1, 2, {"e": 2})]}
+    answer = LateAnswer(1, 2, {"e": 2}, ((T0, T0 + 60 * S),))
+    assert Ledger.restore(driver.ledger.checkpoint()).state.late == {"b": [answer]}
     driver.at(3600).send("a", 3600)
     driver.send("b", 3600)
     totals = {seal.plan.experiment: sum(seal.counts.values()) for seal in driver.settle(3600)}

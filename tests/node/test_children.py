@@ -5,13 +5,18 @@ import os
 import signal
 import struct
 import subprocess
+import time
+from random import Random
 
 import pytest
 
 import switchback
+from switchback.node.spool.folder import MemoryFolder
 from switchback.node.spool.page import Shape, Table, definition
+from switchback.node.spool.records import Origin
 from switchback.node.spool.slots import SLOT_BYTES, Slots, new_owner
-from switchback.wire.messages import Close
+from switchback.node.spool.spool import MIN_SPOOL_BYTES, Spool
+from switchback.wire.messages import Ack, Close
 from switchback.wire.stamp import Arm, Status
 from tests.node.processes import python, run
 from tests.waiting import until
@@ -135,6 +140,51 @@ assert os.waitpid(pid, 0)[1] == 0
 """
     run(PATIENT + program)
     assert platform.values() == [1]
+
+
+def test_parent_and_children_each_count_their_own_late_rows(platform):
+    """Three processes share one batch, whose first rows are late."""
+    platform.late_before_us = (edge_s := int(time.time()) + 3600) * 1_000_000
+    program = f"""
+from switchback.node.spool import spool
+# Rows are dated by their value, so that no race decides which are late.
+def to_columns(*arguments, real=spool.to_columns):
+    def dated(rows):
+        values = sorted(rows.columns["n"])
+        times_us = array.array("q", [({edge_s} + int(n) - 50) * 1_000_000 for n in values])
+        return rows._replace(times_us=times_us, columns={{"n": array.array("d", values)}})
+    return list(map(dated, real(*arguments)))
+spool.to_columns = to_columns
+def said():
+    stats = node.stats()
+    return stats.recorded, stats.acknowledged, stats.late, stats.dropped
+recorded, pids = multiprocessing.Barrier(3), []
+for values, right in ([1, 2, 61], (False, (3, 1, 2, 0))), ([62, 63], (True, (2, 2, 0, 0))):
+    if not (pid := os.fork()):
+        [node.begin().record(n=n) for n in values]
+        recorded.wait()
+        os._exit((node.flush(90), said()) != right)
+    pids.append(pid)
+[node.begin().record(n=n) for n in (3, 64, 65, 66)]
+recorded.wait()
+assert [os.waitpid(pid, 0)[1] for pid in pids] == [0, 0]
+assert (node.flush(90), said()) == (False, (4, 3, 1, 0))
+"""
+    run("import array, multiprocessing" + PATIENT + program)
+
+
+def test_a_child_s_rows_that_find_no_room_count_as_its_own_drops():
+    spool = Spool(MemoryFolder(), Origin("0" * 32, "n", "app", "boot", 0, 0), MIN_SPOOL_BYTES)
+    shape, random, table = Shape((), ("n",)), Random(1), Table()
+    for child, first in (7, 0), (8, 20_000):
+        rows = b"".join(TAG + struct.pack("<dq", random.random(), (first + n) * 1000) for n in range(20_000))
+        spool.shares.add(child, spool.columns_of(Table({shape: bytearray(rows)})))
+        table.add(shape, bytearray(rows))
+    spool.cut(table, None, even_if_empty=False)
+    kept = sum(entry.count for entry in spool.backlog.entries.values())
+    assert 0 < kept < 20_000 and spool.shares.dropped_of == {7: 20_000 - kept, 8: 20_000}
+    spool.answer(Ack(spool.progress.next_seq, 0))
+    assert spool.shares.acknowledged == kept
 
 
 def test_grandchildren_and_more_children_than_slots_lose_nothing(platform):

@@ -7,9 +7,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from switchback.clock import SECOND_US, Fix, Interval, drift_us
+from switchback.clock import SECOND_US, Fix, Interval
 from switchback.node.stamper import GrantState, decide
-from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.stamp import Arm, Stamp, Status
 from tests.node.servers import CONTROL, TREATMENT
@@ -206,7 +205,7 @@ async def test_the_callback_runs_at_each_flip_and_restores_control_at_the_end():
         await asyncio.sleep(120)
         assert actuator.arms == ["treatment", "control", "treatment", "control"]
         for (_, at_us), edge_s in zip(actuator.calls[1:], (10, 30, 40), strict=True):
-            assert abs(at_us - edge_s * SECOND_US) < 2_000 + drift_us(BATCH_INTERVAL_US)
+            assert abs(at_us - edge_s * SECOND_US) < 7_000
         assert state(node) == ("control", None)
 
 

@@ -75,6 +75,21 @@ async def test_two_peers_suffice_when_the_local_disk_is_failing_full_or_hung(fau
         await asyncio.sleep(0.25)
 
 
+@simulated
+async def test_a_disk_that_refused_a_large_write_stays_full_for_small_ones():
+    install = Install("abc")
+    for disk in install.disks.values():
+        disk.total_bytes = 1 << 20
+    await install["a"].put("raw", [bytes(600_000)])
+    with pytest.raises(UnavailableError, match="the disk is full"):
+        await install["a"].put("raw", [bytes(600_000)])
+    for name in "bcabca":
+        await asyncio.sleep(3)
+        with pytest.raises(UnavailableError, match="the disk is full"):
+            await install.put(name)
+    assert all(install[name].health().full for name in "abc")
+
+
 @pytest.mark.parametrize("names", ["a", "abc"])
 @simulated
 async def test_full_disks_stop_puts_keep_a_reserve_and_recover_by_themselves(names):

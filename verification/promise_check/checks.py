@@ -11,7 +11,6 @@ from .record import REASONS, TALLIES, Array, Record
 
 Findings = Iterator[str]
 CONFIRMED, CLOCK, MIXED = map(STATUSES.index, ("confirmed", "clock", "mixed"))
-MOST_DOUBTED = 0.05
 FLEET_ERROR_US = 50_000  # Fleet time against this machine's clock, which is every server's.
 TIME_ERROR_US = 500_000  # A measurement's time: a node's interval is wide on a busy machine.
 HALT_US = SECOND
@@ -32,14 +31,6 @@ def troubled(r: Record, node: Event, since: float, until: float) -> bool:
         if ours and fault["since"] < until and ended > since:
             return True
     return False
-
-
-def near_a_server_fault(r: Record, times: Array) -> Array:
-    """Another server may take over fleet time then. A node measures it about every 6 s."""
-    near = np.zeros(len(times), bool)
-    for fault in (fault for fault in r.of("fault") if "servers" in fault):
-        near |= (times > fault["since"] - 2 * SECOND) & (times < fault["at"] + 6 * SECOND)
-    return near
 
 
 def unheard(r: Record, node: Event, name: str, seal: Event) -> bool:
@@ -154,11 +145,7 @@ def acknowledgements(r: Record) -> Findings:
         if number in closed:
             said = [flushes[-1][key] for key in ("recorded", "acknowledged", "late", "dropped")]
             found = [len(bad), int((~bad).sum()), int(late[span].sum()), int(absent[span].sum())]
-            family = [n for n, node in r.nodes.items() if n == number or number == node["parent"]]
-            family += [r.nodes[number]["parent"] or number]
-            shared_loss = len(set(family)) > 1 and any((absent | late)[r.span(n)].any() for n in family)
-            cautious = said[0] == found[0] == sum(said[1:]) and said[1] <= found[1]
-            if not closed[number] or not (cautious if shared_loss else said == found):
+            if not closed[number] or said != found:
                 yield f"node {number}: stats say {said}, the export {found}, close {closed[number]}"
 
 
@@ -178,12 +165,7 @@ def tallies(r: Record) -> Findings:
         offset = (s["time"] - schedule["start_us"]) % length
         washed = offset < r.by_version(name, s["block"], "washout_us")
         washed |= offset >= length - min(SECOND, length // 20)
-        doubted = (
-            (s["stamp_status"] == CONFIRMED) & (s["reason"] == CLOCK) & near_a_server_fault(r, s["time"])
-        )
-        if doubted.mean() > MOST_DOUBTED:
-            yield f"{name}: {doubted.mean():.1%} are excluded for their nodes' clocks, which were right"
-        doubted |= (s["stamp_status"] == CONFIRMED) & (s["reason"] == CLOCK) & r.lying(s["node"])
+        doubted = (s["stamp_status"] == CONFIRMED) & (s["reason"] == CLOCK) & r.lying(s["node"])
         reason = np.select(
             [
                 s["late"],

@@ -20,9 +20,7 @@ from .wire import Link, batch
 ALONE, LONGER, FOR_EVER, STUCK = CLUSTERS = ("k0", "k1", "k2", "k3")
 KEEP_S, SECONDS = 20, 100
 EXPERIMENTS = {
-    Experiment("fleeting", 5, 60, 600, CLUSTERS[:-1]): f'keep_raw = "{KEEP_S}s"',
-    # Clusters with one retention share their packs, so this one would hold back the others'.
-    Experiment("stuck", 5, 60, 600, (STUCK,)): f'keep_raw = "{KEEP_S + 1}s"',
+    Experiment("fleeting", 5, 60, 600, CLUSTERS): f'keep_raw = "{KEEP_S}s"',
     Experiment("longer", 5, 60, 600, (LONGER,)): 'keep_raw = "1h"',
     Experiment("for-ever", 5, 60, 600, (FOR_EVER,)): "",
 }
@@ -69,7 +67,7 @@ class Expiry:
         self.expect("seals outlive their measurements", bool(shown and shown.items() <= kept.items()), True)
         servers.ask("mark", STUCK, silent, "--gone")
         sleep_until(start + (SECONDS + 6) * SECOND)
-        self.count("stuck", STUCK)
+        self.count("fleeting", STUCK)
 
     def count_the_rest(self) -> None:
         self.count("longer", LONGER)

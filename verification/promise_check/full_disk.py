@@ -1,6 +1,5 @@
 """Fills every server's disk with the raw data of a block that stays open, and gets out by a retention."""
 
-import shutil
 import time
 from collections.abc import Callable
 from functools import partial
@@ -59,11 +58,6 @@ class FullDisk(Stage):
                 time.sleep(0.2)
             expect("the disks fill", full, True)
             with self.faults.fault("full"):
-                for (
-                    volume
-                ) in servers.volumes.values():  # Small batches may still fit where a large one did not.
-                    total, _, free = shutil.disk_usage(volume)
-                    (volume / "filler").write_bytes(bytes(max(0, free - total // 10)))
                 time.sleep(3)
                 expect("acknowledgements while they are full", self.acknowledges(3), False)
                 since = now()

@@ -1,6 +1,7 @@
 """The checks of nodes that speak rarely and store little. Each yields what it finds broken."""
 
 import math
+from collections import Counter
 
 import numpy as np
 
@@ -60,7 +61,7 @@ def promptness(r: Record) -> Findings:
 def rounding(r: Record) -> Findings:
     """3. Values are rounded once, unbiased, to the finest precision, and no time is floored over an edge"""
     first: dict[float, float] = {}
-    before = near = 0
+    before, near = Counter[str](), Counter[str]()
     for name, s in r.stored.items():
         sent = ROUGH_TIMES * r.sent["value"][s["sent"]]
         valid = np.isfinite(sent)
@@ -82,12 +83,14 @@ def rounding(r: Record) -> Findings:
         schedule = r.final[name]["schedule"]
         starts = np.arange(schedule["start_us"], schedule["end_us"], schedule["block_us"])
         guard_us = min(SECOND, schedule["block_us"] // 20)
-        edges = np.concatenate([starts, starts + schedule["washout_us"], starts - guard_us])
-        before += np.isin(s["time"], edges // 1000 * 1000).sum()
-        near += np.isin(s["time"] // 1000, edges // 1000).sum()
+        for kind, offset_us in ("block", 0), ("washout", schedule["washout_us"]), ("guard", -guard_us):
+            edges_ms = (starts + offset_us) // 1000
+            before[kind] += np.isin(s["time"], edges_ms * 1000).sum()
+            near[kind] += np.isin(s["time"] // 1000, edges_ms).sum()
     # Each edge is a tenth of the way through its millisecond.
-    if not 2 * before < near:
-        yield f"of {near} measurements in a millisecond that has an edge, {before} are dated before it"
+    for kind, count in near.items():
+        if not 2 * before[kind] < count:
+            yield f"of {count} rows in the millisecond of a {kind}'s edge, {before[kind]} are dated before it"
 
 
 def keep_raw(r: Record) -> Findings:

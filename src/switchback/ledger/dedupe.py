@@ -29,4 +29,4 @@ class DedupeMark(msgspec.Struct, array_like=True, gc=False):
 
 def answer_bytes(answer: LateAnswer) -> int:
     """At most, when it is encoded."""
-    return 24 + sum(len(experiment) + 8 for experiment in answer.by_experiment)
+    return 25 + 19 * len(answer.spans_us) + sum(len(experiment) + 8 for experiment in answer.by_experiment)

@@ -62,6 +62,10 @@ class SealedTime(msgspec.Struct, array_like=True):
                 by_block[experiment, int(number)] += int(rows)
         return int(late.sum()), by_block
 
+    def spans_in(self, run: Run) -> list[tuple[int, int]]:
+        """The sealed times that it reaches into."""
+        return [(span.start_us, span.end_us) for _, span in self._touched(run.first_us, run.last_us)]
+
     def _touched(self, first_us: int, last_us: int) -> Iterator[tuple[str, _Span]]:
         for experiment, spans in self.spans.items():
             for span in spans:

@@ -56,6 +56,7 @@ from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.ledger.totals import add_minutes
 from switchback.schedule.plan import BlockPlan
+from switchback.spans import Span, union
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.batch import Batch, checksum_of, decode_batch
 from switchback.wire.frames import decode
@@ -195,7 +196,7 @@ class Ledger:
             state.latest_us = stream.latest_us
         if stream.ended_us is not None and stream.ended_us < stream.latest_us:
             stream.ended_us = stream.latest_us
-        return self._answer_late(batch, runs) if late else []
+        return self._answer_late(batch, runs, shift_us) if late else []
 
     def due(self, queued: Container[str] = ()) -> Iterator[BlockPlan]:
         """The blocks that may seal now, in order. `queued` are streams with batches not yet applied."""
@@ -400,11 +401,13 @@ class Ledger:
 
         return [stamp for stamp in run.group.stamps if stamp.status is Status.CONFIRMED and lost(stamp)]
 
-    def _answer_late(self, batch: Batch, runs: list[Run]) -> list[Report]:
+    def _answer_late(self, batch: Batch, runs: list[Run], shift_us: int) -> list[Report]:
         state = self.state
         count, by_block = 0, Counter[tuple[str, int]]()
+        spans_us: list[Span] = []
         for run in runs:
-            late, in_blocks = state.sealed.late_in(run, self._lost_stamps(run))
+            late, in_blocks = state.sealed.late_in(run, lost := self._lost_stamps(run))
+            spans_us += [(run.first_us, run.last_us + TICK_US)] if lost else state.sealed.spans_in(run)
             count += late
             by_block.update(in_blocks)
         if not count:
@@ -415,7 +418,8 @@ class Ledger:
         for (experiment, block), late in by_block.items():
             by_experiment[experiment] += late
             notes.append(LateNote(state.cluster, experiment, block, batch.stream, node, late))
-        answer = LateAnswer(batch.seq, count, dict(by_experiment))
+        own_us = [(start - shift_us, end - shift_us) for start, end in union(spans_us) if count < batch.count]
+        answer = LateAnswer(batch.seq, count, dict(by_experiment), tuple(own_us))
         state.late.setdefault(batch.stream, []).append(answer)
         self.late_bytes += answer_bytes(answer)
         return notes

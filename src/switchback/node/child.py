@@ -50,7 +50,7 @@ class Child:
         self._start: int | None = None
         self._length_bytes = 0
         self._tags: dict[Shape, bytes] = {}
-        self._acknowledged = self._in_doubt = 0
+        self._answered = self._late = self._dropped = 0
         self._unanswered: deque[list[int]] = deque()
         """The earliest and the latest cut that can hold some rows, and how many they are."""
 
@@ -122,16 +122,21 @@ class Child:
         self._tags[shape] = tag
         return True
 
-    def counts(self) -> tuple[int, int, int]:
-        """Its rows in the parent's stream: all, the acknowledged, and those that may have been lost."""
+    def counts(self) -> tuple[int, int, int, int]:
+        """Its rows in the parent's stream: all, the acknowledged, the late and the dropped."""
         with self._lock:
-            while self._unanswered and self._unanswered[0][1] <= self.board.answered_cut:
-                earliest, _, rows = self._unanswered.popleft()
-                if earliest <= self.board.lossy_cut:
-                    self._in_doubt += rows
-                else:
-                    self._acknowledged += rows
-            return self.recorded, self._acknowledged, self._in_doubt
+            answered_cut = self.board.answered_cut
+            if (losses := self.board.losses_of(self._owner)) is not None:
+                self._late, self._dropped = losses
+                while self._unanswered and self._unanswered[0][1] <= answered_cut:
+                    self._answered += self._unanswered.popleft()[2]
+            acknowledged = max(0, self._answered - self._late - self._dropped)
+            return self.recorded, acknowledged, self._late, self._dropped
+
+    def _awaits(self, cut: int) -> bool:
+        with self._lock:
+            self.counts()
+            return self.board.answered_cut < cut or bool(self._unanswered and self._unanswered[0][1] <= cut)
 
     async def flush(self, timeout_s: float | None) -> bool:
         """True once the parent has had an answer to the rows so far."""
@@ -139,7 +144,7 @@ class Child:
             cut = self._unanswered[-1][1] if self._unanswered else 0
         try:
             async with asyncio.timeout(timeout_s):
-                while self.board.answered_cut < cut:
+                while self._awaits(cut):
                     self.board.awaited_cut = max(self.board.awaited_cut, cut)
                     await asyncio.sleep(ANSWER_POLL_S)
         except TimeoutError:

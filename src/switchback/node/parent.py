@@ -18,7 +18,7 @@ from switchback.clock import SECOND_US, Clock, Fix
 from switchback.node.spool.backlog import Entry
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.page import Table
-from switchback.node.spool.slots import MAX_SLOTS, SLOT_BYTES, SLOTS_NAME, Slots
+from switchback.node.spool.slots import MAX_SLOTS, SLOT_BYTES, SLOTS_NAME, Slots, is_alive
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, GrantState
 from switchback.wire.messages import ExperimentGrant
@@ -32,6 +32,8 @@ BOARD_BYTES = 4 << 20
 _HEAD = struct.Struct("II")
 _HEAD_AT = 64
 _decoder = msgspec.msgpack.Decoder(tuple[tuple[ExperimentGrant, ...], int, Fix | None])
+_LOSSES_AT = 3 << 20
+_losses_decoder = msgspec.msgpack.Decoder(dict[int, tuple[int, int]])
 
 
 class _Word:
@@ -54,30 +56,43 @@ class Board:
     next_cut = _Word(1)
     """A row that is committed when this is read is in that cut or an earlier one."""
     answered_cut = _Word(2)
-    lossy_cut = _Word(3)
-    """Rows of this cut or earlier ones may have been late or dropped."""
-    awaited_cut = _Word(4)
+    awaited_cut = _Word(3)
     """Set by a child that is flushing."""
-    asked = _Word(5)
+    asked = _Word(4)
     """Set by a child that has asked for some arm."""
 
     def __init__(self) -> None:
         self._memory = mmap.mmap(-1, BOARD_BYTES)
         self.words = memoryview(self._memory)[:_HEAD_AT].cast("q")
-        self.next_cut, self.lossy_cut = 1, -1
+        self.next_cut = 1
+        self.post_losses({})
 
     def post(self, grant_state: GrantState) -> None:
         body = msgspec.msgpack.encode((grant_state.experiments, grant_state.granted_us, grant_state.fix))
-        data = _HEAD.pack(len(body), crc32(body, 1)) + body
-        if _HEAD_AT + len(data) > BOARD_BYTES:
-            data = bytes(_HEAD.size)
-        self._memory[_HEAD_AT : _HEAD_AT + len(data)] = data
+        self._write(_HEAD_AT, _LOSSES_AT, body)
 
     def read(self) -> GrantState | None:
         """None while the parent is in the middle of posting."""
-        size_bytes, checksum = _HEAD.unpack_from(self._memory, _HEAD_AT)
-        body = self._memory[_HEAD_AT + _HEAD.size : _HEAD_AT + _HEAD.size + size_bytes]
-        return GrantState(*_decoder.decode(body)) if crc32(body, 1) == checksum else None
+        return GrantState(*_decoder.decode(body)) if (body := self._read(_HEAD_AT)) else None
+
+    def post_losses(self, losses: dict[int, tuple[int, int]]) -> None:
+        """By child, how many of its rows were late, and how many were dropped."""
+        self._write(_LOSSES_AT, BOARD_BYTES, msgspec.msgpack.encode(losses))
+
+    def losses_of(self, child: int) -> tuple[int, int] | None:
+        """None while the parent is in the middle of posting."""
+        return _losses_decoder.decode(body).get(child, (0, 0)) if (body := self._read(_LOSSES_AT)) else None
+
+    def _write(self, at: int, end: int, body: bytes) -> None:
+        data = _HEAD.pack(len(body), crc32(body, 1)) + body
+        if at + len(data) > end:
+            data = bytes(_HEAD.size)
+        self._memory[at : at + len(data)] = data
+
+    def _read(self, at: int) -> bytes | None:
+        size_bytes, checksum = _HEAD.unpack_from(self._memory, at)
+        body = self._memory[at + _HEAD.size : at + _HEAD.size + size_bytes]
+        return body if crc32(body, 1) == checksum else None
 
 
 class Children:
@@ -89,17 +104,15 @@ class Children:
         self.slots = Slots(_map_slots(spool))
         self.board = Board()
         self.board.trusted_until_us = clock.monotonic_us() + TRUSTED_US
-        self.answered_rows = 0
-        """The spool's counts include these."""
         self._spool = spool
         self._clock = clock
         self._cut = cut
         self._timer: asyncio.TimerHandle | None = None
         self._stopped = False
-        self._losses = spool.late + spool.dropped
+        self._losses = 0
         self._taken_rows = 0
-        self._unanswered: deque[tuple[int, int, Entry | None]] = deque()
-        """For each cut that had children's rows: its number, how many, and its last batch."""
+        self._unanswered: deque[tuple[int, Entry | None]] = deque()
+        """For each cut that had children's rows: its number, and its last batch."""
 
     def beat(self) -> None:
         if self._stopped:
@@ -119,6 +132,8 @@ class Children:
         progress = self._spool.progress
         self.board.next_cut += 1
         self._taken_rows, whole = self.slots.take(table, progress.child_cuts, last=last)
+        for child, rows in self.slots.taken.items():
+            self._spool.shares.add(child, self._spool.columns_of(rows))
         progress.child_cuts += bool(self._taken_rows)
         progress.lost |= not whole
         if last:
@@ -128,16 +143,19 @@ class Children:
         self.slots.free()
         if self._taken_rows:
             last = next(reversed(self._spool.backlog.entries.values()), None)
-            self._unanswered.append((self.board.next_cut - 1, self._taken_rows, last))
+            self._unanswered.append((self.board.next_cut - 1, last))
         self.post_answers()
 
     def post_answers(self) -> None:
-        """A batch is answered as a whole, so after any loss every unanswered row of a child is in doubt."""
-        spool, board, unanswered = self._spool, self.board, self._unanswered
-        if self._losses != (losses := spool.late + spool.dropped):
-            self._losses, board.lossy_cut = losses, board.next_cut - 1
-        while unanswered and not ((last := unanswered[0][2]) and spool.backlog.entries.get(last.seq) is last):
-            self.answered_rows += unanswered.popleft()[1]
+        """Losses come first, so that a child never takes a lost row for an acknowledged one."""
+        spool, board, unanswered, shares = self._spool, self.board, self._unanswered, self._spool.shares
+        if self._losses != (losses := shares.late + shares.dropped):
+            self._losses, late, dropped = losses, shares.late_of, shares.dropped_of
+            for child in [child for child in {*late, *dropped} if not is_alive(child)]:
+                del late[child], dropped[child]
+            board.post_losses({child: (late[child], dropped[child]) for child in {*late, *dropped}})
+        while unanswered and not ((last := unanswered[0][1]) and spool.backlog.entries.get(last.seq) is last):
+            unanswered.popleft()
         if unanswered:
             board.answered_cut = unanswered[0][0] - 1
         else:

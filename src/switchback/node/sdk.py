@@ -174,12 +174,13 @@ class Node(RequestSource):
     def stats(self) -> Stats:
         running = self._here()
         stats = running.stream.stats()
-        recorded, acknowledged, in_doubt = self._child.counts() if self._child else (0, 0, 0)
+        recorded, acknowledged, late, dropped = self._child.counts() if self._child else (0, 0, 0, 0)
         return msgspec.structs.replace(
             stats,
             recorded=stats.recorded + recorded,
             acknowledged=stats.acknowledged + acknowledged,
-            dropped=stats.dropped + in_doubt,
+            late=stats.late + late,
+            dropped=stats.dropped + dropped,
             problem=stats.problem if running.runtime else running.problem,
         )
 
@@ -226,7 +227,7 @@ class Node(RequestSource):
         if not (child := self._child):
             return await running.stream.flush(timeout_s)
         flushed = await asyncio.gather(running.stream.flush(timeout_s), child.flush(timeout_s))
-        return all(flushed) and not child.counts()[2]
+        return all(flushed) and not any(child.counts()[2:])
 
     def _run(
         self, work: Callable[[RunningStream], Coroutine[Any, Any, bool]], timeout_s: float | None

@@ -239,11 +239,8 @@ class Stream(GrantHolder):
 
     def stats(self) -> Stats:
         spool, link = self.spool, self.link
-        counts = [spool.acknowledged, spool.late, spool.dropped]
-        of_children = self.children.answered_rows if self.children else 0
-        for index, count in enumerate(counts):  # A loss that could be either's counts as this process's.
-            counts[index], of_children = max(0, count - of_children), max(0, of_children - count)
-        acknowledged, late, dropped = counts
+        acknowledged = max(0, spool.acknowledged - spool.shares.acknowledged)
+        late, dropped = max(0, spool.late - spool.shares.late), spool.dropped - spool.shares.dropped
         recorded, unstored, uncut = self.recorder.counts()
         problem = "" if link.connected else link.dialer.problem
         dropped += unstored

@@ -105,7 +105,7 @@ class Pong(Message, frozen=True, tag=17):
     """How long the server's answers are taking now. A node that is told so waits, and pings less often."""
 
 
-class LateAnswer(msgspec.Struct, frozen=True, array_like=True):
+class LateAnswer(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Part of a batch came after its block was sealed. The rest of that batch is acknowledged."""
 
     seq: int

@@ -8,8 +8,8 @@ from switchback.clock import SECOND_US, Interval
 from switchback.ledger.records import Join, Mark, Sealed
 from switchback.ledger.seal import Seal
 from switchback.wire.stamp import Status
-from verification.simulation.evidence import Evidence, Served
-from verification.simulation.rawlog import Log, Row, Stored
+from verification.simulation.evidence import Client, Evidence, Served
+from verification.simulation.rawlog import Log, Row, Stored, identity
 from verification.simulation.story import seconds
 
 _CLOCKS_AHEAD_US = 60 * SECOND_US
@@ -22,9 +22,9 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
         if final.get(_name(seal)) != seal:
             yield f"{_name(seal)} is no longer what a reader saw at {seconds(at_us)}"
     recorded: defaultdict[str, list[tuple[int, Served]]] = defaultdict(list)
+    unheard = _unheard_clones(evidence, stored)
     for n, served in enumerate(evidence.requests):
-        # A clone declares what it gives up under its new id, which may not have been on the roster yet.
-        if served.finished_us is not None and not served.client.lineage:
+        if served.finished_us is not None and served.client not in unheard:
             recorded[served.client.stream].append((n, served))
     for cluster, log in stored.logs.items():
         for name, times in Counter(map(_name, log.seals)).items():
@@ -42,6 +42,37 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
                 *_gone_are_counted(log, seal),
             )
             yield from (f"{_name(seal)}: {problem}" for problem in problems)
+
+
+def _unheard_clones(evidence: Evidence, stored: Stored) -> set[Client]:
+    """Those that ended without learning that another process had gone on with their stream.
+
+    They never registered under an id of their own, so no seal could know of them.
+    """
+    last = {batch.stream: identity(data) for log in stored.logs.values() for _, batch, data in log.batches}
+    clones = {served.client for served in evidence.requests if served.client.lineage}
+
+    def is_unheard(client: Client) -> bool:
+        twins = [other for other in clones if other is not client and other.owns(client.stream)]
+        # If a power cut took every batch in which the two differ, nothing shows that there were two.
+        traceless = client.rebooted and any(twin.stream == client.stream for twin in twins)
+        outrun = last.get(client.stream) not in {identity(data) for data in client.sent.values()}
+        return bool(twins) and (traceless or outrun)
+
+    return set(filter(is_unheard, clones))
+
+
+def _finished(evidence: Evidence, served: Served) -> Interval | None:
+    """Either of two clones may date a row, so both must have had true clocks."""
+    client = served.client
+    if not client.lineage:
+        return evidence.finished(served)
+    twins = [other for other in evidence.clients.values() if other.lineage & client.lineage]
+    if served.finished_us is None or not served.knew_time or any(twin.clock_lied for twin in twins):
+        return None
+    error_us = max(twin.clock_error_us or 0 for twin in twins)
+    low_us, high_us = evidence.fleet_time(served.finished_us)
+    return Interval(low_us - error_us, high_us + error_us)
 
 
 def _name(seal: Seal) -> str:
@@ -84,10 +115,10 @@ def _complete(
         for n, served in recorded[stream]:
             row = rows.get(n)
             if row and log.in_time(seal, row):
-                if plan.start_us <= row.time_us < plan.end_us and stream not in roster:
+                if plan.start_us <= row.time_us < plan.end_us and row.stream not in roster:
                     unlisted.add(served.client.name)
                 continue
-            when = evidence.finished(served)
+            when = _finished(evidence, served)
             if row and evidence.time_was_steady and (when or served.client.clock_lied):
                 when = Interval(row.time_us, row.time_us)
             if not (when and from_us <= when.low_us and when.high_us < to_us):
@@ -149,6 +180,8 @@ def _gone_fairly(
         joins_us = (at_us for r, _, at_us in later if isinstance(r, Join) and r.stream == mark.stream)
         back_us = next(joins_us, math.inf)
         for n, served in recorded[mark.stream]:
+            if served.client.lineage:  # It may have had another id then.
+                continue
             confirmed = any(stamp.status is Status.CONFIRMED for stamp in served.first_stamps)
             if confirmed and served.clock_was_true and marked_us < served.began_us < back_us:
                 yield f"request {n} of {served.client.name} was confirmed while its stream was gone"

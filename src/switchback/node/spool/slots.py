@@ -37,6 +37,8 @@ class Slots:
         self._memory = memory
         self._starts = range(0, len(memory) - SLOT_BYTES + 1, SLOT_BYTES)
         self._sealed: list[int] = []
+        self.taken: dict[int, Table] = {}
+        """By owner, the rows that the last call of `take` found, until `free`."""
 
     def _state(self, start: int) -> int:
         return int(_STATE.unpack_from(self._memory, start)[0])
@@ -75,8 +77,8 @@ class Slots:
         Returns the number of rows, and False if some were damaged. After the last call no slot can be
         claimed.
         """
-        mark, found, whole = _SEALED | (0 if cuts % 2 else _ODD_CUT), Table(), True
-        self._sealed = []
+        mark, whole = _SEALED | (0 if cuts % 2 else _ODD_CUT), True
+        self._sealed, self.taken = [], {}
         for start in self._starts:
             state = self._state(start)
             while (state or last) and not state & _SEALED:
@@ -87,27 +89,29 @@ class Slots:
             # A slot with the other mark was logged by a reader that died before it could free it.
             if state & (_SEALED | _ODD_CUT) == mark and (length_bytes := state & _LENGTH):
                 at = start + _STATE.size
+                found = self.taken.setdefault(state >> _PID_SHIFT << _PID_SHIFT, Table())
                 whole &= recover_page(
                     MAGIC + b"\0" + self._memory[at : at + length_bytes], HEADER_BYTES, found
                 )
-        for shape, rows in found.items():
-            table.add(shape, rows)
-        return found.rows, whole
+        for found in self.taken.values():
+            for shape, rows in found.items():
+                table.add(shape, rows.copy())
+        return sum(found.rows for found in self.taken.values()), whole
 
     def free(self) -> None:
         """A slot whose owner is still copying into it is only emptied, and freed another time."""
         for start in self._sealed:
             while True:
                 state = self._state(start)
-                copying = state & _BUSY and _is_alive(state >> _PID_SHIFT & (1 << _PID_BITS) - 1)
+                copying = state & _BUSY and is_alive(state)
                 if compare_and_swap(self._memory, start, state, state & ~_LENGTH if copying else 0):
                     break
-        self._sealed = []
+        self._sealed, self.taken = [], {}
 
 
-def _is_alive(pid: int) -> bool:
+def is_alive(owner: int) -> bool:
     try:
-        os.kill(pid, 0)
+        os.kill(owner >> _PID_SHIFT & (1 << _PID_BITS) - 1, 0)
     except OSError as error:
         return not isinstance(error, ProcessLookupError)
     return True

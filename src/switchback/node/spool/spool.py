@@ -21,6 +21,7 @@ from switchback.node.spool.batching import keep_between, split, to_columns
 from switchback.node.spool.folder import Folder
 from switchback.node.spool.page import Page, Table, anonymous_memory
 from switchback.node.spool.records import Cut, Origin, Progress, SpooledBatch
+from switchback.node.spool.shares import Shares
 from switchback.node.stamper import FOREVER_US
 from switchback.wire.batch import Dropped, Rows, decode_batch, encode_batch
 from switchback.wire.messages import Ack, ExperimentGrant
@@ -50,6 +51,7 @@ class Spool:
         self.progress = Progress()
         self.backlog = Backlog(folder, limit_bytes * 13 // 16)
         self.acknowledged = self.late = self.dropped = 0
+        self.shares = Shares()
         self.grants: tuple[ExperimentGrant, ...] = ()
         self._unproven = 0
         """Acknowledged in answers that were cut short, which have no checksum, since the last whole one."""
@@ -97,12 +99,18 @@ class Spool:
 
         `low_us` is a lower bound of fleet time, taken before the rows were.
         """
-        progress, offset_us = self.progress, self._offset_us
+        progress = self.progress
         if progress.shared_until_us and (shared := keep_between(table, progress.shared_until_us, FOREVER_US)):
             self.dropped += shared
             self.declare(Dropped(self.origin.born_us, progress.shared_until_us, shared))
-        groups = to_columns(table, offset_us, progress.watermark_us or 0, self.origin.float32)
-        self.cut_rows(groups, low_us, even_if_empty, cache=CacheReport(node=node) if node else None)
+        self.cut_rows(
+            self.columns_of(table), low_us, even_if_empty, cache=CacheReport(node=node) if node else None
+        )
+        self.shares.end_cut()
+
+    def columns_of(self, table: Table) -> list[Rows]:
+        """With the times that the next cut gives them."""
+        return to_columns(table, self._offset_us, self.progress.watermark_us or 0, self.origin.float32)
 
     def cut_rows(
         self,
@@ -143,6 +151,7 @@ class Spool:
             if room_bytes < 0:
                 self._drop([rows for rest in parts[index:] for rows in rest], offset_us)
                 break
+            self.shares.place(batch.seq, part)
             batches.append(self._append(batch, final_us if last else held_us))
         if (even_if_empty and not batches) or (progress.ended and progress.dropped):
             batches.append(self._append(self._encode([], final_us, lost, cache), final_us))
@@ -221,14 +230,15 @@ class Spool:
 
     def answer(self, ack: Ack) -> None:
         """Only batches that the chain of checksums leads back to are known to be stored."""
-        late = {answer.seq: answer.count for answer in ack.late}
+        late = {answer.seq: answer for answer in ack.late}
         acknowledged_before = self.acknowledged
         unchecked = self._checksum_before(ack.next_seq) is None
         while (entry := self.backlog.first()) and entry.seq < ack.next_seq:
             if unchecked or entry.seq < ack.unbroken_from:
                 self.discard(entry)
                 continue
-            late_count = late.get(entry.seq, 0)
+            late_count = late[entry.seq].count if entry.seq in late else 0
+            self.shares.answer(entry.seq, entry.count, late.get(entry.seq))
             self.late += late_count
             self.acknowledged += entry.count - late_count
             self.backlog.remove(entry)
@@ -261,4 +271,5 @@ class Spool:
     def discard(self, entry: Entry) -> None:
         """Give up a batch. The server is told of the gap, and shows its span as missing."""
         self.dropped += entry.count
+        self.shares.discard(entry.seq)
         self.backlog.remove(entry)

@@ -69,7 +69,7 @@ class LocalPacks:
         self._sequence = 0
         self._reserve_bytes = 0
         self._claimed_bytes: dict[SegmentKind, int] = {"raw": 0, "kept": 0}
-        """The size of the last write, granted or not."""
+        """The size of the last write, granted or not. Of raw writes to a full disk, the largest."""
         self._measured_s = -math.inf
         self._opening = asyncio.Lock()
         self._opened = False
@@ -119,8 +119,7 @@ class LocalPacks:
         await self.open()
         with self._watching():
             await self.measure()
-            # The margin keeps a disk that is at its limit from taking and refusing writes by turns.
-            self._require_room(kind, self._claimed_bytes[kind] + self._reserve_bytes // 16)
+            self._require_room_again(kind)
             await self._disk.write(PROBE_FILE, 0, bytes(PROBE_BYTES))
         self.full, self.failure = self.full and kind == "kept", ""
 
@@ -213,9 +212,18 @@ class LocalPacks:
     async def _claim(self, kind: SegmentKind, size: int) -> None:
         if asyncio.get_running_loop().time() - self._measured_s > SPACE_AGE_S:
             await self.measure()
-        self._claimed_bytes[kind] = size
-        self._require_room(kind, size)
+        if self.full and kind == "raw":
+            # A small write must not make it seem that the one which was refused would fit now.
+            self._claimed_bytes[kind] = max(size, self._claimed_bytes[kind])
+            self._require_room_again(kind)
+        else:
+            self._claimed_bytes[kind] = size
+            self._require_room(kind, size)
         self.free_bytes -= size
+
+    def _require_room_again(self, kind: SegmentKind) -> None:
+        """The margin keeps a disk that is at its limit from taking and refusing writes by turns."""
+        self._require_room(kind, self._claimed_bytes[kind] + self._reserve_bytes // 16)
 
     def _require_room(self, kind: SegmentKind, size: int) -> None:
         left_bytes = self._reserve_bytes // (METADATA_SHARE if kind == "kept" else 1)
