@@ -148,5 +148,5 @@ def test_silence_is_normal_until_a_report_is_overdue():
     driver.open(0, block_us=1200 * S, missing_after_us=4 * S)
     driver.join("a")
     driver.at(1198).send("a", 1198)
-    assert driver.at(1210).seal() == []
-    assert spans(driver.at(1211).seal()[0]) == [("a", 1198, 1200, "silent")]
+    assert driver.at(1212).seal() == []
+    assert spans(driver.at(1213).seal()[0]) == [("a", 1198, 1200, "silent")]

@@ -7,8 +7,9 @@ import pytest
 
 from switchback.clock import SECOND_US
 from switchback.server.placement.health import Health
+from switchback.server.results.survey import of_fleet_time
 from tests.server.clients import CLUSTER, started
-from tests.server.test_fleet_time import has_time, long_experiment, restart, worst_error_us
+from tests.server.test_fleet_time import errors_us, has_time, long_experiment, restart, worst_error_us
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
 from verification.simulation.rawlog import Stored
@@ -48,7 +49,7 @@ def slow_down_calls(world, monkeypatch, there_s, back_s):
     monkeypatch.setattr(world.network, "call", slow)
 
 
-@pytest.mark.parametrize("how", ["keeper lost"])
+@pytest.mark.parametrize("how", ["keeper lost", "all restarted"])
 @pytest.mark.parametrize("seed", range(3))
 @simulated
 async def test_servers_that_know_the_time_only_roughly_contradict_no_node(monkeypatch, how, seed):
@@ -63,12 +64,37 @@ async def test_servers_that_know_the_time_only_roughly_contradict_no_node(monkey
     assert doubted(world) == 0
 
 
+@pytest.mark.parametrize("servers", [1, 3])
+@pytest.mark.parametrize("wrong_us", [0, 400_000, -400_000, 60 * SECOND_US, 3 * HOUR_US, -3 * HOUR_US])
+@simulated
+async def test_after_a_reboot_the_nodes_say_how_long_it_took(servers, wrong_us):
+    world = await serving(servers, block_s=2, blocks=30)
+    await restart(world, 10, wrong_us, reboot=True)
+    await has_time(world)
+    assert max(map(abs, errors_us(world))) < 20_000
+    await world.all_seal()
+    assert doubted(world) == 0
+    assert all(seal.counts["included"] for _, seal in world.evidence.seen)
+
+
+@simulated
+async def test_a_long_outage_is_crossed_if_the_nodes_bear_it_out():
+    world = await long_experiment(1)
+    world.node(CLUSTER, rate=0)
+    await asyncio.sleep(5)
+    await restart(world, 1800, reboot=True)
+    await has_time(world)
+    assert await worst_error_us(world, 3) < SECOND_US
+
+
 @simulated
 async def test_with_no_node_to_ask_a_lone_clock_skips_no_hours():
     world = await long_experiment(1)
     await restart(world, 5, 3 * HOUR_US, reboot=True)
     await has_time(world)
     assert await worst_error_us(world, 30) < 10 * SECOND_US
+    (concern,) = of_fleet_time(world.install.machines["s1"].server.core.time.wanted_jump())
+    assert concern.text.startswith("The servers' wall clocks are 3h") and "ahead of" in concern.text
 
 
 @simulated
@@ -85,7 +111,7 @@ async def test_one_frozen_node_does_not_outvote_the_clocks_and_another_node():
     assert await worst_error_us(world, 3) < 20_000
 
 
-@pytest.mark.parametrize("reboot", [False])
+@pytest.mark.parametrize("reboot", [False, True])
 @pytest.mark.parametrize("seed", range(5))
 @simulated
 async def test_time_is_back_soon_after_the_metadata_store(reboot, seed):

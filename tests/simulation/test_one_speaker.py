@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from switchback.clock import SECOND_US
+from switchback.wire.batch import decode_batch
 from switchback.wire.messages import Ping, Send
 from switchback.wire.stamp import Status
 from tests.node.world import World as StandInWorld
@@ -70,7 +71,11 @@ async def test_of_two_clones_one_goes_on_under_a_new_id(cut_off_s):
     assert sorted([await node.stream.flush(5), await clone.stream.flush(5)]) == [False, True]
     log = await settled(world)
     assert len({row.stream for row in log.rows}) == 2
-    assert sum(each.client.last_stats.acknowledged for each in (node, clone)) == len(log.rows)
+    # A batch that was cut before the cloning, and answered after it, is rightly acknowledged to both.
+    shared = sum(
+        decode_batch(data).count for data in {*node.client.acknowledged} & {*clone.client.acknowledged}
+    )
+    assert sum(each.client.last_stats.acknowledged for each in (node, clone)) - shared == len(log.rows)
     assert {missing.reason for seal in log.seals for missing in seal.missing} >= {"dropped"}
 
 

@@ -57,6 +57,17 @@ def a_node_guesses_within_its_clock_error(patch):
     patch(stamper, "_decide", guess)
 
 
+def a_clone_does_not_declare_what_it_gives_up(patch):
+    restart = spool.Spool.restart
+
+    def quietly(self, stream, now_us):
+        self.declare = lambda _: None
+        restart(self, stream, now_us)
+        del self.declare
+
+    patch(spool.Spool, "restart", quietly)
+
+
 def a_duplicate_is_taken(patch):
     deliver = step.StepBuilder._deliver
 
@@ -166,7 +177,7 @@ def a_stream_is_live_in_two_shards(patch):
     """Each server keeps a log of its own for the cluster."""
     claim = chain.LogWriter.claim
     patch(chain, "start_of", lambda _: "")
-    starts = {"s2": "/40", "s3": "/80"}
+    starts = {"s2/1": "/40", "s3/1": "/80"}
     patch(
         chain.LogWriter, "claim", lambda meta, name, owner: claim(meta, name + starts.get(owner, ""), owner)
     )
@@ -230,6 +241,7 @@ BUGS = [
     ("promise 4", an_edit_reaches_granted_blocks),
     ("promise 5", a_seal_does_not_name_the_silent),
     ("promise 5", a_seal_waits_for_nobody),
+    ("promise 5", a_clone_does_not_declare_what_it_gives_up),
     ("promise 5", a_stream_is_gone_as_soon_as_it_is_silent),
     ("promise 5", a_new_owner_seals_a_block_again),
     ("progress", a_seal_waits_for_ever),

@@ -108,4 +108,4 @@ class Churn(Stage):
     def halt(self) -> None:
         self.wait_until(60, 6)
         since = now()
-        self.diary.note("halt", answer=self.servers.ask("halt", HALTED.name), since=since)
+        self.diary.note("halt", answer=self.servers.halt(HALTED.name), since=since)

@@ -99,9 +99,9 @@ class Faults:
         time.sleep(2)
         with self.fault("cut", cluster=CLUSTERS[0]), cut_off(HOSTS[CLUSTERS[0]]):
             since = now()
-            self.diary.note("halt", answer=self.servers.ask("halt", HALTED.name), since=since)
+            self.diary.note("halt", answer=self.servers.halt(HALTED.name), since=since)
             self.blackout(3, CLUSTERS[0])
-        self.servers.ask("halt", HALTED.name)  # A repeat must leave no entry in the history.
+        self.servers.halt(HALTED.name)  # A repeat must leave no entry in the history.
 
     def server_lane(self) -> None:
         names = self.random.sample(self.servers.names, len(self.servers.names))

@@ -61,7 +61,7 @@ class FullDisk(Stage):
                 time.sleep(3)
                 expect("acknowledgements while they are full", self.acknowledges(3), False)
                 since = now()
-                self.diary.note("halt", answer=servers.ask("halt", HALTED.name), since=since)
+                self.diary.note("halt", answer=servers.halt(HALTED.name), since=since)
                 time.sleep(1.5)  # The halt has a second, and needs the servers for it.
                 if self.seed % 2:
                     self.faults.kill(servers.names)

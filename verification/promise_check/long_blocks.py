@@ -72,4 +72,4 @@ class LongBlocks(Stage):
     def halt(self) -> None:
         self.wait_until(73, 2)
         since = now()
-        self.diary.note("halt", answer=self.servers.ask("halt", "halted"), since=since)
+        self.diary.note("halt", answer=self.servers.halt("halted"), since=since)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 SECOND = 1_000_000
 CLUSTERS = ("c0", "c1", "c2", "c3")
 ARMS = ("control", "treatment")
-STATUSES = ("confirmed", "expired", "clock", "halted", "applying", "apply_failed", "mixed")
+STATUSES = ("confirmed", "expired", "clock", "halted", "applying", "apply_failed", "mixed", "suspended")
 IDS_PER_NODE = 1 << 24
 ROUGH_TIMES = 3  # The metric `rough` is `value` times this.
 
@@ -23,7 +23,10 @@ class Experiment(NamedTuple):
 
     def toml(self, start_us: int, seconds: int, seed: int, edition: int = 0) -> str:
         """Each edition has another seed, washout and settings."""
-        metrics = {"value": "", "id": ""} | {name: f', precision = "{by}"' for name, by in self.precisions}
+        # The mean of `id` doubles as later nodes join, which the default rule would take for harm.
+        metrics = {"value": "", "id": ", halt_above = 1e18"} | {
+            name: f', precision = "{by}"' for name, by in self.precisions
+        }
         listed = "\n".join(f'{name} = {{ better = "lower"{more} }}' for name, more in metrics.items())
         return f"""
 name = "{self.name}"

@@ -42,6 +42,14 @@ class Servers(servers.Servers):
                 return json.loads(done.stdout)
         raise RuntimeError(f"switchback {' '.join(words)}: {done.stderr[-600:]} {done.stdout[:600]}")
 
+    def halt(self, name: str, tries: int = 4) -> Any:
+        """The command fails even after a halt is committed, if it cannot tell what is left on treatment."""
+        for _ in range(tries):
+            done = self.run("halt", name, "--json")
+            if done.stdout and (answer := json.loads(done.stdout))["state"] == "halted":
+                return answer
+        raise RuntimeError(f"switchback halt {name}: {done.stderr[-600:]} {done.stdout[:600]}")
+
     def await_index(self, name: str, path: str) -> Any:
         """A server that is rebuilding its index may answer 503 for a while."""
         for _ in range(30):

@@ -46,7 +46,7 @@ class Split(Stage):
             self.wait_until(62)
         self.wait_until(75, 3)
         since = now()
-        self.diary.note("halt", answer=self.servers.ask("halt", "halted"), since=since)
+        self.diary.note("halt", answer=self.servers.halt("halted"), since=since)
         self.wait_until(88, 4)
         self.faults.pause([self.random.choice(list(self.owners().values()))])
 

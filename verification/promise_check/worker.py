@@ -77,7 +77,7 @@ class Worker:
             options["clock"] = LyingClock(self.folder / f"lag-{spec['number']}", *spec["slew"])
         if spec["cache"]:
             self.applied = dict.fromkeys(NAMES, 0)
-            options.update(role="cache", on_flip=self.apply)
+            options.update(role="cache", on_flip=self.apply, shared=False)
         if spec["small_spool"]:
             options["spool_bytes"] = 256 * 1024
         if spec["drains"]:

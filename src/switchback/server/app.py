@@ -93,7 +93,9 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         forecaster = Forecaster(core.catalog, owners, keeper)
         verdicts = Verdicts(reader, announcer.announced)
         etcd_problems = functools.partial(_etcd_problems, meta, settings)
-        survey = Survey(core.catalog, owners, reader, verdicts, forecaster, etcd_problems)
+        survey = Survey(
+            core.catalog, owners, reader, verdicts, forecaster, etcd_problems, core.time.wanted_jump
+        )
         scans = ScanPool(segments, meta, keeper, settings.data / "segments")
         cleanup.push_async_callback(scans.close)
 

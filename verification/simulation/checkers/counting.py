@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from switchback.clock import SECOND_US
 from switchback.ledger.records import Open, Totalled
 from switchback.ledger.seal import Seal
 from switchback.schedule.plan import KEPT, SLICES, BlockPlan
@@ -14,6 +15,8 @@ from verification.simulation.rawlog import Log, Row, Stored, identity
 from verification.simulation.story import seconds
 
 _NO_JUMP_US = 250_000
+_DRIFT_SHOWS_US = 30 * SECOND_US
+"""After a longer wait, an honest clock may have drifted by 20 ms, and nothing can tell that from a freeze."""
 
 
 def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
@@ -51,6 +54,8 @@ def _doubts(evidence: Evidence, log: Log) -> Iterator[str]:
     """No fault of a server excludes rows from a clock that was right, unless fleet time itself has jumped."""
     for row in log.rows if evidence.time_spread_us < _NO_JUMP_US else ():
         client = evidence.requests[row.n].client
+        if log.records[row.position].committed_us - evidence.requests[row.n].began_us > _DRIFT_SHOWS_US:
+            continue
         if row.clock_in_doubt and not (
             client.clock_lied or client.rebooted or client.copied_away or client.lineage
         ):

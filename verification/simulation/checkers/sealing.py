@@ -91,8 +91,9 @@ def _complete(
     for closed in log.closed.get((plan.experiment, plan.block), {}).values():
         if evidence.fleet_time(log.records[closed].committed_us).high_us < plan.end_us:
             yield "it was sealed before its end"
-        if log.records[closed].committed_us < plan.end_us - _CLOCKS_AHEAD_US:
-            yield "it was sealed long before its end by the true time"
+        _, at_us, true_us = log.records[closed]
+        if true_us < min(plan.end_us, at_us - _CLOCKS_AHEAD_US):
+            yield "it was sealed before its true end, by a fleet time that was far ahead"
         if closed > log.sealed.get((plan.experiment, plan.block), closed):
             yield "it was sealed before every part of it was closed"
     roster = {member.stream for member in seal.roster}

@@ -7,10 +7,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from switchback.api.status import Concern, Status
+from switchback.api.status import JUMP_US, Concern, Jump, Status
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.ledger.seal import Seal
+from switchback.schedule.durations import format_duration
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
@@ -46,6 +47,7 @@ class Survey:
         verdicts: Verdicts,
         forecaster: Forecaster,
         etcd_problems: Callable[[], Awaitable[Mapping[str, str]]],
+        wanted_jump: Callable[[], Jump | None],
     ) -> None:
         self._catalog = catalog
         self._owners = owners
@@ -53,6 +55,7 @@ class Survey:
         self._verdicts = verdicts
         self._forecaster = forecaster
         self._etcd_problems = etcd_problems
+        self._wanted_jump = wanted_jump
 
     def recent(self) -> list[History]:
         """The experiments that have begun, and did not end long ago."""
@@ -73,7 +76,11 @@ class Survey:
         runs = [run for runs in runs_of_each for run in runs]
         found = []
         if any(report.server.works for report in reports):
-            found = [*self._of_verdicts(judged, briefs), *exclusions(runs)]
+            found = [
+                *self._of_verdicts(judged, briefs),
+                *exclusions(runs),
+                *of_fleet_time(self._wanted_jump()),
+            ]
         status = status_of(self._catalog, reports, self._forecaster.as_it_stands(reports), found)
         return Look(status, reports, runs, briefs)
 
@@ -103,3 +110,14 @@ class Survey:
             if concern := concerns.of_verdict(summary, phase, verdict, states.headline_in(phase, headline)):
                 found.append(concern)
         return sorted(found, key=lambda concern: not concern.command.startswith("switchback halt"))
+
+
+def of_fleet_time(jump: Jump | None) -> list[Concern]:
+    if jump is None or abs(jump.by_us) <= JUMP_US:
+        return []
+    apart = format_duration(round(abs(jump.by_us) / SECOND_US) * SECOND_US)
+    text = (
+        f"The servers' wall clocks are {apart} {'ahead of' if jump.by_us > 0 else 'behind'} fleet time, "
+        "which blocks go by. No data is harmed. If the wall clocks are wrong, set them."
+    )
+    return [Concern("install", text, "switchback clock")]
