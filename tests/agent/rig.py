@@ -137,7 +137,7 @@ class Rig:
             (file := self.folder / f"{name}.toml").write_text(
                 f'name = "{name}"\nclusters = {json.dumps(clusters)}\nstart = {start}\nblock = "{block}"\n'
                 f'washout = "{washout}"\nduration = "4h"\nhold = "none"\nseed = 1\nlease = "{lease}"\n'
-                f'primary = "{primary}"\n{more}\n[arms]\n{arms}\n{table or "[metrics]"}\n'
+                f'coin = "mixed"\nprimary = "{primary}"\n{more}\n[arms]\n{arms}\n{table or "[metrics]"}\n'
                 + "".join(f'{metric}.better = "higher"\n' for metric in metrics)
             )
             if (created := self.cli("create", file, check=False)).returncode == 0:

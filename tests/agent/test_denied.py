@@ -24,11 +24,7 @@ def test_status_names_the_denial_and_nodes_read_their_file_again(rig, monkeypatc
             lambda: any("token of app, sidecar in a is denied: apps" in each["text"] for each in attention())
         )
         node.begin().record(x=1)
-        until(
-            lambda: any(
-                block["awaited"] == 2 and block["later"] > 8 for block in rig.json("status")["waiting"]
-            )
-        )
+        until(lambda: any(block["overdue"] and block["later"] > 8 for block in rig.json("status")["waiting"]))
         assert not any("mark" in each["command"] for each in attention())
         shutil.copy(new, old)
         assert node.flush(60)
