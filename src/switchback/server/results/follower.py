@@ -66,6 +66,7 @@ class _Followed:
     turns: defaultdict[str, asyncio.Lock] = field(default_factory=lambda: defaultdict(asyncio.Lock))
     """By shard."""
     tails: dict[str, Tail] = field(default_factory=dict)
+    gaps: asyncio.Lock = field(default_factory=asyncio.Lock)
     reports: int = 0
     reports_bytes: int = 0
     is_full: bool = False
@@ -74,7 +75,8 @@ class _Followed:
     async def tail(self, store: SegmentStore, experiment: str) -> Tail:
         if experiment not in self.tails:
             ref = self.directory.indexes.get(experiment)
-            self.tails.setdefault(experiment, Tail(await load(store, ref, Index) if ref else Index()))
+            index = await load(store, ref, Index) if ref else Index()
+            self.tails.setdefault(experiment, Tail(index, self.gaps))
         return self.tails[experiment]
 
     def count(self, queued: list[Queued], sign: int = 1) -> None:

@@ -17,8 +17,13 @@ from switchback.log.reports import Encoded
 from switchback.segments.store import Ref
 from switchback.server.results.summaries import Index, Line
 
-_TURN_BYTES = 16 << 10
-"""Taken in between two turns of the event loop. That is a few milliseconds' work."""
+_TURN_BYTES = 128 << 10
+"""Taken in at a stretch, which is about 10 ms of work."""
+_REPORT_BYTES = 4 << 10
+"""A report's fixed cost, in the bytes that take as long."""
+_GAP_S = 0.002
+"""Between any two stretches, of whichever tails. Following a chain takes many short turns of the event loop,
+and each would otherwise wait for a stretch of every busy experiment."""
 
 
 class Recent(msgspec.Struct, frozen=True):
@@ -61,7 +66,9 @@ class Mark:
 
 
 class Tail:
-    def __init__(self, index: Index) -> None:
+    def __init__(self, index: Index, gaps: asyncio.Lock) -> None:
+        """All tails share `gaps`."""
+        self._gaps = gaps
         self.index = index
         self._unpaired = dict(index.unpaired)
         self._now = Recent(index, dict(index.sealed_until), {}, [], PartBuilder())
@@ -89,11 +96,12 @@ class Tail:
                     first.cut = self._cut(first.for_storing)
                 else:
                     self._take_in(first)
-                    turn_bytes += len(first.report.data)
+                    turn_bytes += _REPORT_BYTES + len(first.report.data)
                 self._queue.popleft()
                 if turn_bytes > _TURN_BYTES:
                     turn_bytes = 0
-                    await asyncio.sleep(0)
+                    async with self._gaps:
+                        await asyncio.sleep(_GAP_S)
             return mark.cut
 
     def _take_in(self, queued: Queued) -> None:
