@@ -2,12 +2,17 @@
 
 import asyncio
 from collections.abc import Callable
+from math import inf
 
 from switchback.wire.frames import encode_frame
 from switchback.wire.messages import Message
 
 GATHER_S = 0.1
 """The longest that a message waits for others, if nobody is waiting for its answer."""
+LEAST_GAP_S = 0.04
+"""Between two writes, whatever waits. An owner commits five times a second at most."""
+_LARGE_BYTES = 256 << 10
+"""This much is worth a write of its own."""
 
 
 class FeedWriter:
@@ -15,24 +20,34 @@ class FeedWriter:
         self._write = write
         self._loop = asyncio.get_running_loop()
         self._frames: list[bytes] = []
-        self._soon: asyncio.Handle | None = None
-        self._later: asyncio.Handle | None = None
+        self._size_bytes = 0
+        self._written_s = -inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._due_s = inf
 
     def say(self, message: Message, *, can_wait: bool = False) -> None:
-        """It goes at the end of this turn of the loop, unless it can wait. Order is kept either way."""
-        self._frames.append(encode_frame(message))
-        if not can_wait:
-            self._soon = self._soon or self._loop.call_soon(self._flush)
-        elif not (self._soon or self._later):
-            self._later = self._loop.call_later(GATHER_S, self._flush)
+        """It never goes before the end of this turn of the loop. Order is kept."""
+        self._frames.append(frame := encode_frame(message))
+        self._size_bytes += len(frame)
+        if self._size_bytes >= _LARGE_BYTES:
+            self._write_by(0)
+        elif not can_wait:
+            self._write_by(self._written_s + LEAST_GAP_S)
+        elif self._timer is None:
+            self._write_by(self._loop.time() + GATHER_S)
 
     def discard(self) -> None:
-        for handle in self._soon, self._later:
-            if handle:
-                handle.cancel()
-        self._frames, self._soon, self._later = [], None, None
+        if self._timer:
+            self._timer.cancel()
+        self._frames, self._size_bytes, self._timer, self._due_s = [], 0, None, inf
+
+    def _write_by(self, due_s: float) -> None:
+        if due_s < self._due_s:
+            if self._timer:
+                self._timer.cancel()
+            self._due_s, self._timer = due_s, self._loop.call_at(max(due_s, self._loop.time()), self._flush)
 
     def _flush(self) -> None:
-        data = b"".join(self._frames)
+        data, self._written_s = b"".join(self._frames), self._loop.time()
         self.discard()
         self._write(data)

@@ -2,13 +2,14 @@
 
 A move costs a replay, and delays the shard's seals. So a shard stays where it is, unless:
 
-- its owner is dead or unable. It goes to its home, the server that its name picks among those that are able.
+- its owner is dead or unable. It goes to its home, the server that its name picks among those that are able,
+  or to the idlest owner if its home has no room.
 - it is away from its home, which has room. That fills a server that is new, or has come back.
-- its owner has too much to do. It goes to one with much less, on the same server if there is one.
+- its owner has well over its share of the work. It goes to one with much less.
 
-The last two wait until the servers have been the same for a while, keep away from the ends of blocks, and
-move a few thousand nodes at a time. On a server, a shard goes to the first owner that has room, since each
-owner with any shard pays for a commit every second.
+Work is counted in streams and measurements, and never in time taken, so being slow moves nothing. The last
+two kinds of move wait until the servers have been the same for a while, and keep away from the ends of
+blocks, unless an owner is far over its share. They move a few thousand nodes at a time.
 """
 
 import math
@@ -28,11 +29,12 @@ from switchback.timing import seal_delay_us
 
 STARTUP_WAIT_US = 3 * SECOND_US
 """After a restart of all, for the other servers. Or the first to be ready would be given every shard."""
+LIVE_STARTUP_WAIT_US = 10 * SECOND_US
+"""The same, for those whose heartbeats show that they are starting."""
 STEADY_AFTER_US = 20 * SECOND_US
 """A server that comes and goes would cost its shards a failover each time, so it must first stay."""
-ROOM_US = FULL_US * 4 // 5
-"""A process has room for a shard that leaves it below this. The margin stops moves to and fro."""
-WORTH_MOVING_US = FULL_US // 4
+PACKED_US = FULL_US * 2 // 5
+"""An owner's share is never less. Each owner with any shard pays for a commit a second, so few should."""
 STREAMS_AT_ONCE = 1000
 """To one process, in one round, beyond the first shard."""
 _UNKNOWN = ShardLoad(0, SHARD_US, 0)
@@ -60,7 +62,11 @@ class Assigner:
         self._name = name
         self._loads: dict[str, ShardLoad] = {}
         self._steady_us = 0
-        self._waits_until_us = math.inf if starting else 0
+        self._homing = True
+        """The servers have changed, and some shards may still be able to go home."""
+        self._starting = starting
+        self._started_us = math.inf
+        """When this server first had fleet time."""
 
     def next(
         self,
@@ -84,7 +90,7 @@ class Assigner:
             )
         able, were_able = _able_servers(new), _able_servers(last)
         if were_able and able != were_able:
-            self._steady_us = now_us + STEADY_AFTER_US
+            self._steady_us, self._homing = now_us + STEADY_AFTER_US, True
         if not able:
             return new
 
@@ -99,19 +105,23 @@ class Assigner:
         for shard in sorted(shards - plan.owners.keys(), key=lambda s: (-self._loads[s].work_us, s)):
             plan.give(shard, plan.heir(shard))
         in_place = all(_is_claimed(listed.get(shard), owner) for shard, owner in plan.owners.items())
-        if in_place and now_us >= self._steady_us:
-            if not sealing:
-                plan.send_home()
-            if not plan.has_moves:
-                plan.relieve(2 * FULL_US if sealing else FULL_US)
+        calm = now_us >= self._steady_us and not sealing
+        if in_place and calm and self._homing:
+            plan.send_home()
+            self._homing = plan.has_moves
+        if in_place and not plan.has_moves:
+            plan.relieve(margin_us=0 if calm else FULL_US // 2)
         return replace(new, owners={shard: plan.owners[shard].name for shard in sorted(plan.owners)})
 
     def _is_starting(self, new: Assignment, own: Heartbeat, now_us: int) -> bool:
-        if all(server.able for server in new.servers.values()):
-            self._waits_until_us = 0
-        elif own.at_us:
-            self._waits_until_us = min(self._waits_until_us, now_us + STARTUP_WAIT_US)
-        return now_us < self._waits_until_us
+        if own.at_us:
+            self._started_us = min(self._started_us, now_us)
+        self._starting = self._starting and any(
+            now_us < self._started_us + (LIVE_STARTUP_WAIT_US if server.live else STARTUP_WAIT_US)
+            for server in new.servers.values()
+            if not server.able
+        )
+        return self._starting
 
     def _weigh(self, shards: set[str], listed: Mapping[str, ShardLoad]) -> None:
         """A shard that has just moved weighs what it did before, and a new one what its cluster did."""
@@ -130,6 +140,10 @@ class _Plan:
         self._able = [member for member in assignment.members.values() if member.able and member.worker_of]
         self._work_us: Counter[str] = Counter()
         self._arriving: Counter[str] = Counter()
+        mean_us = sum(load.work_us for load in loads.values()) // len(self._able)
+        self._share_us = max(PACKED_US, mean_us + min(mean_us, FULL_US) // 5)
+        self._room_us = self._share_us - min(self._share_us, FULL_US) // 12
+        """An owner has room for a shard that leaves it below this. The margin stops moves to and fro."""
 
     @property
     def has_moves(self) -> bool:
@@ -146,51 +160,41 @@ class _Plan:
     def heir(self, shard: str) -> Member:
         home = self._assignment.default_owner(shard)
         assert home is not None
-        return self._with_room(shard, home.server)
+        return self._with_room(shard, home.server) or self._idlest()
 
-    def relieve(self, limit_us: int) -> None:
-        """An owner keeps its largest shard. It evens out with its server's others, which costs no traffic."""
+    def relieve(self, margin_us: int) -> None:
+        """An owner keeps its largest shard. Once it has begun, it gives until it has room, or noise would
+        begin it again."""
         for giver in sorted(self._able, key=lambda member: -self._work_us[member.name]):
-            if self._work_us[giver.name] <= limit_us:
-                continue
-            shards = [shard for shard, owner in self.owners.items() if owner.name == giver.name]
-            for shard in sorted(shards, key=lambda shard: (-self._loads[shard].work_us, shard))[1:]:
-                # Once it has begun, it goes well past the limit, or noise would begin it again.
-                has_begun = any(self.owners[each] is not giver for each in shards)
-                least_gap_us = max(
-                    WORTH_MOVING_US // (4 if has_begun else 1), self._loads[shard].work_us * 3 // 2
-                )
-                for taker in self._idlest(giver.server), self._idlest():
+            if self._work_us[giver.name] > self._share_us + margin_us:
+                shards = [shard for shard, owner in self.owners.items() if owner.name == giver.name]
+                for shard in sorted(shards, key=lambda shard: (-self._loads[shard].work_us, shard))[1:]:
+                    taker = self._with_room(shard, giver.server) or self._idlest()
                     gap_us = self._work_us[giver.name] - self._work_us[taker.name]
-                    if gap_us >= least_gap_us and (taker.server == giver.server or self._is_full(giver)):
+                    if (
+                        self._work_us[giver.name] > self._room_us
+                        and gap_us >= self._loads[shard].work_us * 3 // 2
+                    ):
                         self._move(shard, taker)
-                        break
 
     def send_home(self) -> None:
         for shard, owner in sorted(self.owners.items()):
             home = self._assignment.default_owner(shard)
-            if home and home.server != owner.server:
-                taker = self._with_room(shard, home.server)
-                after_us = self._work_us[taker.name] + self._loads[shard].work_us
-                if after_us <= ROOM_US or not self._work_us[taker.name]:
-                    self._move(shard, taker)
-
-    def _is_full(self, member: Member) -> bool:
-        return self._work_us[member.name] > FULL_US
+            if home and home.server != owner.server and (taker := self._with_room(shard, home.server)):
+                self._move(shard, taker)
 
     def _move(self, shard: str, taker: Member) -> None:
         if self._arriving[taker.name] < STREAMS_AT_ONCE:
             self.give(shard, taker)
 
-    def _with_room(self, shard: str, server: str) -> Member:
-        """The server's first owner that has room, or else its idlest."""
-        room_us = ROOM_US - self._loads[shard].work_us
-        roomy = (each for each in self._able if each.server == server and self._work_us[each.name] <= room_us)
-        return next(roomy, None) or self._idlest(server)
+    def _with_room(self, shard: str, server: str) -> Member | None:
+        """The server's first owner that has room for the shard, or that has nothing."""
+        most_us = max(0, self._room_us - self._loads[shard].work_us)
+        roomy = (each for each in self._able if each.server == server and self._work_us[each.name] <= most_us)
+        return next(roomy, None)
 
-    def _idlest(self, server: str | None = None) -> Member:
-        among = [member for member in self._able if server in (None, member.server)]
-        return min(among, key=lambda member: self._work_us[member.name])
+    def _idlest(self) -> Member:
+        return min(self._able, key=lambda member: self._work_us[member.name])
 
 
 def _members(heartbeats: Mapping[str, Heartbeat], down: Collection[str]) -> dict[str, Member]:
