@@ -33,8 +33,10 @@ LIVE_STARTUP_WAIT_US = 10 * SECOND_US
 """The same, for those whose heartbeats show that they are starting."""
 STEADY_AFTER_US = 20 * SECOND_US
 """A server that comes and goes would cost its shards a failover each time, so it must first stay."""
-PACKED_US = FULL_US * 2 // 5
+PACKED_US = FULL_US // 3
 """An owner's share is never less. Each owner with any shard pays for a commit a second, so few should."""
+TOLERATED_US = FULL_US // 6
+"""Over an owner's share."""
 STREAMS_AT_ONCE = 1000
 """To one process, in one round, beyond the first shard."""
 _UNKNOWN = ShardLoad(0, SHARD_US, 0)
@@ -62,8 +64,9 @@ class Assigner:
         self._name = name
         self._loads: dict[str, ShardLoad] = {}
         self._steady_us = 0
-        self._homing = True
-        """The servers have changed, and some shards may still be able to go home."""
+        self._homing, self._relieving = True, False
+        """The one begins with a change of servers, and the other with an owner's excess. Each goes on until
+        no move would help, so noise seldom begins it again."""
         self._starting = starting
         self._started_us = math.inf
         """When this server first had fleet time."""
@@ -109,8 +112,10 @@ class Assigner:
         if in_place and calm and self._homing:
             plan.send_home()
             self._homing = plan.has_moves
-        if in_place and not plan.has_moves:
-            plan.relieve(margin_us=0 if calm else FULL_US // 2)
+        self._relieving |= plan.excess_us() > TOLERATED_US
+        if in_place and self._relieving and not plan.has_moves and (calm or plan.excess_us() > FULL_US // 2):
+            plan.relieve()
+            self._relieving = plan.has_moves
         return replace(new, owners={shard: plan.owners[shard].name for shard in sorted(plan.owners)})
 
     def _is_starting(self, new: Assignment, own: Heartbeat, now_us: int) -> bool:
@@ -141,9 +146,7 @@ class _Plan:
         self._work_us: Counter[str] = Counter()
         self._arriving: Counter[str] = Counter()
         mean_us = sum(load.work_us for load in loads.values()) // len(self._able)
-        self._share_us = max(PACKED_US, mean_us + min(mean_us, FULL_US) // 5)
-        self._room_us = self._share_us - min(self._share_us, FULL_US) // 12
-        """An owner has room for a shard that leaves it below this. The margin stops moves to and fro."""
+        self._share_us = max(PACKED_US, mean_us + FULL_US // 20)
 
     @property
     def has_moves(self) -> bool:
@@ -162,20 +165,21 @@ class _Plan:
         assert home is not None
         return self._with_room(shard, home.server) or self._idlest()
 
-    def relieve(self, margin_us: int) -> None:
-        """An owner keeps its largest shard. Once it has begun, it gives until it has room, or noise would
-        begin it again."""
+    def excess_us(self) -> int:
+        """How far the busiest owner is over its share."""
+        return max(self._work_us.values(), default=0) - self._share_us
+
+    def relieve(self) -> None:
+        """An owner keeps its largest shard."""
         for giver in sorted(self._able, key=lambda member: -self._work_us[member.name]):
-            if self._work_us[giver.name] > self._share_us + margin_us:
-                shards = [shard for shard, owner in self.owners.items() if owner.name == giver.name]
-                for shard in sorted(shards, key=lambda shard: (-self._loads[shard].work_us, shard))[1:]:
-                    taker = self._with_room(shard, giver.server) or self._idlest()
-                    gap_us = self._work_us[giver.name] - self._work_us[taker.name]
-                    if (
-                        self._work_us[giver.name] > self._room_us
-                        and gap_us >= self._loads[shard].work_us * 3 // 2
-                    ):
-                        self._move(shard, taker)
+            shards = [shard for shard, owner in self.owners.items() if owner.name == giver.name]
+            for shard in sorted(shards, key=lambda shard: (-self._loads[shard].work_us, shard))[1:]:
+                if self._work_us[giver.name] <= self._share_us:
+                    break
+                taker = self._with_room(shard, giver.server) or self._idlest()
+                gap_us = self._work_us[giver.name] - self._work_us[taker.name]
+                if gap_us >= self._loads[shard].work_us * 3 // 2:
+                    self._move(shard, taker)
 
     def send_home(self) -> None:
         for shard, owner in sorted(self.owners.items()):
@@ -189,7 +193,7 @@ class _Plan:
 
     def _with_room(self, shard: str, server: str) -> Member | None:
         """The server's first owner that has room for the shard, or that has nothing."""
-        most_us = max(0, self._room_us - self._loads[shard].work_us)
+        most_us = max(0, self._share_us - self._loads[shard].work_us)
         roomy = (each for each in self._able if each.server == server and self._work_us[each.name] <= most_us)
         return next(roomy, None)
 
