@@ -29,6 +29,7 @@ from switchback.server.http import (
     pages,
     peer,
     retention,
+    shards,
     status,
     time,
     totals,
@@ -113,7 +114,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *backup.routes(core.catalog, meta, segments, settings.install),
             *pages.routes(core.catalog, meta, reader, owners, survey),
             *status.routes(core, owners, survey),
-            *status.peer_routes(owners),
+            *shards.routes(owners),
             *totals_source.routes(),
         ]
         await process.serve_api(core, about.with_description(routes), bind(settings.bind, settings.api_port))

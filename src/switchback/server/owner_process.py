@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from switchback.server.core import OwnerCore
 from switchback.server.halting.growth import TotalsSource
-from switchback.server.http import metrics, status
+from switchback.server.http import metrics, shards
 from switchback.server.placement.workers import owner_name
 from switchback.server.process import Process, identity
 from switchback.server.results.owners import LocalShards, Owners
@@ -30,7 +30,7 @@ async def own(settings: ServerSettings, number: int) -> None:
         process = Process(settings, me, cleanup)
         core = OwnerCore(*process.core_parts(process.remote_segments()), settings.server_token)
         owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
-        routes = [*status.peer_routes(owners), *metrics.worker_routes(core)]
+        routes = [*shards.routes(owners), *metrics.worker_routes(core)]
         await process.serve_api(core, [*routes, *TotalsSource(core, process.transport).routes()], private)
         feeds = await asyncio.get_running_loop().create_server(
             core.feeds.protocol, sock=bind(settings.bind, settings.ingest_port), ssl=settings.serving_tls()

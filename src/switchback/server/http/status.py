@@ -7,14 +7,12 @@ from switchback.api.blocks import Arms, Marked, MarkRequest, Node
 from switchback.api.checks import CheckRequest, ClusterCheck, Exposure
 from switchback.api.status import Status
 from switchback.errors import InputError
-from switchback.segments.replicated.https import ROOT
 from switchback.server.core import Core
-from switchback.server.http.base import caller, open_to_halt_role, read_json, works_offline
+from switchback.server.http.base import caller, open_to_halt_role, works_offline
 from switchback.server.http.routes import get, post
 from switchback.server.results.exposure import exposures
 from switchback.server.results.owners import Owners, nodes_of, served_clusters
 from switchback.server.results.survey import Survey
-from switchback.service.http import json_response
 from switchback.wire.vouch import MAX_QUESTION_BYTES, CacheFinding
 
 
@@ -59,31 +57,4 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
         post("/v1/clusters/{cluster}/cache-check", check_caches),
         post("/v1/clusters/{cluster}/check", check),
         get("/v1/experiments/{name}/exposure", exposure),
-    ]
-
-
-def peer_routes(owners: Owners) -> list[web.RouteDef]:
-    """A server answers these for itself and its workers, and a worker for itself."""
-
-    async def status(_: web.Request) -> web.Response:
-        return json_response(await owners.own_report())
-
-    async def view(request: web.Request) -> web.Response:
-        return json_response(await owners.view_shard(request.match_info["shard"], own=True))
-
-    async def mark(request: web.Request) -> web.Response:
-        body = await read_json(request, MarkRequest)
-        return json_response(
-            await owners.mark_in_shard(request.match_info["shard"], body, request.query["by"], own=True)
-        )
-
-    async def check(request: web.Request) -> web.Response:
-        body = await read_json(request, CheckRequest)
-        return json_response(await owners.check_shard(request.match_info["shard"], body, own=True))
-
-    return [
-        web.post(ROOT + "/shards/{shard:.+}/check", check),
-        web.get(ROOT + "/status", status),
-        web.get(ROOT + "/shards/{shard:.+}", view),
-        web.post(ROOT + "/shards/{shard:.+}/marks", mark),
     ]
