@@ -1,8 +1,8 @@
-"""What the agent's HTTP ports answer, and whom they refuse. Errors are in OFREP's form on every route."""
+"""What the agent's HTTP ports answer, and whom they refuse. Errors are in OFREP's form by default."""
 
 import hmac
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import msgspec
@@ -32,32 +32,37 @@ def answer(status: int, value: Any) -> web.Response:
     return response
 
 
-def application(routes: Iterable[web.RouteDef], token: str | None, statuses: Counter[int]) -> web.Application:
+def application(
+    routes: Iterable[web.RouteDef],
+    token: str | None,
+    statuses: Counter[int],
+    refuse: Callable[[web.Request, int, str], web.Response] = lambda _, status, text: failure(status, text),
+) -> web.Application:
     """`statuses` counts the answers to POST, which are the apps' calls."""
     credential = (token or "").encode(errors="surrogateescape")
 
     async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
         guarded = credential and not is_described_as_public(request.match_info.handler)
         if guarded and not hmac.compare_digest(_token_in(request), credential):
-            refusal = failure(401, "Send the agent's token, as `Authorization: Bearer TOKEN`.")
+            refusal = refuse(request, 401, "Send the agent's token, as `Authorization: Bearer TOKEN`.")
             refusal.headers["WWW-Authenticate"] = "Bearer"
             return refusal
         if "Origin" in request.headers:
-            return failure(403, "The agent serves processes of its cluster, and not web pages.")
+            return refuse(request, 403, "The agent serves processes of its cluster, and not web pages.")
         try:
             return await handler(request)
         except web.HTTPRequestEntityTooLarge:
-            return failure(413, f"A body may have {MAX_BODY_BYTES:,} bytes. Send smaller batches.")
+            return refuse(request, 413, f"A body may have {MAX_BODY_BYTES:,} bytes. Send smaller batches.")
         except web.HTTPRequestTimeout as error:
-            return failure(408, f"{error.text} Send it again.")
+            return refuse(request, 408, f"{error.text} Send it again.")
         except web.HTTPError as error:
-            response = failure(error.status, f"{error.reason}. GET /openapi.json lists the routes.")
+            response = refuse(request, error.status, f"{error.reason}. GET /openapi.json lists the routes.")
             response.headers.extend(("Allow", methods) for methods in error.headers.getall("Allow", ()))
             return response
         except (InputError, web.RequestPayloadError) as error:
-            return failure(400, str(error))
+            return refuse(request, 400, str(error))
         except UnavailableError as error:
-            return failure(503, str(error))
+            return refuse(request, 503, str(error))
 
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -1,4 +1,4 @@
-"""Reading Prometheus's text format, with the official client's parser.
+"""Reading Prometheus's text formats, with the official client's parser.
 
 That takes many microseconds a line, so it sees only the lines of wanted metrics, and only until each one's
 name and labels are known. After that a line costs a look-up, and the reading of its number.
@@ -11,25 +11,29 @@ from typing import NamedTuple
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from switchback.agent.series.points import MAX_SERIES, Bucket, Point, Series
-from switchback.errors import InputError
+from switchback.agent.series.points import MAX_SERIES, UP, Bucket, Page, Point, Series
+from switchback.agent.series.rules import Rules
 
-ACCEPT = "text/plain;version=0.0.4,*/*;q=0.1"
+ACCEPT = "application/openmetrics-text;version=1.0.0,text/plain;version=0.0.4;q=0.5,*/*;q=0.1"
+"""Some clients say when a series began only in OpenMetrics."""
 START = "process_start_time_seconds"
-_NUMBER = re.compile(rb"[-+.0-9A-Za-z]+")
+_LINE = re.compile(
+    rb'([\w:]+(?:[ \t]*\{(?:[^"}]|"(?:[^"\\]|\\.)*")*\}|(?=[ \t])))[ \t]*(\S+)(?:[ \t]+([^#\s]+))?\s*(?:#.*)?'
+)
+"""The series, its value and its time. An exemplar may follow."""
 _MOST = 1e100
-_SUFFIXES = "_bucket", "_count", "_sum", "_created"
-
-
-class Exposition(NamedTuple):
-    points: list[tuple[Series, Point]]
-    started_us: int
+_MOST_SECONDS = 1e11
+_PARTS = "_bucket", "_count", "_sum", "_created"
+_TOTAL = "_total"
 
 
 class _Line(NamedTuple):
-    series: Series
-    suffix: str
-    upper: float
+    series: Series | None
+    """The counter or histogram that it is a part of, if that may be wanted."""
+    part: str
+    edge: float | Bucket
+    """The upper edge of a cumulative bucket, or both edges of one that stands alone."""
+    gauge: Series | None
 
 
 _series = lru_cache(MAX_SERIES)(Series)
@@ -39,97 +43,176 @@ _series = lru_cache(MAX_SERIES)(Series)
 class _Lines:
     """For one set of wanted names. Targets run the same program, so they share it."""
 
-    def __init__(self, names: frozenset[str]) -> None:
-        self._names = names
-        stems = sorted({name.removesuffix("_total") for name in names} | {START})
-        self.pattern = re.compile(rf"\n[ \t]*((?:# TYPE )?(?:{'|'.join(stems)})[^\n]*)".encode())
-        self.known: dict[bytes, _Line | None] = {}
-        """By the text before a line's value. None for a metric that is not wanted."""
+    def __init__(self, counters: frozenset[str], gauges: frozenset[str]) -> None:
+        self.stems = {name.removesuffix(_TOTAL) for name in counters}
+        self._gauges = gauges | {START}
+        names = "|".join(sorted(self.stems | self._gauges))
+        self.pattern = re.compile(rf"\n[ \t]*((?:# TYPE )?(?:{names})[^\n]*)".encode())
+        self.known: dict[bytes, _Line] = {}
+        """By the text before a line's value."""
 
-    def parse(self, text: bytes) -> tuple[_Line | None, float]:
-        if text.startswith(b"#"):
-            name, kind = [*text.decode(errors="replace").split()[2:], ""][:2]
-            if name in self._names and kind in ("gauge", "gaugehistogram"):
-                raise InputError(f"{name} is a gauge. Only counters, histograms and summaries can be counted")
-            return None, 0.0
-        try:
-            (family,) = text_string_to_metric_families(text.decode())
+    def parse(self, text: bytes) -> tuple[_Line, float, float]:
+        """With its value and its time."""
+        if not (found := _LINE.fullmatch(text.strip())):
+            raise ValueError(text)
+        head, value, time = found.groups()
+        if (line := self.known.get(head)) is None:
+            (family,) = text_string_to_metric_families(f"{head.decode()} 0")
             (sample,) = family.samples
-            labels, name, suffix = dict(sample.labels), sample.name, ""
-            for each in _SUFFIXES:
-                stem = name.removesuffix(each)
-                wanted = next((n for n in (stem, f"{stem}_total") if n in self._names), None)
-                if stem != name and wanted and (wanted == stem or each == "_created"):
-                    name, suffix = wanted, each
-                    break
-            upper = float(labels.pop("le")) if suffix == "_bucket" else math.inf
-            value = float(sample.value)
-        except (ValueError, KeyError, IndexError, OverflowError) as error:
-            raise InputError(f"this is not a line of Prometheus's text format: {text[:200]!r}") from error
-        line = None
-        if name == START or (name in self._names and "quantile" not in labels):
-            line = _Line(_series(name, frozenset(each for each in labels.items() if each[1])), suffix, upper)
-        head, *numbers = text.rsplit(b" ", 1 if sample.timestamp is None else 2)
-        if len(numbers) == 1 + (sample.timestamp is not None) and all(map(_NUMBER.fullmatch, numbers)):
             if len(self.known) >= 4 * MAX_SERIES:
                 self.known.clear()
-            self.known[head] = line
-        return line, value
+            line = self.known[head] = self._line(sample.name, {k: v for k, v in sample.labels.items() if v})
+        return line, float(value), float(time or 0)
+
+    def family_of(self, name: str) -> tuple[str, str]:
+        """The family, if it may be wanted, and which part of it this name is."""
+        for part in _PARTS:
+            if name.endswith(part) and (stem := name.removesuffix(part)).removesuffix(_TOTAL) in self.stems:
+                return stem, part
+        return name if name.removesuffix(_TOTAL) in self.stems else "", ""
+
+    def _line(self, name: str, labels: dict[str, str]) -> _Line:
+        gauge = _series(name, frozenset(labels.items())) if name in self._gauges else None
+        family, part = self.family_of(name)
+        edge: float | Bucket = math.inf
+        if part == "_bucket" and "vmrange" in labels:
+            low, high = labels.pop("vmrange").split("...")
+            edge = float(low), float(high)
+        elif part == "_bucket":
+            edge = float(labels.pop("le"))
+        wanted = family and (part or "quantile" not in labels)
+        return _Line(_series(family, frozenset(labels.items())) if wanted else None, part, edge, gauge)
 
 
-_lines_for = lru_cache(4)(_Lines)
+_lines_for = lru_cache(8)(_Lines)
 
 
-def parse_exposition(body: bytes, names: frozenset[str], openmetrics: bool = False) -> Exposition:
-    lines = _lines_for(names)
-    known, started_us = lines.known, 0
-    counters: dict[Series, Point] = {}
-    totals: dict[Series, float] = {}
-    created: dict[Series, float] = {}
-    below: dict[Series, dict[float, float]] = {}
+class _Samples:
+    """One page's numbers, by the series that they belong to."""
+
+    def __init__(self) -> None:
+        self.parts: dict[str, dict[Series, float]] = {part: {} for part in ("", *_PARTS)}
+        self.buckets: dict[Series, dict[float | Bucket, float]] = {}
+        self.times_us: dict[Series, int] = {}
+        self.types: dict[str, str] = {}
+
+
+def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Page:
+    lines, samples, page = _lines_for(rules.counters, rules.gauges), _Samples(), Page()
+    known, parts, buckets, unit_us = lines.known, samples.parts, samples.buckets, 1e6 if openmetrics else 1e3
+    levels: dict[Series, Point] = {}
+    broken: dict[str, str] = {}
     for text in lines.pattern.findall(b"\n" + body.removeprefix(b"\xef\xbb\xbf")):
-        if openmetrics:
-            text = text.rpartition(b" # {")[0] or text
-        head, _, number = text.rpartition(b" ")
-        if head not in known:  # The line may end with a timestamp, which nothing here uses.
-            head, _, number = head.rpartition(b" ")
-        try:
-            line, value = known[head], float(number)
-        except (KeyError, ValueError):
-            line, value = lines.parse(text.strip())
-        if line is None:
+        if text.startswith(b"#"):
+            name, kind = [*text.decode(errors="replace").split()[2:], ""][:2]
+            samples.types[name] = kind
             continue
-        series, suffix, upper = line
-        if suffix == "_sum":
-            totals[series] = value
-        elif not 0 <= value < _MOST:
-            raise InputError(f"a counter cannot have this value: {text[:200]!r}")
-        elif suffix == "_bucket":
-            below.setdefault(series, {})[upper] = value
-        elif suffix == "_count":
-            below.setdefault(series, {}).setdefault(upper, value)
-        elif suffix:
-            created[series] = value
-        elif series.name == START:
-            started_us = max(started_us, int(value * 1e6))
+        head, _, number = text.rpartition(b" ")
+        time = b""
+        if head not in known:
+            (head, _, number), time = head.rpartition(b" "), number
+        try:
+            try:
+                line, value, at = known[head], float(number), float(time or 0)
+            except (KeyError, ValueError):
+                line, value, at = lines.parse(text)
+            at_us = at and max(int(at * unit_us), 1)
+        except (ValueError, KeyError, IndexError, OverflowError):
+            name = re.split(r"[^\w:]", text.decode(errors="replace"))[0]
+            for each in name, lines.family_of(name)[0]:
+                broken[each] = "has a line that is not in Prometheus's text format"
+            continue
+        series, part, edge, gauge = line
+        if gauge:
+            levels.setdefault(gauge, Point(value, end_us=int(at_us)))
+        if series is None:
+            continue
+        if part == "_bucket":
+            first = buckets.setdefault(series, {}).setdefault(edge, value)
         else:
-            counters[series] = Point(value)
-    for series, counts in below.items():
-        counters[series] = Point(totals.get(series, math.nan), _buckets(series, counts))
+            first = parts[part].setdefault(series, value)
+        if first != value and value == value:
+            page.refused[series] = "has two series with the same labels"
+        if at_us and part != "_created":
+            samples.times_us[series] = int(at_us)
+    starts = (point.total for series, point in levels.items() if series.name == START)
+    page.started_us = max(map(_time_us, starts), default=0)
+    page.levels = [each for each in levels.items() if each[0].name in rules.gauges]
+    if UP.name in rules.gauges and not any(series.name == UP.name for series in levels):
+        page.levels.append((UP, Point(1.0)))
+    _assemble(samples, page)
+    for name, why in broken.items():
+        page.refuse_all(name, why)
+    _as_wanted(page, samples.types, rules)
+    page.keep_within_limit()
+    return page
+
+
+def _assemble(samples: _Samples, page: Page) -> None:
+    counts, sums, created = (samples.parts[part] for part in ("_count", "_sum", "_created"))
+    points = {series: Point(value) for series, value in samples.parts[""].items()}
+    for series in dict.fromkeys((*samples.buckets, *(each for each in counts if each in sums))):
+        try:
+            buckets = _buckets(samples.buckets.get(series, {}), counts.pop(series, None))
+            points[series] = Point(sums.pop(series, math.nan), buckets)
+        except (ValueError, OverflowError):
+            page.refused[series] = "has buckets or a count that are not cumulative counts"
+    for series, time_us in samples.times_us.items():
+        if series in points:
+            points[series].end_us = time_us
+    for part in "_count", "_sum":  # One without the other is a counter with such a name.
+        for series, value in samples.parts[part].items():
+            end_us = samples.times_us.get(series, 0)
+            points[_series(series.name + part, series.labels)] = Point(value, end_us=end_us)
     for series, time_s in created.items():
-        if series in counters:
-            counters[series].start_us = int(time_s * 1e6)
-    if len(counters) > MAX_SERIES:
-        raise InputError(f"it has over {MAX_SERIES:,} series of the metrics that are wanted, the limit")
-    return Exposition(list(counters.items()), started_us)
+        for each in series, _series(series.name + _TOTAL, series.labels):
+            if each in points:
+                points[each].start_us = _time_us(time_s)
+    for series, point in points.items():
+        if point.buckets is None and not 0 <= point.total < _MOST:
+            page.refused[series] = "has a value that no counter can have"
+    page.points = [each for each in points.items() if each[0] not in page.refused]
 
 
-def _buckets(series: Series, below: dict[float, float]) -> dict[Bucket, int]:
-    buckets, lower, before = {}, -math.inf, 0
-    for upper, count in sorted(below.items()):
-        if (more := int(count) - before) > 0:
-            buckets[lower, upper] = more
-        elif more or upper != upper:
-            raise InputError(f"the buckets of {series.name} are not cumulative")
-        lower, before = upper, int(count)
-    return buckets
+def _buckets(given: dict[float | Bucket, float], count: float | None) -> dict[Bucket, int]:
+    if ranges := {edge: int(value) for edge, value in given.items() if isinstance(edge, tuple)}:
+        buckets = ranges
+    else:
+        if count is not None:
+            given.setdefault(math.inf, count)
+        buckets, lower, before = {}, -math.inf, 0
+        for upper, below in sorted(given.items()):
+            assert not isinstance(upper, tuple)
+            buckets[lower, upper] = int(below) - before
+            lower, before = upper, int(below)
+    if any(count < 0 or count >= _MOST or not low <= high for (low, high), count in buckets.items()):
+        raise ValueError(buckets)
+    return {bucket: count for bucket, count in buckets.items() if count}
+
+
+def _as_wanted(page: Page, types: dict[str, str], rules: Rules) -> None:
+    """A counter answers to its name with or without `_total`, unless another metric has the other name."""
+    present = {series.name for series, _ in page.points} | {series.name for series in page.refused}
+    present |= {name for name, kind in types.items() if kind != "counter"}
+    answers_to: dict[str, list[str]] = {}
+    for name in rules.counters:
+        other = name.removesuffix(_TOTAL) if name.endswith(_TOTAL) else name + _TOTAL
+        exposed = name if name in present or types.get(other) not in ("counter", None) else other
+        if (kind := types.get(exposed) or types.get(name)) not in (None, "untyped", "unknown"):
+            page.is_gauge[name] = kind in ("gauge", "gaugehistogram", "stateset", "info")
+        if not page.is_gauge.get(name):
+            answers_to.setdefault(exposed, []).append(name)
+    for name in rules.gauges:
+        if types.get(name, types.get(name.removesuffix(_TOTAL))) == "counter":
+            page.is_gauge[name] = False
+
+    def renamed(series: Series) -> list[Series]:
+        names = answers_to.get(series.name, ())
+        return [series if name == series.name else _series(name, series.labels) for name in names]
+
+    page.points = [(each, point) for series, point in page.points for each in renamed(series)]
+    page.refused |= {each: why for series, why in page.refused.items() for each in renamed(series)}
+
+
+def _time_us(seconds: float) -> int:
+    return int(seconds * 1e6) if 0 < seconds < _MOST_SECONDS else 0

@@ -1,188 +1,332 @@
-"""From one source's readings to increases, each counted at most once. No I/O, and no clock.
+"""From one source's readings to increases. No I/O, and no clock.
 
-Where it cannot tell whether something was counted before, it leaves it out, and says which span is in doubt.
-So a total is never too high, and is too low only in spans that are named missing.
+There is one rule. An increase is the difference between two values of one series, in one life of one process,
+each with a known time. A series that says when it began also has the value 0 at that time. Whatever else may
+have been counted is a doubt, with its span and its cause. So a total is never too high, and is too low only
+in spans that are named.
+
+A process's start says when a life ends, but nothing of where its counters began: an exporter's counters are
+those of the server behind it.
 """
 
-from dataclasses import dataclass, field
+import math
+from collections import Counter
+from typing import NamedTuple
 
-from switchback.agent.series.points import MAX_SERIES, NO_RULES, Point, Reading, Rules, Series
+import msgspec
+
+from switchback.agent.series.points import MAX_SERIES, Point, Reading, Series
+from switchback.agent.series.rules import Rules
 from switchback.clock import SECOND_US
-from switchback.spans import Span, Spans, minus, union
 
-_START_JITTER_US = SECOND_US
-"""Some clients work out a process's start from the machine's boot time, which moves as its clock is set."""
 CLOCK_SLACK_US = 2 * SECOND_US
-"""How far a scraped process's account of when it began may be off, by rounding or by its clock."""
-_SPANS_KEPT = 8
-_ENDS_KEPT = 1024
+"""How far a scraped account of when something began may be off, by rounding or by the clock."""
+MEMORY = 64
+"""For this many readings, a series that has vanished or fallen is remembered."""
+MAX_WAIT_US = 900 * SECOND_US
+"""For a series that has its own times."""
+_ROUNDING_US = 5000
+"""Linux dates a process to 10 ms, from a boot time in whole seconds that moves as the clock is set."""
+_FALLS = 3
+"""So many falls, each within `MEMORY` readings of the last, are no resets."""
+_DELTAS_KEPT = 1024
+
+LATE = "has a series that was first seen with a count of unknown age. It counts from then on"
+HIDDEN = "has a series that went away, so what it counted meanwhile is unknown"
+FELL = "fell, or came from another process. It counts again from its new value"
+RESTARTED = "began again, so what it counted just before is unknown"
+TURNS = (
+    "keeps falling, so it is not counted. If several processes answer at this address, give each its own, or "
+    'use the multiprocess mode of its client. If it is a gauge, add gauge = "mean"'
+)
+TWICE = "has several series with the same labels. Keep the attribute that tells them apart"
+BACKWARDS = "has samples whose times go backwards"
 
 
-@dataclass
-class Interval:
+class Increase(NamedTuple):
+    series: Series
+    point: Point
     from_us: int
-    """All the increases happened after this."""
-    increases: list[tuple[Series, Point]] = field(default_factory=list)
-    unread: list[Span] = field(default_factory=list)
-    partial: bool = False
-    """Some series have only part of their increase here, so the ratios between them may be wrong."""
+    to_us: int
+
+
+class Doubt(NamedTuple):
+    series: Series
+    from_us: int
+    to_us: int
+    why: str
+    most: float = math.inf
+    """That it can have counted, beside the increases that come with it."""
+    died: bool = False
+
+
+class _Track(msgspec.Struct, gc=False):
+    series: Series
+    last: Point
+    from_us: int
+    """Whatever is settled next happened after this."""
+    base: Point | None = None
+    """Its value then. None if that is unknown, and `why` says why."""
+    why: str = LATE
+    grown: Point | None = None
+    """From `base` to `last`."""
+    low_us: int = 0
+    high_us: int = 0
+    end_us: int = 0
+    heard_us: int = 0
+    """When it last had a new sample."""
+    gap_us: int = 0
+    moved: float = 0.0
+    """Its last increase."""
+    seen: int = 0
+    absent: bool = False
+    newest_start_us: int = 0
+    falls: int = 0
+    fell: int = 0
+    fell_between: tuple[float, float] = (0.0, 0.0)
 
 
 class Increases:
-    def __init__(self, uncounted_from_us: int, unknown_from_us: int = 0) -> None:
+    """`see` each reading, and `settle` when a set of them is complete."""
+
+    def __init__(self, uncounted_from_us: int, listed_us: int = 0) -> None:
         """Nobody has counted anything after the first time. Before the second, the source was not listed."""
         self.uncounted_from_us = uncounted_from_us
         self.read_us: int | None = None
-        """The earliest that the latest reading can have been taken."""
-        self._unknown_from_us = unknown_from_us
-        self._rules = NO_RULES
-        self._started_us = 0
-        self._scraped: dict[Series, Point] = {}
-        self._absent: dict[Series, Point] = {}
-        self._moved: set[Series] = set()
-        self._exported: dict[Series, dict[int, Point]] = {}
-        """By start, since processes that do not tell themselves apart may share a series."""
-        self._starts: dict[tuple[str, int], int] = {}
-        """When each metric and start was first exported."""
-        self._covered: dict[Series, Spans] = {}
-        self._ends: dict[int, None] = {}
+        """The earliest that the latest settled reading can have been taken."""
+        self.complete_us = 0
+        """No increase that is still expected can end before this."""
+        self.usual_us = 0
+        """An increase over a longer time than this has missed a reading."""
+        self.surprised = False
+        """The unsettled readings may be of several processes, and more readings would show that."""
+        self._listed_us = listed_us
+        self._tracks: dict[Series | tuple[Series, int], _Track] = {}
+        """An export's by their start too, since processes that do not tell themselves apart share series."""
+        self._fallen: set[Series | tuple[Series, int]] = set()
+        self._deltas: dict[int, int] = {}
+        """The ends of the latest, by a hash of all that they say."""
+        self._forgotten_us = 0
+        self._started_us = self._newest_start_us = 0
+        self._round, self._longest_us = 1, 0
+        self._reading: Reading | None = None
+        self._increases: list[Increase] = []
+        self._doubts: list[Doubt] = []
 
     @property
     def is_full(self) -> bool:
-        return (
-            len(self._absent) + len(self._exported) + len(self._starts) + len(self._covered) > 2 * MAX_SERIES
-        )
+        return len(self._tracks) > 2 * MAX_SERIES
 
-    def take(self, reading: Reading, rules: Rules, running: Rules) -> Interval:
-        """`rules` are all that will be wanted, and `running` those that are wanted now."""
-        interval = Interval(reading.low_us)
-        points = [each for each in reading.points if rules.uses(each[0])]
-        if reading.whole:
-            lost = self._take_scrape(reading, points, interval)
-        else:
-            lost = self._take_export(reading, points, interval)
-        if any(map(running.uses, lost)):
-            from_us = self.read_us
-            if from_us is None:
-                born_us = reading.started_us and reading.started_us + reading.shift_us
-                from_us = max(self.uncounted_from_us, born_us or self._unknown_from_us)
-            interval.unread.append((min(from_us, reading.low_us), reading.high_us))
-            interval.partial = True
-        self.read_us, self._rules = max(self.read_us or 0, reading.low_us), rules
-        return interval
+    @property
+    def has_fallen(self) -> bool:
+        return bool(self._fallen)
 
-    def _take_scrape(
-        self, reading: Reading, points: list[tuple[Series, Point]], interval: Interval
-    ) -> list[Series]:
-        """Return the series of which something may be lost."""
-        before, self._scraped, lost = self._scraped, dict(points), list[Series]()
-        known, read_us = self._rules, self.read_us
-        started_us, last_started_us = reading.started_us, self._started_us
-        if read_us is not None and started_us and last_started_us and started_us != last_started_us:
-            # `shift_us` leans early by the slack in the source's clock, which here must lean the other way.
-            restarted = started_us + reading.shift_us + 2 * CLOCK_SLACK_US >= read_us
-            if restarted or abs(started_us - last_started_us) > _START_JITTER_US:
-                lost += [*before, *self._scraped]
-                before, self._absent = {}, {}
-                if not restarted:  # Another old process has answered, as behind a load balancer.
-                    self._started_us = started_us
-                    return lost
-        self._started_us = started_us
-        interval.from_us = reading.low_us if read_us is None else read_us
-        was_reset = False
-        for series, point in self._scraped.items():
-            increase: Point | None = point
-            if (old := before.pop(series, None)) is not None:
-                if point == old:
-                    continue
-            elif (old := self._absent.pop(series, None)) is not None:
-                if point.start_us != old.start_us or point.is_below(old):
-                    old = None
-                elif not point.start_us and point != old:  # It was hidden, or has overtaken its old self.
-                    lost.append(series)
-            elif point and not known.uses(series):
-                born_us = (point.start_us or started_us) and (point.start_us or started_us) + reading.shift_us
-                if read_us is None and born_us >= self.uncounted_from_us:
-                    interval.from_us = min(interval.from_us, born_us)
+    @property
+    def is_moving(self) -> bool:
+        return any(track.moved for track in self._tracks.values())
+
+    @property
+    def lacks_series(self) -> bool:
+        """Some that were in the last export are not in the unsettled ones."""
+        return any(track.seen < self._round and not track.absent for track in self._tracks.values())
+
+    def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
+        """Readings are no more than `longest_us` apart, unless one is missed."""
+        self._reading, self._longest_us = reading, longest_us
+        page, whole, tracks = reading.page, reading.whole, self._tracks
+        self.surprised = whole and self.read_us is None
+        self._see_process(reading)
+        present, deltas = set[Series](), 0
+        for series, point in page.points:
+            if not rules.uses(series):
+                continue
+            present.add(series)
+            if point.delta:
+                deltas += 1
+                self._see_delta(series, point, reading)
+                continue
+            key = series if whole else (series, point.start_us)
+            if (track := tracks.get(key)) is None:
+                track = tracks[key] = _Track(series, point, self._unseen_from_us(point, reading))
+                self._begin(track, point, reading)
+            elif point.end_us and point.end_us <= track.end_us and not (whole and track.absent):
+                self._see_again(track, point, whole)
+                continue
+            else:
+                self._follow(key, track, point, reading)
+            track.low_us, track.high_us = reading.span_of(point)
+            track.end_us, track.heard_us = point.end_us, reading.high_us
+            track.seen, track.absent = self._round, False
+        while len(self._deltas) > max(_DELTAS_KEPT, 16 * deltas) and deltas:
+            self._forgotten_us = max(self._forgotten_us, self._deltas.pop(next(iter(self._deltas))))
+        refused = {series: why for series, why in page.refused.items() if rules.uses(series)}
+        from_us = self._unseen_from_us(Point(), reading)
+        self._doubts += (Doubt(series, from_us, reading.high_us, why) for series, why in refused.items())
+        for track in tracks.values() if refused or (whole and len(present) < len(tracks)) else ():
+            if track.series in refused:
+                track.base, track.why, track.absent = None, refused[track.series], True
+            elif whole and track.series not in present:
+                track.base, track.why = None, track.why if track.base is None else HIDDEN
+                self._miss(track, reading.high_us, track.moved)
+
+    def settle(self) -> tuple[list[Increase], list[Doubt]]:
+        if (reading := self._reading) is None:
+            return [], []
+        increases, doubts, round_ = self._increases, self._doubts, self._round
+        taking_turns = self._taking_turns()
+        self.complete_us, self.usual_us = reading.low_us, self._longest_us
+        shown, gone = set[str](), []
+        for key, track in self._tracks.items():
+            if track.seen == round_ and not track.absent:
+                if key in taking_turns or track.series.name in taking_turns:
+                    track.base, track.why = None, TURNS
+                self._settle(track)
+            if track.absent:
+                gone.append(key)
+                continue
+            shown.add(track.series.name)
+            if track.end_us:
+                self._await(track, reading)
+        for key in gone:
+            track = self._tracks[key]
+            if reading.whole and track.series.name not in shown:  # One idle series may expire, but not all.
+                doubts.append(Doubt(track.series, self.read_us or track.low_us, reading.high_us, HIDDEN))
+            if round_ - track.seen > MEMORY:
+                self.uncounted_from_us = max(self.uncounted_from_us, track.high_us)
+                self._fallen.discard(key)
+                del self._tracks[key]
+        self.read_us = max(self.read_us or 0, reading.low_us)
+        self._round, self._reading, self._increases, self._doubts = round_ + 1, None, [], []
+        return increases, doubts
+
+    def _settle(self, track: _Track) -> None:
+        series, track.moved = track.series, 0.0
+        if track.base is not None:
+            if track.grown:
+                self._increases.append(Increase(series, track.grown, track.from_us, track.high_us))
+                track.moved = track.grown.count
+        elif track.last or track.why != LATE:
+            most = track.last.count if track.why == LATE else math.inf
+            self._doubts.append(Doubt(series, track.from_us, track.high_us, track.why, most))
+        if track.base is not None and track.end_us:  # Its own pace may be slower than that of the readings.
+            self.usual_us = max(self.usual_us, min(2 * track.gap_us, MAX_WAIT_US))
+            track.gap_us = track.low_us - track.from_us
+        track.base, track.grown, track.from_us = track.last, None, track.low_us
+
+    def _await(self, track: _Track, reading: Reading) -> None:
+        """Blocks wait for the next sample of a series that has its own times, until it is overdue."""
+        if reading.high_us - track.heard_us < max(self._longest_us, min(3 * track.gap_us, MAX_WAIT_US)):
+            self.complete_us = min(self.complete_us, track.low_us)
+        elif not reading.whole:
+            heirs = (each for each in self._tracks.values() if each.series == track.series)
+            died = any(each.last.start_us > track.last.start_us for each in heirs)
+            self._miss(track, track.high_us + (track.gap_us or self._longest_us), 0.0, died)
+
+    def _miss(self, track: _Track, to_us: int, most: float, died: bool = False) -> None:
+        """One that was idle has only expired."""
+        if not track.absent and (track.moved or track.grown or died):
+            why = RESTARTED if died else HIDDEN
+            self._doubts.append(Doubt(track.series, track.from_us, to_us, why, most, died))
+        track.absent, track.moved, track.grown = True, 0.0, None
+
+    def _see_process(self, reading: Reading) -> None:
+        started_us, before_us = reading.page.started_us, self._started_us
+        apart_us = abs(started_us - before_us)
+        if started_us and before_us and min(apart_us, abs(apart_us - SECOND_US)) > _ROUNDING_US:
+            born_us = started_us + reading.shifts_us[1] + CLOCK_SLACK_US
+            restarted = started_us > self._newest_start_us and born_us >= (self.read_us or 0)
+            for key, track in self._tracks.items():
+                if restarted:
+                    self._doubts.append(Doubt(track.series, track.from_us, reading.high_us, RESTARTED, died=True))
+                    track.base, track.why, track.falls, track.last = None, RESTARTED, 0, Point()
+                    track.absent = True
                 else:
-                    increase = None
-            if old is not None:
-                if point.start_us > old.start_us > 0 or point.is_below(old):
-                    was_reset = True
-                    lost.append(series)
-                else:
-                    increase = point.minus(old)
-            if increase is None:
-                lost.append(series)
-            elif increase:
-                interval.increases.append((series, increase))
-        lost += self._moved & before.keys()  # One that was idle has only expired.
-        self._absent = {} if was_reset else self._absent | before
-        self._moved = {series for series, _ in interval.increases}
-        return lost
+                    self._fall(key, track, 0.0, 0.0)
+            self.surprised = True
+        self._started_us, self._newest_start_us = started_us, max(self._newest_start_us, started_us)
 
-    def _take_export(
-        self, reading: Reading, points: list[tuple[Series, Point]], interval: Interval
-    ) -> list[Series]:
-        lost, shift_us, read_us = list[Series](), reading.shift_us, self.read_us
-        deltas = [(point.start_us, point.end_us) for _, point in points if point.delta and point.start_us]
-        if deltas and read_us is not None:
-            start_us, end_us = min(deltas)
-            if start_us + shift_us - read_us > (end_us - start_us) // 2:  # An export was lost, or was empty.
-                interval.unread.append((read_us, start_us + shift_us))
-        for series, point in points:
-            step = self._delta if point.delta else self._cumulative
-            increase, from_us = step(series, point, shift_us, lost)
-            if increase:
-                interval.increases.append((series, increase))
-                interval.from_us = min(interval.from_us, from_us)
-        self._ends.update((point.end_us, None) for _, point in points if point.delta)
-        while len(self._ends) > _ENDS_KEPT:
-            del self._ends[min(self._ends)]
-        return lost
+    def _unseen_from_us(self, point: Point, reading: Reading) -> int:
+        """Since when something may have been counted by a series that is seen for the first time."""
+        if self.read_us is not None:
+            return min(self.read_us, reading.span_of(point)[0])
+        started_us = point.start_us or reading.page.started_us
+        born_us = started_us and started_us + reading.shifts_us[0] - CLOCK_SLACK_US * reading.whole
+        return min(max(self.uncounted_from_us, born_us or self._listed_us), reading.span_of(point)[0])
 
-    def _delta(
-        self, series: Series, point: Point, shift_us: int, lost: list[Series]
-    ) -> tuple[Point | None, int]:
-        span = min(point.start_us or point.end_us, point.end_us - 1), point.end_us
-        from_us = span[0] + shift_us if point.start_us else min(self.read_us or 0, span[0] + shift_us)
-        if span[0] + shift_us < self.uncounted_from_us:
-            if point and span[1] + shift_us > self.uncounted_from_us:
-                lost.append(series)
-            return None, 0
-        covered = self._covered.get(series, ())
-        if covered and span[0] < covered[-1][1] and not minus((span,), covered):
-            forgotten = len(self._ends) == _ENDS_KEPT and point.end_us < min(self._ends)
-            if point.end_us in self._ends or forgotten:
-                return None, 0
-        covered = union(covered, [span])
-        if len(covered) > _SPANS_KEPT:
-            covered = ((covered[0][0], covered[1][1]), *covered[2:])
-        self._covered[series] = covered
-        return point, from_us
+    def _begin(self, track: _Track, point: Point, reading: Reading) -> bool:
+        """Count it from 0, if it says that it began lately, and nobody can have counted it yet."""
+        born_us = point.start_us + reading.shifts_us[0]
+        earliest_us = born_us - CLOCK_SLACK_US * reading.whole
+        is_new = track.newest_start_us < point.start_us < (point.end_us or math.inf)
+        track.newest_start_us = max(track.newest_start_us, point.start_us)
+        if not is_new or earliest_us < self.uncounted_from_us or reading.high_us - born_us > self._longest_us:
+            return False
+        track.base, track.grown, track.last = Point(0.0, None if point.buckets is None else {}), point, point
+        track.from_us = min(born_us, self.read_us or earliest_us)
+        return True
 
-    def _cumulative(
-        self, series: Series, point: Point, shift_us: int, lost: list[Series]
-    ) -> tuple[Point | None, int]:
-        by_start = self._exported.setdefault(series, {})
-        if (old := by_start.get(point.start_us)) is not None:
-            if point.end_us <= old.end_us:
-                return None, 0
-            by_start[point.start_us] = point
-            increase = None if point.is_below(old) else point.minus(old)
-            if increase is None:
-                lost.append(series)
-            return increase, old.end_us + shift_us
-        if by_start:  # The process before may have counted more after its last export.
-            lost.append(series)
-        by_start[point.start_us] = point
-        first_us = self._starts.setdefault((series.name, point.start_us), point.end_us)
-        if 0 < point.start_us < point.end_us:
-            read_us = self.read_us or 0
-            if first_us < point.end_us and self._rules.uses(series):  # It was not in the last export.
-                return point, max(point.start_us + shift_us, min(read_us, point.end_us + shift_us))
-            if point.start_us + shift_us >= self.uncounted_from_us:
-                return point, point.start_us + shift_us
-        if point:
-            lost.append(series)
-        return None, 0
+    def _follow(self, key: Series | tuple[Series, int], track: _Track, point: Point, reading: Reading) -> None:
+        last = track.last
+        if track.base is None and track.why == RESTARTED and track.absent:
+            track.last = point
+            self._begin(track, point, reading)
+            return
+        if point.start_us != last.start_us and point.start_us and last.start_us:
+            from_us = track.from_us
+            if self._begin(track, point, reading):
+                self._doubts.append(Doubt(track.series, from_us, reading.high_us, RESTARTED))
+                return
+        elif point.total == last.total and point.buckets == last.buckets:
+            if track.absent and track.why == HIDDEN and track.base is None:
+                track.base, track.from_us = last, reading.span_of(point)[0]
+            return
+        elif (step := point.minus(last)) is not None and not self._is_jump_back(track, point):
+            if step:  # A sum that has grown before its buckets waits for them.
+                if track.base is not None:
+                    track.grown = step if track.base is last else point.minus(track.base)
+                track.last = point
+            return
+        self._fall(key, track, point.count, last.count)
+        track.last = point
+
+    def _is_jump_back(self, track: _Track, point: Point) -> bool:
+        """To where it fell from, and most of the way at once: the process before may be answering again."""
+        low, high = track.fell_between
+        return bool(track.falls) and low < high <= point.count and 2 * track.last.count < low + high
+
+    def _fall(self, key: Series | tuple[Series, int], track: _Track, to: float, start: float) -> None:
+        self.surprised |= track.falls < _FALLS
+        track.base, track.why, track.fell_between = None, FELL, (to, start)
+        track.falls, track.fell = track.falls + 1, self._round
+        self._fallen.add(key)
+
+    def _see_again(self, track: _Track, point: Point, whole: bool) -> None:
+        """A sample that is no newer than the last: a retry, or a page that has not been refreshed."""
+        differs = point.count != track.last.count
+        if whole and differs and point.end_us < track.end_us:
+            assert self._reading
+            self._doubts.append(Doubt(track.series, track.from_us, self._reading.high_us, BACKWARDS))
+        elif not whole and differs and point.end_us == track.end_us:
+            track.base, track.why, track.seen = None, TWICE, self._round
+
+    def _taking_turns(self) -> set[object]:
+        """The series that keep falling, and the names of which several do."""
+        for key in list(self._fallen):
+            if self._round - self._tracks[key].fell > MEMORY:
+                self._tracks[key].falls = 0
+                self._fallen.remove(key)
+        keys = {key for key in self._fallen if self._tracks[key].falls >= _FALLS}
+        names = Counter(self._tracks[key].series.name for key in keys)
+        return {*keys, *(name for name, count in names.items() if count > 1)}
+
+    def _see_delta(self, series: Series, point: Point, reading: Reading) -> None:
+        low_us, high_us = reading.span_of(point)
+        from_us = point.start_us + reading.shifts_us[0] if point.start_us else self.read_us or 0
+        mark = hash((series, point.start_us, point.end_us, point.count, repr(point.total)))
+        if not point or mark in self._deltas or point.end_us <= self._forgotten_us:
+            return
+        self._deltas[mark] = point.end_us
+        if from_us >= self.uncounted_from_us:
+            self._increases.append(Increase(series, point, min(from_us, low_us), high_us))
+        elif low_us > self.uncounted_from_us:
+            self._doubts.append(Doubt(series, self.uncounted_from_us, high_us, LATE, point.count))

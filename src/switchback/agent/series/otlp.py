@@ -1,28 +1,66 @@
-"""From an OTLP export to points, with the official protobuf classes. No I/O."""
+"""From an OTLP request to pages, with the official protobuf classes. No I/O.
+
+A point that is bad is refused by itself, as the protocol's partial success allows.
+"""
 
 import hashlib
 import math
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Iterable
 from functools import lru_cache
-from typing import Any
+from operator import attrgetter
+from typing import Any, NamedTuple
 
 import msgspec
 from google.protobuf import json_format
 from google.protobuf.message import DecodeError
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceRequest
-from opentelemetry.proto.common.v1.common_pb2 import KeyValue
+from opentelemetry.proto.common.v1.common_pb2 import InstrumentationScope, KeyValue
 from opentelemetry.proto.metrics.v1 import metrics_pb2 as proto
 
-from switchback.agent.series.points import MAX_SERIES, Bucket, Labels, Point, Series
+from switchback.agent.series.increases import TWICE
+from switchback.agent.series.points import NO_BUCKETS, UP, Bucket, Labels, Page, Point, Series
+from switchback.agent.series.rules import Rules
+from switchback.agent.series.stamps import MAX_AGE_US
+from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.schedule.selectors import plain_name
 
+MAX_AHEAD_US = 60 * SECOND_US
 _INSTANCE_KEYS = "service_instance_id", "k8s_pod_name", "host_name"
 _DELTA, _CUMULATIVE = proto.AGGREGATION_TEMPORALITY_DELTA, proto.AGGREGATION_TEMPORALITY_CUMULATIVE
+_TIMES = "startTimeUnixNano", "timeUnixNano"
+_UNITS = {
+    "s": "seconds",
+    "ms": "milliseconds",
+    "us": "microseconds",
+    "ns": "nanoseconds",
+    "By": "bytes",
+    "%": "percent",
+    "1": "ratio",
+}
+
+
+class Export(NamedTuple):
+    """What one resource collected at one time, or the part of that which one request has."""
+
+    page: Page
+    end_us: int
+    start_us: int
+    """Of its deltas. 0 if it has none."""
+    names: frozenset[str]
+    """Of all its metrics, wanted or not."""
+    is_steady: bool
+    """It has something other than deltas, so its process exports even while it is idle."""
+
+
+class Resource(NamedTuple):
+    service: str
+    parts: list[proto.ResourceMetrics]
 
 
 def parse_export(body: bytes, is_json: bool, names: frozenset[str]) -> ExportMetricsServiceRequest:
-    """Metrics that are not among `names` may be left out."""
+    """Of metrics that do not answer to `names`, only the kind and the times may be left."""
     request = ExportMetricsServiceRequest()
     try:
         if is_json:
@@ -37,71 +75,179 @@ def parse_export(body: bytes, is_json: bool, names: frozenset[str]) -> ExportMet
 
 
 def _prune(fields: dict[str, Any], names: frozenset[str]) -> None:
-    """The official JSON parser is written in Python, so it is spared what nobody wants."""
+    """The official JSON parser is written in Python, so it is spared what nobody wants.
+
+    One metric of each kind stays, with the times of its first point.
+    """
     for resource in _objects(fields.get("resourceMetrics")):
+        kinds = set()
         for scope in _objects(resource.get("scopeMetrics")):
             for metric in _objects(scope.get("metrics")):
-                if plain_name(str(metric.get("name"))) not in names:
+                if not names.isdisjoint(_spellings(str(metric.get("name")), str(metric.get("unit", "")))):
+                    continue
+                data = next((each for each in metric.values() if isinstance(each, dict)), {})
+                if (kind := str(data.get("aggregationTemporality"))) in kinds:
                     metric.clear()
+                kinds.add(kind)
+                first = _objects(data.get("dataPoints"))[:1]
+                data["dataPoints"] = [{key: each[key] for key in _TIMES if key in each} for each in first]
 
 
 def _objects(value: Any) -> list[dict[str, Any]]:
     return [each for each in value if isinstance(each, dict)] if isinstance(value, list) else []
 
 
-def by_source(request: ExportMetricsServiceRequest) -> dict[str, list[proto.ResourceMetrics]]:
+@lru_cache(4096)
+def _spellings(name: str, unit: str) -> tuple[str, ...]:
+    """Its own name first, and then those that Prometheus may give it."""
+    name = plain_name(name)
+    stem, suffix = name.removesuffix("_total"), f"_{_UNITS.get(unit, '')}".rstrip("_")
+    with_unit = stem.removesuffix(suffix) + suffix
+    return tuple(dict.fromkeys((name, stem, with_unit, f"{stem}_total", f"{with_unit}_total")))
+
+
+def by_source(request: ExportMetricsServiceRequest) -> dict[str, Resource]:
     """A source is a resource: one set of attributes."""
-    found: dict[str, list[proto.ResourceMetrics]] = {}
+    found: dict[str, Resource] = {}
     for each in request.resource_metrics:
         labels = dict(_labels(each.resource.attributes))
         digest = hashlib.sha256(msgspec.json.encode(labels, order="sorted")).hexdigest()[:12]
         instance = next((labels[key] for key in _INSTANCE_KEYS if key in labels), "")
-        words = labels.get("service_name", "unknown_service")[:50], instance[:64], digest
+        service = labels.get("service_name", "unknown_service")
+        words = service[:50], instance[:64], digest
         name = "".join(c if c.isprintable() else "?" for c in " ".join(filter(None, words)))
-        found.setdefault(name, []).append(each)
+        found.setdefault(name, Resource(service, [])).parts.append(each)
     return found
 
 
-def points_of(
-    resources: Iterable[proto.ResourceMetrics], names: frozenset[str]
-) -> list[tuple[Series, Point]]:
-    points = []
-    for resource in resources:
-        for scope in resource.scope_metrics:
-            shared = _labels(resource.resource.attributes) | {("otel_scope_name", scope.scope.name)}
-            for metric in scope.metrics:
-                if (name := plain_name(metric.name)) in names:
-                    points += [(Series(name, labels, shared), point) for labels, point in _points(metric)]
-    if len(points) > MAX_SERIES:
-        raise InputError(f"It has over {MAX_SERIES:,} points of the metrics that are wanted, the limit.")
-    return points
+def exports_of(resource: Resource, rules: Rules, wall_us: int) -> list[Export]:
+    """In order of time."""
+    exports, keys = [], Counter[tuple[Series, int, int]]()
+    for part in resource.parts:
+        export = _export(part, rules, wall_us)
+        keys.update((series, p.start_us, p.end_us) for series, p in export.page.points if not p.delta)
+        exports += _by_time(export)
+    twice = {series: TWICE for (series, *_), count in keys.items() if count > 1}
+    for page in (each.page for each in exports):
+        page.refused |= {series: TWICE for series, _ in page.points if series in twice} if twice else {}
+        page.points = [each for each in page.points if each[0] not in page.refused]
+        page.keep_within_limit()
+    return sorted((each for each in exports if each.end_us or each.page.refused), key=attrgetter("end_us"))
 
 
-def _points(metric: proto.Metric) -> Iterator[tuple[Labels, Point]]:
-    if (kind := metric.WhichOneof("data")) is None:
+def _export(resource: proto.ResourceMetrics, rules: Rules, wall_us: int) -> Export:
+    page, end_us, start_us, is_steady = Page(), 0, 0, False
+    metrics = [(scope.scope, metric) for scope in resource.scope_metrics for metric in scope.metrics]
+    names = frozenset(plain_name(metric.name) for _, metric in metrics)
+    of_resource = _resource_labels(resource)
+    for scope, metric in metrics:
+        if (kind := metric.WhichOneof("data")) is None or not (points := getattr(metric, kind).data_points):
+            continue
+        is_delta = getattr(getattr(metric, kind), "aggregation_temporality", 0) == _DELTA
+        is_steady |= not is_delta
+        if _is_timely(at_us := points[0].time_unix_nano // 1000, wall_us):
+            end_us = max(end_us, at_us)
+            if is_delta and 0 < (from_us := points[0].start_time_unix_nano // 1000) < at_us:
+                start_us = min(start_us or from_us, from_us)
+        own, *others = _spellings(metric.name, metric.unit)
+        for name in rules.names.intersection((own, *(each for each in others if each not in names))):
+            _add(page, Series(name, frozenset(), of_resource | _scope_labels(scope)), metric, rules, wall_us)
+    end_us = max(end_us, max((point.end_us for _, point in page.points + page.levels), default=0))
+    if UP.name in rules.gauges and UP.name not in names and end_us:
+        page.levels.append((Series(UP.name, frozenset(), of_resource), Point(1.0, end_us=end_us)))
+    return Export(page, end_us, start_us, names, is_steady)
+
+
+def _by_time(export: Export) -> list[Export]:
+    """A series may have points of several times, which are then of several exports."""
+    page = export.page
+    if all(len({series for series, _ in each}) == len(each) for each in (page.points, page.levels)):
+        return [export]
+    pages = [Page(refused=page.refused, is_gauge=page.is_gauge)]
+    for field in "points", "levels":
+        earlier = Counter[tuple[Series, int]]()
+        for series, point in sorted(getattr(page, field), key=lambda each: each[1].end_us):
+            key = series, 0 if point.delta else point.start_us
+            if earlier[key] == len(pages):
+                pages.append(Page(refused=dict(page.refused), is_gauge=page.is_gauge))
+            getattr(pages[earlier[key]], field).append((series, point))
+            earlier[key] += 1
+    return [
+        export._replace(
+            page=each,
+            end_us=max(point.end_us for _, point in each.points + each.levels),
+            start_us=min((point.start_us for _, point in each.points if point.delta), default=0),
+        )
+        for each in pages
+    ]
+
+
+def _add(page: Page, family: Series, metric: proto.Metric, rules: Rules, wall_us: int) -> None:
+    kind = str(metric.WhichOneof("data"))
+    data, name = getattr(metric, kind), family.name
+    is_gauge = page.is_gauge[name] = kind == "gauge" or (kind == "sum" and not data.is_monotonic)
+    if name not in (rules.gauges if is_gauge else rules.counters):
         return
-    if kind == "gauge" or (kind == "sum" and not metric.sum.is_monotonic):
-        raise InputError(f"{metric.name} can fall. Only counters, histograms and summaries can be counted.")
-    data = getattr(metric, kind)
-    temporality = _CUMULATIVE if kind == "summary" else data.aggregation_temporality
-    if temporality not in (_DELTA, _CUMULATIVE):
-        raise InputError(f"{metric.name} must say whether it is cumulative or a delta.")
+    temporality = getattr(data, "aggregation_temporality", _CUMULATIVE)
+    points: dict[tuple[Series, int, int], Point] = {}
+    repeated = []
     for each in data.data_points:
         if each.flags & proto.DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK:
             continue
-        start_us, end_us = each.start_time_unix_nano // 1000, each.time_unix_nano // 1000
-        if not start_us <= end_us > 0:
-            raise InputError(f"A point of {metric.name} has no time, or ends before it starts.")
-        buckets: dict[Bucket, int] | None = None
-        if kind == "sum":
-            if not 0 <= (total := each.as_double + each.as_int) < 1e100:
-                raise InputError(f"{metric.name} is a counter, so it cannot be {total}.")
+        series = Series(name, _labels(each.attributes), family.shared)
+        try:
+            point = _point(each, kind, is_gauge, temporality, wall_us)
+        except InputError as error:
+            page.refused[series] = str(error)
+            continue
+        if (first := points.setdefault(key := (series, point.start_us, point.end_us), point)) is point:
+            continue
+        if point.delta or is_gauge:  # As when a Collector has dropped an attribute. These just add up.
+            points[key] = first.plus(point)
         else:
-            total = each.sum if kind == "summary" or each.HasField("sum") else math.nan
-            buckets = _BUCKETS[kind](each) or ({(-math.inf, math.inf): each.count} if each.count else {})
-            if sum(buckets.values()) != each.count:
-                raise InputError(f"The buckets of {metric.name} do not add up to its count.")
-        yield _labels(each.attributes), Point(total, buckets, start_us, end_us, temporality == _DELTA)
+            repeated.append((series, point))
+    kept = [(series, point) for (series, *_), point in points.items()]
+    (page.levels if is_gauge else page.points).extend(kept + repeated)
+
+
+def _point(each: Any, kind: str, is_gauge: bool, temporality: int, wall_us: int) -> Point:
+    start_us, end_us = each.start_time_unix_nano // 1000, each.time_unix_nano // 1000
+    if temporality not in (_DELTA, _CUMULATIVE):
+        raise InputError("must say whether it is cumulative or a delta")
+    if not (end_us > 0 and (is_gauge or start_us <= end_us)):
+        raise InputError("has a point that has no time, or ends before it starts")
+    if not _is_timely(end_us, wall_us):
+        raise InputError("has a point that is over an hour old, or over a minute ahead of the agent's clock")
+    if is_gauge:
+        if temporality == _DELTA:
+            raise InputError("has changes but no level. Export it as cumulative")
+        return Point(each.as_double + each.as_int, end_us=end_us)
+    buckets: dict[Bucket, int] | None = None
+    if kind == "sum":
+        if not 0 <= (total := each.as_double + each.as_int) < 1e100:
+            raise InputError("has a value that no counter can have")
+    else:
+        total = each.sum if kind == "summary" or each.HasField("sum") else math.nan
+        buckets = _BUCKETS[kind](each) or ({NO_BUCKETS: each.count} if each.count else {})
+        if sum(buckets.values()) != each.count:
+            raise InputError("has buckets that do not add up to its count")
+    return Point(total, buckets, start_us, end_us, temporality == _DELTA)
+
+
+def _is_timely(time_us: int, wall_us: int) -> bool:
+    return -MAX_AGE_US <= time_us - wall_us <= MAX_AHEAD_US
+
+
+def _resource_labels(resource: proto.ResourceMetrics) -> Labels:
+    """With `job` and `instance`, as Prometheus makes them."""
+    labels = dict(_labels(resource.resource.attributes))
+    job = "/".join(filter(None, (labels.get("service_namespace"), labels.get("service_name"))))
+    return frozenset(({"job": job, "instance": labels.get("service_instance_id", "")} | labels).items())
+
+
+def _scope_labels(scope: InstrumentationScope) -> Labels:
+    own = ("name", scope.name), ("version", scope.version)
+    return frozenset((f"otel_scope_{key}", value) for key, value in (*own, *_labels(scope.attributes)))
 
 
 def _explicit(point: proto.HistogramDataPoint) -> dict[Bucket, int]:
@@ -109,7 +255,7 @@ def _explicit(point: proto.HistogramDataPoint) -> dict[Bucket, int]:
         return {}
     buckets = _between(tuple(point.explicit_bounds[:]))
     if len(counts) != len(buckets):
-        raise InputError("A histogram must have one more bucket than it has bounds.")
+        raise InputError("must have one more bucket than it has bounds")
     return {bucket: count for bucket, count in zip(buckets, counts, strict=True) if count}
 
 
@@ -117,7 +263,7 @@ def _explicit(point: proto.HistogramDataPoint) -> dict[Bucket, int]:
 def _between(bounds: tuple[float, ...]) -> list[Bucket]:
     buckets = list(zip((-math.inf, *bounds), (*bounds, math.inf), strict=True))
     if not all(low < high for low, high in buckets[:-1]):
-        raise InputError("A histogram's bounds must increase.")
+        raise InputError("has bounds that do not increase")
     return buckets
 
 
@@ -133,7 +279,7 @@ def _exponential(point: proto.ExponentialHistogramDataPoint) -> dict[Bucket, int
                     bucket = (near, far) if sign > 0 else (-far, -near)
                     buckets[bucket] = buckets.get(bucket, 0) + count
     except OverflowError as error:
-        raise InputError(f"An exponential histogram cannot have the scale {point.scale}.") from error
+        raise InputError("has a scale that no exponential histogram can have") from error
     return buckets
 
 

@@ -1,20 +1,21 @@
 """The one form that a scrape and an OTLP export both take."""
 
 from bisect import bisect_left
-from collections.abc import Mapping
-from functools import lru_cache
+from collections import Counter
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
 
-from switchback.schedule.selectors import matches, parse_selectors, plain_name
-from switchback.wire.series import SeriesRule
+from switchback.spans import Span
 
 MAX_SERIES = 100_000
 """Of one source, among those that some rule reads."""
 
 Bucket = tuple[float, float]
 """Its lower and its upper edge."""
+NO_BUCKETS: Bucket = float("-inf"), float("inf")
+"""All that is known of a summary's observations."""
 Labels = frozenset[tuple[str, str]]
 
 
@@ -25,31 +26,38 @@ class Series(msgspec.Struct, frozen=True, cache_hash=True, gc=False):
     """Those of an OTLP resource and scope."""
 
 
+UP = Series("up", frozenset())
+"""As in Prometheus, a gauge that is 1 for each source that is read."""
+
+
 class Point(msgspec.Struct, gc=False):
-    """A counter's value, or a histogram's. Times are by the source's clock, and 0 if it gave none."""
+    """The value of a counter, histogram or gauge. Times are by the source's clock, and 0 if it gave none."""
 
     total: float = 0.0
     buckets: dict[Bucket, int] | None = None
-    """Those that are not empty. None for a counter."""
+    """Those that are not empty. None unless it is a histogram."""
     start_us: int = 0
     end_us: int = 0
     delta: bool = False
 
     def __bool__(self) -> bool:
-        return bool(self.total or self.buckets)
+        """Whether it has counted anything."""
+        return bool(self.total if self.buckets is None else self.buckets)
 
     @property
-    def count(self) -> int:
-        return sum(self.buckets.values()) if self.buckets else 0
+    def count(self) -> float:
+        """What never falls. A histogram's sum may, since it may observe negative values."""
+        return self.total if self.buckets is None else sum(self.buckets.values())
 
-    def is_below(self, old: "Point") -> bool:
-        """A histogram's sum may fall, since it may observe negative values."""
-        return self.total < old.total if self.buckets is None else self.count < old.count
+    def plus(self, other: "Point") -> "Point":
+        buckets = None if self.buckets is None else dict(Counter(self.buckets) + Counter(other.buckets))
+        return Point(self.total + other.total, buckets, self.start_us, self.end_us, self.delta)
 
     def minus(self, old: "Point") -> "Point | None":
         """None if it cannot have grown from `old`. An exponential histogram merges buckets as it grows."""
         if self.buckets is None or old.buckets is None:
-            return Point(self.total - old.total) if self.buckets is old.buckets else None
+            grew = self.buckets is old.buckets and self.total >= old.total
+            return Point(self.total - old.total) if grew else None
         left = dict(self.buckets)
         for bucket, count in old.buckets.items():
             if bucket not in left:
@@ -61,61 +69,50 @@ class Point(msgspec.Struct, gc=False):
             left[bucket] -= count
         if min(left.values(), default=0) < 0:
             return None
-        grown = {bucket: count for bucket, count in left.items() if count}
-        return Point(self.total - old.total if grown else 0.0, grown)
+        return Point(self.total - old.total, {bucket: count for bucket, count in left.items() if count})
 
 
-class Reading(NamedTuple):
-    points: list[tuple[Series, Point]]
-    low_us: int
-    high_us: int
-    """The source took it between these, in fleet time."""
-    shift_us: int
-    """A time by the source's clock, plus this, is no later than its fleet time."""
-    whole: bool
-    """A scrape has every series. An export may not."""
+@dataclass
+class Page:
+    """What a source said at once, of the metrics that are wanted."""
+
+    points: list[tuple[Series, Point]] = field(default_factory=list)
+    """Of counters, histograms and summaries."""
+    levels: list[tuple[Series, Point]] = field(default_factory=list)
+    """Of gauges."""
+    refused: dict[Series, str] = field(default_factory=dict)
+    """Each with what is wrong with it."""
+    is_gauge: dict[str, bool] = field(default_factory=dict)
+    """For the names whose type it declares."""
     started_us: int = 0
     """When the process began, by its own clock, if it says."""
 
+    def keep_within_limit(self) -> None:
+        """By refusing the names that have the most series, so that the others are still read."""
+        while len(self.points) + len(self.levels) > MAX_SERIES:
+            ((name, _),) = Counter(series.name for series, _ in self.points + self.levels).most_common(1)
+            self.refuse_all(name, f"has too many series. A source may have {MAX_SERIES:,} in all")
 
-class Use(NamedTuple):
-    """One selector's claim on a series."""
-
-    rule: SeriesRule
-    is_per: bool
-    suffix: str
-    """`_count` or `_sum` if it takes just that of a histogram."""
-    labels: Labels
-    """Those of the rule's that the series has. A value that is not listed is empty."""
-
-
-class Rules:
-    """Which series some rules read. Get it from `rules_of`, so that sources share its answers."""
-
-    def __init__(self, rules: frozenset[SeriesRule]) -> None:
-        self.rules = rules
-        self.selectors = [
-            (rule, is_per, selector)
-            for rule in rules
-            for is_per, text in ((False, rule.series), (True, rule.per))
-            for selector in (parse_selectors(text) if text else ())
-        ]
-        self.names = frozenset(name for *_, each in self.selectors for name in (each.name, each.family))
-        self.uses = lru_cache(2 * MAX_SERIES)(self._uses)
-
-    def _uses(self, series: Series) -> tuple[Use, ...]:
-        labels: Mapping[str, str] = dict(series.shared) | dict(series.labels)
-        return tuple(
-            Use(rule, is_per, selector.name.removeprefix(series.name), _listed(rule, labels))
-            for rule, is_per, selector in self.selectors
-            if series.name in (selector.name, selector.family) and matches(selector.matchers, labels)
-        )
+    def refuse_all(self, name: str, why: str) -> None:
+        named = (series for series, _ in self.points + self.levels if series.name == name)
+        self.refused |= dict.fromkeys((Series(name, frozenset()), *named), why)
+        self.points = [each for each in self.points if each[0].name != name]
+        self.levels = [each for each in self.levels if each[0].name != name]
 
 
-def _listed(rule: SeriesRule, labels: Mapping[str, str]) -> Labels:
-    given = ((label, labels.get(plain_name(label)), values) for label, values in rule.labels)
-    return frozenset((label, value if value in values else "") for label, value, values in given if value)
+class Reading(NamedTuple):
+    page: Page
+    low_us: int
+    high_us: int
+    """The source took it between these, in fleet time."""
+    shifts_us: tuple[int, int]
+    """The least and the most that turns a time by the source's clock into fleet time."""
+    whole: bool
+    """A scrape has every series. An export may not."""
 
-
-rules_of = lru_cache(8)(Rules)
-NO_RULES = Rules(frozenset())
+    def span_of(self, point: Point) -> Span:
+        """When it was taken."""
+        if not point.end_us:
+            return self.low_us, self.high_us
+        least_us, most_us = self.shifts_us
+        return min(point.end_us + least_us, self.low_us), min(point.end_us + most_us, self.high_us)

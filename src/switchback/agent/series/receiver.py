@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import statistics
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -12,9 +11,11 @@ from google.protobuf.message import Message
 from google.rpc.status_pb2 import Status
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceResponse
 
-from switchback.agent.series.otlp import by_source, parse_export, points_of
-from switchback.agent.series.points import Point, Reading, Series
-from switchback.agent.series.source import MAX_SOURCES, Source, Sources, warn_once
+from switchback.agent.series.cadence import EXPORT_TIMEOUT_US, REMEMBERED, Cadence
+from switchback.agent.series.otlp import Export, by_source, exports_of, parse_export
+from switchback.agent.series.points import Page, Reading
+from switchback.agent.series.rules import Rules
+from switchback.agent.series.source import MAX_SOURCES, NOT_OWNER, Source, Sources, warn_once
 from switchback.agent.series.stamps import granted_rules
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Interval
@@ -23,32 +24,27 @@ from switchback.service.bodies import read_body
 
 MAX_BODY_BYTES = 20 << 20
 """What the protocol recommends, after decompression."""
-USUAL_EVERY_US = 60 * SECOND_US
-"""The SDKs' default, until a source has shown its own."""
-MISSED_EXPORTS = 3
-"""After this many, and no sooner than an exporter's own timeout, a source has gone."""
-EXPORT_TIMEOUT_US = 10 * SECOND_US
-MAX_AHEAD_US, MAX_AGE_US = 60 * SECOND_US, 3600 * SECOND_US
+REST_WITHIN_US = SECOND_US
+"""The rest of an export that was split over several requests is awaited this long, or longer if it is due."""
 _GRANT_WITHIN_S = 5.0
 _PROTOBUF, _JSON = "application/x-protobuf", "application/json"
-_REMEMBERED = 16
+_SAMPLED = 8
+
+
+class _NotTakenError(UnavailableError):
+    """It will not pass soon, so it must not hold up the other sources in a request."""
 
 
 @dataclass
 class _Exporter:
     opened: "asyncio.Future[Source]"
+    cadence: Cadence
     heard_us: int
     """When it last had anything new, on the monotonic clock. Blocks wait for it until its patience ends."""
-    end_us: int = 0
-    """Of its latest point, by its own clock."""
-    gaps_us: deque[int] = field(default_factory=lambda: deque(maxlen=_REMEMBERED))
-    delays_us: deque[int] = field(default_factory=lambda: deque(maxlen=_REMEMBERED))
+    arrived_us: int = 0
+    """When it last sent anything."""
+    delays_us: deque[int] = field(default_factory=lambda: deque(maxlen=REMEMBERED))
     """From a point's own time to its arrival. Its clock is behind fleet time by no more than the least."""
-
-    @property
-    def patience_us(self) -> int:
-        every_us = statistics.median_high(self.gaps_us) if self.gaps_us else USUAL_EVERY_US
-        return MISSED_EXPORTS * every_us + EXPORT_TIMEOUT_US
 
 
 class Receiver:
@@ -57,6 +53,11 @@ class Receiver:
         self._sources = sources
         self._clock = sources.link_config.clock
         self._exporters: dict[str, _Exporter] = {}
+        self._quiet: dict[str, Cadence] = {}
+        """Of the latest sources to have gone. They may only be idle."""
+        self._gaps_us: dict[str, deque[int]] = {}
+        """By service."""
+        self._latest: deque[tuple[bytes, bool]] = deque(maxlen=_SAMPLED)
         self._tasks: asyncio.TaskGroup | None = None
         self._stopping = asyncio.Event()
 
@@ -71,91 +72,133 @@ class Receiver:
         async with asyncio.TaskGroup() as self._tasks:
             await self._stopping.wait()
 
+    async def sample(self, rules: Rules) -> list[tuple[Page, Rules]]:
+        """What the sources in the latest requests have for these rules."""
+        pages, wall_us = {}, self._clock.wall_us()
+        for body, is_json in list(self._latest):
+            async with self._sources.turn():
+                with contextlib.suppress(InputError):
+                    for name, resource in by_source(parse_export(body, is_json, rules.names)).items():
+                        for export in exports_of(resource, rules, wall_us):
+                            pages[name, export.names] = export.page
+        by_name: dict[str, Page] = {}
+        for (name, _), page in pages.items():
+            whole = by_name.setdefault(name, Page())
+            whole.points += page.points
+            whole.levels += page.levels
+            whole.refused |= page.refused
+            whole.is_gauge |= page.is_gauge
+        return [(page, rules) for page in by_name.values()]
+
     async def _keep(self, name: str, exporter: _Exporter) -> None:
+        cadence, now_us = exporter.cadence, self._clock.monotonic_us
         async with self._sources.opened(name) as source:
             exporter.opened.set_result(source)
-            while (
-                not self._stopping.is_set()
-                and self._clock.monotonic_us() - exporter.heard_us < exporter.patience_us
-            ):
+            while not self._stopping.is_set() and now_us() - exporter.heard_us < cadence.patience_us:
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._stopping.wait(), 1)
-                source.rest(expected=False)
+                    await asyncio.wait_for(self._stopping.wait(), REST_WITHIN_US / SECOND_US)
+                if (meter := source.meter) and not meter.is_settled:
+                    wait_us = EXPORT_TIMEOUT_US if meter.increases.lacks_series else REST_WITHIN_US
+                    if now_us() - exporter.arrived_us >= wait_us:
+                        source.settle()
+                source.rest(patience_us=None)
             del self._exporters[name]
-            source.end(lost=True, handing_over=self._stopping.is_set())
+            self._quiet[name] = cadence
+            for kept in self._quiet, self._gaps_us:
+                if len(kept) > MAX_SOURCES:
+                    del kept[next(iter(kept))]
+            source.end("handed_over" if self._stopping.is_set() else cadence.ending())
 
     async def _export(self, request: web.Request) -> web.Response:
-        kind = request.content_type
-        if kind not in (_PROTOBUF, _JSON):
-            return _answer(_PROTOBUF, 415, Status(message=f"Send {_PROTOBUF} or {_JSON}."))
+        if (kind := request.content_type) not in (_PROTOBUF, _JSON):
+            return refusal(request, 415, f"Send {_PROTOBUF} or {_JSON}.")
         try:
-            body = await read_body(request, MAX_BODY_BYTES)
-            if self._stopping.is_set() or not (self._stream.ready and (arrived := self._stream.now())):
-                raise UnavailableError("The agent is stopping, or has not reached a Switchback server yet.")
-            wall_us = self._clock.wall_us()
-            names = granted_rules(self._stream.grant_state).names
-            async with self._sources.turn():  # A refusal is final, so it comes before anything counts.
-                resources = by_source(parse_export(body, kind == _JSON, names))
-                exports = [
-                    (name, _timely(points_of(each, names), wall_us)) for name, each in resources.items()
-                ]
-            if names and not any(points for _, points in exports):
-                warn_once(
-                    f"An export has none of {', '.join(sorted(names))}. If none ever has, check the names."
-                )
-            takes = (
-                self._take(*each, names, arrived, arrived.middle_us - wall_us) for each in exports if each[1]
-            )
-            for outcome in await asyncio.gather(*takes, return_exceptions=True):
-                if outcome:
-                    raise outcome
+            response = await self._take_all(await read_body(request, MAX_BODY_BYTES), kind == _JSON)
         except web.HTTPError as error:
-            return _answer(kind, error.status, Status(message=error.text or ""))
-        except (InputError, web.RequestPayloadError) as error:
+            return refusal(request, error.status, error.text or "")
+        except InputError as error:
             warn_once(f"An export was refused: {error}")
-            return _answer(kind, 400, Status(message=str(error)))
-        except UnavailableError as error:
-            return _answer(kind, 503, Status(message=str(error)))
-        return _answer(kind, 200, ExportMetricsServiceResponse())
+            raise
+        return _answer(kind, 200, response)
+
+    async def _take_all(self, body: bytes, is_json: bool) -> ExportMetricsServiceResponse:
+        if self._stopping.is_set() or not (self._stream.ready and (arrived := self._stream.now())):
+            raise UnavailableError("The agent is stopping, or has not reached a Switchback server yet.")
+        wall_us, rules = self._clock.wall_us(), granted_rules(self._stream.grant_state)
+        async with self._sources.turn():
+            resources = by_source(parse_export(body, is_json, rules.names))
+            exports = {name: exports_of(each, rules, wall_us) for name, each in resources.items()}
+        self._latest.append((body, is_json))
+        wanted = {name: its for name, its in exports.items() if any(_is_wanted(each.page) for each in its)}
+        if rules.names and not wanted and self._exporters.keys().isdisjoint(exports):
+            warn_once(f"An export has none of {', '.join(sorted(rules.names))}. If none has, check the names.")
+        taken = {name: its for name, its in exports.items() if its and (name in wanted or name in self._exporters)}
+        offset_us = arrived.middle_us - wall_us
+        takes = (self._take(n, resources[n].service, its, rules, arrived, offset_us) for n, its in taken.items())
+        outcomes = await asyncio.gather(*takes, return_exceptions=True)
+        accepted, refused = 0, list[str]()
+        for its, outcome in zip(taken.values(), outcomes, strict=True):
+            if outcome and not (isinstance(outcome, _NotTakenError) and not all(outcomes)):
+                raise outcome
+            count = sum(len(each.page.points) + len(each.page.levels) for each in its)
+            accepted += 0 if outcome else count
+            refused += [str(outcome)] * count if outcome else []
+            refused += (f"{series.name} {why}." for each in its for series, why in each.page.refused.items())
+        response = ExportMetricsServiceResponse()
+        if refused and not accepted:
+            raise InputError(refused[0])
+        if refused:
+            response.partial_success.rejected_data_points = len(refused)
+            response.partial_success.error_message = refused[0]
+        return response
 
     async def _take(
-        self,
-        name: str,
-        points: list[tuple[Series, Point]],
-        names: frozenset[str],
-        arrived: Interval,
-        wall_offset_us: int,
+        self, name: str, service: str, exports: list[Export], rules: Rules, arrived: Interval, offset_us: int
     ) -> None:
-        if (exporter := self._exporters.get(name)) is None:
-            if len(self._exporters) >= MAX_SOURCES or not self._tasks or self._stopping.is_set():
-                raise UnavailableError(f"The agent is stopping, or has its limit of {MAX_SOURCES:,} sources.")
-            opened = asyncio.get_running_loop().create_future()
-            exporter = self._exporters[name] = _Exporter(opened, self._clock.monotonic_us())
-            self._tasks.create_task(self._keep(name, exporter))
+        """`offset_us` turns the agent's wall clock into fleet time."""
+        exporter = self._exporters.get(name) or self._open(name, service)
         source = await asyncio.shield(exporter.opened)
         await source.until_ready(_GRANT_WITHIN_S)
-        if self._exporters.get(name) is not exporter or not source.rules.names <= names:
+        if self._exporters.get(name) is not exporter or not source.rules.names <= rules.names:
             raise UnavailableError("The agent is stopping, or is just learning of an experiment.")
-        end_us = max(point.end_us for _, point in points)
-        if end_us > exporter.end_us:
-            exporter.delays_us.append(arrived.high_us - end_us)
-            if exporter.end_us:
-                exporter.gaps_us.append(end_us - exporter.end_us)
-            exporter.end_us, exporter.heard_us = end_us, self._clock.monotonic_us()
+        cadence, exporter.arrived_us = exporter.cadence, self._clock.monotonic_us()
+        if not (end_us := exports[-1].end_us) or end_us > cadence.end_us:
+            exporter.heard_us = exporter.arrived_us
+            exporter.delays_us.extend([arrived.high_us - end_us] if end_us else [])
+        if source.is_anothers:
+            raise _NotTakenError(NOT_OWNER)
         # Its clock may agree with the agent's, and the rest be delay. Or the least delay is all its clock's.
-        late_us = min(arrived.high_us - end_us, *exporter.delays_us)
-        shift_us = min(wall_offset_us, late_us)
-        reading = Reading(points, end_us + shift_us, end_us + late_us, shift_us, whole=False)
-        source.see(reading, source.rules, exporter.patience_us)
+        most_us = min([arrived.high_us - end_us, *exporter.delays_us])
+        least_us = min(offset_us, most_us)
+        for export in exports:
+            if cadence.is_next(export) or not export.end_us:
+                source.settle()
+            span = (export.end_us + least_us, export.end_us + most_us) if export.end_us else arrived
+            source.see(Reading(export.page, *span, (least_us, most_us), False), source.rules, cadence.patience_us)
+            if export.end_us and (lost := cadence.take(export)):
+                source.doubt((lost[0] + least_us, lost[1] + most_us), "An export of deltas did not arrive")
+
+    def _open(self, name: str, service: str) -> _Exporter:
+        if not self._tasks or self._stopping.is_set():
+            raise UnavailableError("The agent is stopping.")
+        if len(self._exporters) >= MAX_SOURCES:
+            warn_once(limit := f"The agent has its limit of {MAX_SOURCES:,} sources.")
+            raise _NotTakenError(limit)
+        peers_us = self._gaps_us.setdefault(service, deque(maxlen=4 * REMEMBERED))
+        cadence = self._quiet.pop(name, None) or Cadence(peers_us)
+        exporter = _Exporter(asyncio.get_running_loop().create_future(), cadence, self._clock.monotonic_us())
+        self._exporters[name] = exporter
+        self._tasks.create_task(self._keep(name, exporter))
+        return exporter
 
 
-def _timely(points: list[tuple[Series, Point]], wall_us: int) -> list[tuple[Series, Point]]:
-    for series, point in points:
-        if not -MAX_AGE_US <= point.end_us - wall_us <= MAX_AHEAD_US:
-            raise InputError(
-                f"A point of {series.name} is over an hour old, or over a minute ahead of the agent's clock."
-            )
-    return points
+def _is_wanted(page: Page) -> bool:
+    return bool(page.points or page.levels or page.refused or page.is_gauge)
+
+
+def refusal(request: web.Request, status: int, text: str) -> web.Response:
+    """The protocol has every error be a `Status`, in the encoding of the request."""
+    return _answer(_JSON if request.content_type == _JSON else _PROTOBUF, status, Status(message=text))
 
 
 def _answer(kind: str, status: int, message: Message) -> web.Response:

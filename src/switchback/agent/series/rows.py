@@ -7,14 +7,15 @@ equally far up them. Metrics share rows as far as their counts allow, so a reque
 import math
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
-from switchback.agent.series.points import Bucket, Labels, Point, Rules, Series
+from switchback.agent.series.points import NO_BUCKETS, Bucket, Labels, Point, Series
+from switchback.agent.series.rules import Rules
 from switchback.wire.batch import Rows
 from switchback.wire.labels import column_name, with_labels
 from switchback.wire.series import SeriesRule
-from switchback.wire.stamp import Stamp
+from switchback.wire.stamp import Stamp, Status
 
 Runs = list[tuple[float, int]]
 """Values, and how many times each stands in a row."""
@@ -40,10 +41,22 @@ class Columns:
     """What has no row yet waits for the next: an error may be counted just before its request is."""
 
     def __init__(self) -> None:
-        self.problems: set[str] = set()
+        self.problems: dict[str, str] = {}
+        """By metric."""
+        self._stamps: tuple[Stamp, ...] = ()
         self._sums: dict[SeriesRule, dict[Labels, Sum]] = {}
         self._shared_labels: dict[SeriesRule, set[str]] = {}
         """Those that both sides of a ratio have. Any other would part a total from its count."""
+
+    def enter(self, stamps: tuple[Stamp, ...]) -> set[str]:
+        """The next rows have these stamps. Return the metrics whose waiting totals may not go into them."""
+        before, self._stamps, lost = self._stamps, stamps, set()
+        if any(stamp.status is Status.CONFIRMED and stamp not in before for stamp in stamps):
+            for rule, by_labels in self._sums.items():
+                for each in by_labels.values():
+                    lost |= {rule.metric} if any(each.totals) else set()
+                    each.totals = []
+        return lost
 
     def take(self, increases: Iterable[tuple[Series, Point]], rules: Rules) -> Table:
         sums = self._sums = {rule: self._sums.get(rule) or defaultdict(Sum) for rule in rules.rules}
@@ -63,8 +76,6 @@ class Columns:
                 elif point.buckets:
                     each.totals.append(point.total)
                     each.buckets.update(point.buckets)
-                else:
-                    self.problems.add(f"{rule.metric} is made of a counter, so it needs `per`.")
         table: Table = defaultdict(dict)
         for rule, by_labels in sums.items():
             sums[rule] = defaultdict(Sum)
@@ -78,7 +89,7 @@ class Columns:
     def _narrow(self, rule: SeriesRule, labels: set[str]) -> None:
         shared = self._shared_labels.setdefault(rule, {label for label, _ in rule.labels})
         for label in shared - labels:
-            self.problems.add(f"{rule.metric} is not broken down by {label}, which its series do not share.")
+            self.problems[rule.metric] = f"It is not broken down by {label}, which its series do not share"
         shared &= labels
 
     def _divide(self, rule: SeriesRule, by_labels: dict[Labels, Sum], table: Table) -> None:
@@ -97,7 +108,25 @@ class Columns:
 
 
 def row_count(table: Table) -> int:
-    return sum(max(sum(count for _, count in runs) for runs in each.values()) for each in table.values())
+    return sum(max((sum(n for _, n in runs) for runs in each.values()), default=0) for each in table.values())
+
+
+def counts_of(table: Table) -> Counter[str]:
+    counts = Counter[str]()
+    for columns in table.values():
+        counts.update({name: sum(count for _, count in runs) for name, runs in columns.items()})
+    return counts
+
+
+def fill(table: Table, metric: str, column: str, value: float) -> None:
+    """Give every row that has the metric this value in the column."""
+    for columns in table.values():
+        if metric in columns:
+            columns[column] = [(value, sum(count for _, count in columns[metric]))]
+
+
+def level_rows(metric: str, stamps: tuple[Stamp, ...], times_us: Sequence[int], values: Sequence[float]) -> Rows:
+    return Rows(stamps, array("q", times_us), {metric: array("d", values)})
 
 
 def to_rows(table: Table, stamps: tuple[Stamp, ...], time_us: int) -> list[Rows]:
@@ -146,7 +175,7 @@ def _in_buckets(rule: SeriesRule, total: float, buckets: Counter[Bucket]) -> dic
         (low + rest if high == math.inf else low + share * (high - low) + rest * everywhere, count)
         for low, high, count in edges
     ]
-    if not rule.edges:
+    if not rule.edges or NO_BUCKETS in buckets:
         return {rule.metric: values}
     # No value can exceed its lower edge by more than all the values together exceed theirs.
     highs = [(high if high < math.inf else low + max(spare, 0.0), count) for low, high, count in edges]

@@ -2,31 +2,41 @@
 
 import asyncio
 import contextlib
-import hashlib
+import socket
+from dataclasses import dataclass, field
+from urllib.parse import urlsplit
 
 import aiohttp
 
 from switchback.agent.options import Scraping
-from switchback.agent.series.discovery import Discovery, without_password
+from switchback.agent.series.discovery import Discovery, Target, Targets, given, merged
 from switchback.agent.series.exposition import ACCEPT, parse_exposition
-from switchback.agent.series.fetch import TIMEOUT_S, fetch, new_session
-from switchback.agent.series.increases import CLOCK_SLACK_US
-from switchback.agent.series.points import Reading, Rules
-from switchback.agent.series.source import NOT_OWNER, Source, Sources, warn_once
-from switchback.clock import SECOND_US
+from switchback.agent.series.fetch import TIMEOUT_S, Answer, fetch, new_session
+from switchback.agent.series.points import Page, Reading
+from switchback.agent.series.rules import Rules
+from switchback.agent.series.source import NOT_OWNER, Ending, Source, Sources
+from switchback.agent.series.twins import Place, Twins
+from switchback.clock import SECOND_US, Interval
 from switchback.errors import InputError, SwitchbackError
-from switchback.wire.limits import MAX_LABEL_CHARACTERS
+from switchback.wire.source_names import name_of
 
 MAX_BODY_BYTES = 64 << 20
 FILES_EVERY_S = 1.0
-_HEADERS = {"Accept": ACCEPT, "X-Prometheus-Scrape-Timeout-Seconds": str(TIMEOUT_S)}
+PROBES, PROBES_WITHIN_S = 8, 1.0
+"""After a first or a surprising reading, more follow at once, to show processes that answer by turns."""
+UNLISTED_WITHIN_US = 5 * SECOND_US
+"""A target that stops answering, and leaves the list within this of its next scrape, was scaled in."""
+SAMPLED = 8
 
 
-def name_of(url: str, prefix: str = "") -> str:
-    name = prefix + without_password(url)
-    if len(name) <= MAX_LABEL_CHARACTERS:
-        return name
-    return f"{name[: MAX_LABEL_CHARACTERS - 17]} {hashlib.sha256(name.encode()).hexdigest()[:16]}"
+@dataclass
+class _Followed:
+    url: str
+    target: Target
+    unlisted: bool = False
+    changed: asyncio.Event = field(default_factory=asyncio.Event)
+    aside_since_us: int = 0
+    """Since when it has been taken for another name of some other target."""
 
 
 class Scraper:
@@ -35,17 +45,18 @@ class Scraper:
         self._sources = sources
         self._agent = agent
         self._every_s = scraping.every_us / SECOND_US
-        self._listed: dict[str, frozenset[str]] = {"": frozenset(scraping.urls)}
+        self._listed: dict[str, Targets] = {"": {url: given(url) for url in scraping.urls}}
         """By discovery."""
-        self._unlisted: dict[str, asyncio.Event] = {}
-        """By target that is being read. Set once it should be let go."""
+        self._followed: dict[str, _Followed] = {}
+        self._twins = Twins()
         self._lists: list[Source] = []
         self._stopping = asyncio.Event()
 
     def stop(self) -> None:
         self._stopping.set()
-        for unlisted in self._unlisted.values():
-            unlisted.set()
+        for each in self._followed.values():
+            each.unlisted = True
+            each.changed.set()
 
     async def run(self) -> None:
         """Return once stopped, and every source is closed."""
@@ -55,89 +66,188 @@ class Scraper:
                 tasks.create_task(self._discover(tasks, session, Discovery(place, self._scraping.matchers)))
             await self._stopping.wait()
 
+    async def sample(self, rules: Rules) -> list[tuple[Page, Rules]]:
+        """What some of the targets that answer now have for these rules, each under its own labels."""
+
+        async def read(each: _Followed) -> list[tuple[Page, Rules]]:
+            with contextlib.suppress(SwitchbackError):
+                return [(_page(await _get(session, each), rules), rules.under(each.target.listings))]
+            return []
+
+        followed = sorted(self._followed.values(), key=lambda each: each.url)
+        async with new_session() as session:
+            found = await asyncio.gather(*map(read, followed[:: len(followed) // SAMPLED + 1]))
+        return [pair for each in found for pair in each]
+
     def _follow(self, tasks: asyncio.TaskGroup, session: aiohttp.ClientSession, listed_us: int) -> None:
-        listed = frozenset[str]().union(*self._listed.values())
-        for url in self._unlisted.keys() - listed:
-            self._unlisted[url].set()
-        for url in () if self._stopping.is_set() else listed - self._unlisted.keys():
-            self._unlisted[url] = asyncio.Event()
-            tasks.create_task(self._read(session, url, listed_us))
+        listed = merged(pair for each in self._listed.values() for pair in each.items())
+        for url, each in self._followed.items():
+            if listed.get(url) != each.target:
+                each.target, each.unlisted = listed.get(url, each.target), each.unlisted or url not in listed
+                each.changed.set()
+        for url in () if self._stopping.is_set() else listed.keys() - self._followed.keys():
+            self._followed[url] = _Followed(url, listed[url])
+            tasks.create_task(self._read(session, self._followed[url], listed_us))
 
     async def _discover(
         self, tasks: asyncio.TaskGroup, session: aiohttp.ClientSession, discovery: Discovery
     ) -> None:
         """It is a source too, with no series. It is named missing while a target could have come unseen."""
         every_s = self._every_s if "://" in discovery.place else min(self._every_s, FILES_EVERY_S)
-        listed_us = 0
+        listed_us, failure = 0, ""
         async with self._sources.opened(name_of(discovery.place, f"{self._agent}'s list "), "reader") as own:
             self._lists.append(own)
             while not self._stopping.is_set():
-                began = own.now()
+                began, had_failed = own.now(), bool(failure)
                 try:
                     self._listed[discovery.place] = await discovery.targets(session, every_s)
+                    failure = discovery.failure
                 except SwitchbackError as error:
-                    own.say(f"The last targets are kept, since {error}.")
-                    own.rest(expected=True)
+                    failure = str(error)
+                self._follow(tasks, session, listed_us)
+                if failure:
+                    own.say(f"Some targets may be unknown, since {failure}.")
+                    own.rest(patience_us=0)
                 else:
-                    self._follow(tasks, session, listed_us)
-                    own.vouch(was_unread=bool(own.problem))
-                    own.say("")
+                    own.say(discovery.skipped and f"{discovery.skipped}.")
+                    own.vouch(was_unread=had_failed)
                     listed_us = began.low_us if began else 0
                 await _wait(self._stopping, every_s)
             self._lists.remove(own)
-            own.end(lost=bool(own.problem))
+            own.end("unread" if failure else "complete")
 
-    async def _read(self, session: aiohttp.ClientSession, url: str, listed_us: int) -> None:
-        unlisted, loop = self._unlisted[url], asyncio.get_running_loop()
+    async def _read(self, session: aiohttp.ClientSession, followed: _Followed, listed_us: int) -> None:
+        url, loop = followed.url, asyncio.get_running_loop()
         async with self._sources.opened(name_of(url)) as source:
-            source.listed_us = listed_us
-            while not (source.ready or unlisted.is_set()):
+            source.listed_us, source.listings = listed_us, followed.target.listings
+            self._twins.add(url, await _places(url))
+            while not (source.ready or followed.unlisted):
                 await source.until_ready(FILES_EVERY_S)
             for own in () if source.ready else self._lists:  # It came and went while no server answered.
                 own.name_unread(listed_us)
-            phase_s, answered = source.link.random.random() * self._every_s, False
+            if self._twins.of(url):  # Its past may have been counted under another name.
+                source.stand_aside()
+            phase, answered = source.link.random.random(), False
             while source.ready:
-                leaving = unlisted.is_set()
-                answered = await self._scrape(session, url, source)
+                leaving, listings = followed.unlisted, followed.target.listings
+                followed.changed.clear()
+                answered = await self._scrape(session, followed, source)
                 if leaving:
                     break
-                await _wait(unlisted, (phase_s - loop.time()) % self._every_s)
-            if answered and source.moving and not self._stopping.is_set():
-                await _wait(self._stopping, min(self._every_s, FILES_EVERY_S))  # It may be draining.
-                answered = await self._scrape(session, url, source) and not source.moving
-            stopping = self._stopping.is_set() and any(url in each for each in self._listed.values())
-            source.end(lost=stopping or not answered, handing_over=stopping)
-        del self._unlisted[url]
+                rules, source.listings = source.rules, listings
+                if source.rules is rules:  # Or else what follows counts under other labels, from now.
+                    every_s = self._every_s_of(followed)
+                    await _wait(followed.changed, (phase * every_s - loop.time()) % every_s)
+            source.end(await self._ending(session, followed, source, answered))
+            self._twins.remove(url)
+        del self._followed[url]
 
-    async def _scrape(self, session: aiohttp.ClientSession, url: str, source: Source) -> bool:
-        rules, began, clock = source.rules, source.now(), self._sources.link_config.clock
-        if not (source.owns and rules.rules and began):
-            source.say(NOT_OWNER if source.is_anothers else "")
-            source.rest(expected=True)
-            return False
+    async def _ending(
+        self, session: aiohttp.ClientSession, followed: _Followed, source: Source, answered: bool
+    ) -> Ending:
+        def is_moving() -> bool:
+            return bool(source.meter and source.meter.increases.is_moving)
+
+        if answered and is_moving() and not self._stopping.is_set():
+            await _wait(self._stopping, min(self._every_s, FILES_EVERY_S))  # It may be draining.
+            answered = await self._scrape(session, followed, source) and not is_moving()
+        if self._stopping.is_set() and any(followed.url in each for each in self._listed.values()):
+            return "handed_over"
+        if answered:
+            return "complete"
+        return "uncertain" if source.silent_us < self._patience_us(followed) + TIMEOUT_S * SECOND_US else "unread"
+
+    def _every_s_of(self, followed: _Followed) -> float:
+        return followed.target.every_s or self._every_s
+
+    def _patience_us(self, followed: _Followed) -> int:
+        return int(self._every_s_of(followed) * SECOND_US) + UNLISTED_WITHIN_US
+
+    async def _scrape(self, session: aiohttp.ClientSession, followed: _Followed, source: Source) -> bool:
         try:
-            body, kind = await fetch(session, url, _HEADERS, MAX_BODY_BYTES)
-            ended = source.now() or began
-            shift_us = ended.middle_us - clock.wall_us() - CLOCK_SLACK_US
-            if kind in ("text/html", "application/json"):
-                raise InputError(f"it answers with {kind}, and not with metrics. Check the URL's path")
-            async with self._sources.turn():
-                points, started_us = parse_exposition(body, rules.names, "openmetrics" in kind)
-                reading = Reading(points, began.low_us, ended.high_us, shift_us, True, started_us)
-                source.see(reading, rules, 2 * self._scraping.every_us + TIMEOUT_S * SECOND_US)
+            if not (source.rules.rules and (source.owns or self._twins.of(followed.url))):
+                source.say(NOT_OWNER if source.is_anothers else "")
+            elif await self._count(session, followed, source):
+                return True
         except SwitchbackError as error:
-            source.say(f"It is not read, since {str(error).rstrip('.')}.")
-            source.rest(expected=True)
+            source.say(NOT_OWNER if source.is_anothers else f"It is not read, since {str(error).rstrip('.')}.")
+        source.rest(patience_us=self._patience_us(followed))
+        return False
+
+    async def _count(self, session: aiohttp.ClientSession, followed: _Followed, source: Source) -> bool:
+        url, rules, clock = followed.url, source.rules, self._sources.link_config.clock
+        timeout_s, loop = followed.target.timeout_s or TIMEOUT_S, asyncio.get_running_loop()
+        longest_us = int((2 * self._every_s_of(followed) + timeout_s) * SECOND_US)
+
+        async def read(afresh: bool) -> bool:
+            if not (began := source.now()):
+                return False
+            answer = await _get(session, followed, afresh)
+            ended = source.now() or began
+            shift_us = _shift_us(answer, began, ended, ended.middle_us - clock.wall_us())
+            async with self._sources.turn():
+                reading = Reading(_page(answer, rules), began.low_us, ended.high_us, (shift_us,) * 2, True)
+                self._twins.see(url, reading)
+                if not self._stands_aside(followed, source, reading):
+                    source.see(reading, rules, longest_us)
+                    source.say("")
+            return True
+
+        increases = source.meter.increases if source.meter else None
+        if not await read(not increases or increases.read_us is None or increases.has_fallen):
             return False
-        source.say("")
-        _check_names(body, rules)
+        if source.meter and source.meter.increases.surprised:
+            until_s = loop.time() + min(self._every_s_of(followed), PROBES_WITHIN_S)
+            with contextlib.suppress(SwitchbackError):
+                for _ in range(PROBES):
+                    if loop.time() < until_s:
+                        await read(afresh=True)
+        source.settle()
         return True
 
+    def _stands_aside(self, followed: _Followed, source: Source, reading: Reading) -> bool:
+        if (first := min(self._twins.of(followed.url) | {followed.url})) != followed.url:
+            followed.aside_since_us = followed.aside_since_us or reading.low_us
+            source.say(f"It is not counted, since it is another name for {name_of(first)}.")
+            source.stand_aside()
+            return True
+        if since_us := followed.aside_since_us:
+            source.doubt((since_us, reading.high_us), "")
+            followed.aside_since_us = 0
+        return False
 
-def _check_names(body: bytes, rules: Rules) -> None:
-    for rule, _, selector in rules.selectors:
-        if selector.family.removesuffix("_total").encode() not in body:
-            warn_once(f"A target has no {selector.name}, of which {rule.metric} is made. Check the name.")
+
+async def _get(session: aiohttp.ClientSession, followed: _Followed, afresh: bool = False) -> Answer:
+    """With `afresh`, the connection is not kept, so that another process may take the next."""
+    timeout_s = followed.target.timeout_s or TIMEOUT_S
+    headers = {"Accept": ACCEPT, "X-Prometheus-Scrape-Timeout-Seconds": f"{timeout_s:g}"}
+    headers |= {"Connection": "close"} if afresh else {}
+    return await fetch(session, followed.url, headers, MAX_BODY_BYTES, timeout_s)
+
+
+def _page(answer: Answer, rules: Rules) -> Page:
+    if answer.kind in ("text/html", "application/json"):
+        raise InputError(f"it answers with {answer.kind}, and not with metrics. Check the URL's path")
+    return parse_exposition(answer.body, rules, "openmetrics" in answer.kind)
+
+
+def _shift_us(answer: Answer, began: Interval, ended: Interval, own_us: int) -> int:
+    """The target's clock is taken to agree with the agent's, as far as the date of its answer allows."""
+    if answer.second is None:
+        return own_us
+    # A date is in whole seconds, and some servers renew theirs only once a second.
+    date_us = answer.second * SECOND_US
+    return min(max(own_us, began.low_us - date_us - 2 * SECOND_US), ended.high_us - date_us)
+
+
+async def _places(url: str) -> set[Place]:
+    parts = urlsplit(url)
+    try:
+        async with asyncio.timeout(TIMEOUT_S):
+            found = await asyncio.get_running_loop().getaddrinfo(parts.hostname, None, type=socket.SOCK_STREAM)
+    except (OSError, ValueError):
+        return set()
+    return {(str(address[0]), parts.port or 0, parts.path, parts.query) for *_, address in found}
 
 
 async def _wait(event: asyncio.Event, timeout_s: float) -> None:

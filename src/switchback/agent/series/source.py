@@ -7,17 +7,17 @@ import asyncio
 import contextlib
 import logging
 import os
+from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
 from functools import lru_cache
 from pathlib import Path
-
-import msgspec
+from typing import Literal
 
 from switchback.agent.cache.observer import Observations
-from switchback.agent.series.increases import Increases
-from switchback.agent.series.points import Reading, Rules
-from switchback.agent.series.rows import Columns, row_count, to_rows
-from switchback.agent.series.stamps import blocks_at, granted_rules, running_rules, stamped
+from switchback.agent.series.meter import Meter, Part
+from switchback.agent.series.points import Reading
+from switchback.agent.series.rules import UNLISTED, Rules
+from switchback.agent.series.stamps import Past, Stamps, blocks_at, granted_rules
 from switchback.agent.stream import CLOSE_TIMEOUT_S, AgentStream, new_spool
 from switchback.clock import drift_us
 from switchback.errors import UnavailableError
@@ -25,19 +25,20 @@ from switchback.node.link.config import LinkConfig
 from switchback.node.spool.orphans import new_folder
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US
+from switchback.schedule.selectors import Selector
 from switchback.spans import Span, union
-from switchback.wire.batch import Dropped, Rows
+from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import Grant, Role
-from switchback.wire.series import SourceReport
-from switchback.wire.stamp import Status
+from switchback.wire.series import MAX_PROBLEM_CHARACTERS, MAX_PROBLEMS, SourceProblem, SourceReport, SourceState
 from switchback.wire.vouch import CacheReport
 
 MAX_SOURCES = 1000
 """For one agent."""
-MAX_ROWS = 8_000_000
-"""From one reading. More are declared as dropped."""
 NOT_OWNER = "Another agent owns it. This one will take over when that one stops."
-_NO_INTERVAL = SourceReport()
+Ending = Literal["complete", "uncertain", "unread", "handed_over"]
+"""What is named of the time since the last reading. The last names the time to come as well."""
+
+_NO_ROWS = Part([], 0, 0)
 
 log = logging.getLogger("switchback")
 
@@ -48,31 +49,31 @@ def warn_once(message: str) -> None:
 
 
 class Source(AgentStream):
-    def __init__(self, link_config: LinkConfig, spool: Spool) -> None:
-        super().__init__(link_config, spool)
+    def __init__(self, sources: "Sources", spool: Spool) -> None:
+        super().__init__(sources.link_config, spool)
         self.name = spool.origin.node
         self.problem = ""
         self.listed_us = 0
         """It was not among the agent's targets before this."""
-        self.moving = False
-        """Whether the last reading had any increase."""
-        self._increases: Increases | None = None
+        self.listings = UNLISTED
+        self.meter: Meter | None = None
         """None unless it owns the source."""
+        self._sources = sources
         self._ever_owned = False
-        self._columns = Columns()
+        self._told = SourceState()
         self._owned_until_us = self._watermark_us = self._named_until_us = self._cut_us = 0
 
     @property
     def rules(self) -> Rules:
-        return granted_rules(self.grant_state)
+        return granted_rules(self.grant_state).under(self.listings)
 
     @property
     def owns(self) -> bool:
-        return self._increases is not None and self._clock.monotonic_us() < self._owned_until_us
+        return self.meter is not None and self._clock.monotonic_us() < self._owned_until_us
 
     @property
     def is_anothers(self) -> bool:
-        return self.ready and self._increases is None
+        return self.ready and self.meter is None
 
     def on_grant(self, grant: Grant) -> None:
         lapsed = not self.owns
@@ -80,15 +81,17 @@ class Source(AgentStream):
         lease_us = min((each.lease_us for each in grant.experiments), default=FOREVER_US)
         self._owned_until_us = self.link.granted_us + lease_us - drift_us(lease_us)
         if self.spool.origin.role == "reader":
-            self._increases = self._increases or Increases(0)
+            self.meter = self.meter or Meter(0, 0, set())
         elif grant.uncounted_from_us is None:
-            self._increases = None
+            self.meter = None
         elif lapsed:  # Another agent may have owned it in between.
             self._begin(max(grant.uncounted_from_us, self._watermark_us if self._ever_owned else 0))
             self._ever_owned = True
 
     def _begin(self, uncounted_from_us: int) -> None:
-        self._increases, self._columns = Increases(uncounted_from_us, self.listed_us), Columns()
+        if self.meter:  # A series may have been counted past the watermark, which waits for the slowest.
+            uncounted_from_us = max(uncounted_from_us, self.meter.increases.read_us or 0)
+        self.meter = Meter(uncounted_from_us, self.listed_us, self._sources.possible)
 
     async def until_ready(self, timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
@@ -103,78 +106,98 @@ class Source(AgentStream):
         self.problem = problem
 
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
-        """It was read for `rules`. An interval over `longest_us` has missed a reading, and is excluded."""
-        if not (self.owns and self._increases and self.ready):
+        """It was read for `rules`. Nothing is sent until `settle`."""
+        if not (self.owns and self.meter and self.ready):
             raise UnavailableError(NOT_OWNER if self.is_anothers else "No server answers.")
         if not self.has_room:
             raise UnavailableError("The agent's spool is full.")
-        if self._increases.is_full:
-            self._begin(self._increases.read_us or reading.low_us)
-        to_us = max(reading.high_us, self._watermark_us)
-        running = running_rules(self.grant_state, to_us)
-        interval = self._increases.take(reading, rules, running)
-        columns = self._columns.take(interval.increases, running)
-        for problem in self._columns.problems:
-            warn_once(problem)
-        sound = not interval.partial and to_us - interval.from_us <= longest_us
-        now_us, count = self._clock.monotonic_us(), row_count(columns)
-        span = interval.from_us, to_us
-        stamps, time_us = stamped(self.grant_state, now_us, span, self._watermark_us, sound)
-        rows = to_rows(columns, stamps, time_us) if count <= MAX_ROWS else []
-        dropped = Dropped(interval.from_us, to_us, min(count, 1 << 52)) if count > MAX_ROWS else None
-        confirmed = rows and any(stamp.status is Status.CONFIRMED for stamp in stamps)
-        self.moving = bool(interval.increases)
-        length_us = max(time_us - interval.from_us, 0) if confirmed else 0
-        self._report(reading.low_us, interval.unread, rows, SourceReport(length_us, time_us), dropped)
+        if self.meter.increases.is_full and self.meter.is_settled:
+            self._begin(0)
+        self.meter.see(reading, rules, longest_us)
 
-    def rest(self, *, expected: bool) -> None:
-        """There is no reading just now. If one was `expected`, no block waits for it, but names the span."""
+    def settle(self) -> None:
+        """The readings since the last call make a whole."""
+        if not (meter := self.meter) or meter.is_settled or not self.owns:
+            return
+        earliest_us = max(self._watermark_us, self._born_us, meter.increases.uncounted_from_us)
+        settled = meter.settle(self._stamps(), earliest_us)
+        *earlier, last = settled.parts or [_NO_ROWS]
+        for part in earlier:
+            self._report(self._watermark_us, part=part)
+        self._report(settled.watermark_us, settled.unread, settled.uncertain, last)
+
+    def doubt(self, span: Span, why: str) -> None:
+        if self.meter:
+            self._report(self._watermark_us, uncertain=self.meter.doubt_all(span, why, self._stamps()))
+
+    def stand_aside(self) -> None:
+        """Nothing so far is this stream's to count."""
+        if self.meter and (now := self.now()):
+            self._begin(now.high_us)
+            if self._is_due(now.low_us):
+                self._report(now.low_us)
+
+    def rest(self, *, patience_us: int | None) -> None:
+        """There is no reading just now. After `patience_us` of that, no block waits, but names the span."""
         if not (self.ready and self.has_room and (now := self.now())):
             return
         monotonic_us = self._clock.monotonic_us()
-        if not self._increases:  # As of its last grant, the source was another's.
+        if not self.meter:  # As of its last grant, the source was another's.
             self._watermark_us = now.low_us - (monotonic_us - self.link.granted_us)
             if self.link.caught_up:
                 self.cut([], Observations(), self._watermark_us)
                 self.link.renew()
         elif not self.rules.rules:
-            self._begin(now.high_us)
-            if self._is_due(now.low_us):
-                self._report(now.low_us)
-        elif expected and self._has_ended_block(now.low_us):
+            self.settle()
+            self.stand_aside()
+        elif patience_us is not None and self.silent_us >= patience_us and self._has_ended_block(now.low_us):
             self._report(now.low_us, [(self._unread_from_us, now.low_us)])
         elif monotonic_us - self._cut_us >= self.link.interval_us and self.link.caught_up:
             self._report(self._watermark_us)
 
     def vouch(self, *, was_unread: bool) -> None:
         """For a stream that has no series: it has been read just now."""
-        if self._increases and (now := self.now()):
+        if self.meter and (now := self.now()):
             unread = [(self._unread_from_us, now.low_us)] if was_unread and self.rules.rules else []
             if unread or self._is_due(now.low_us):
                 self._report(now.low_us, unread)
-            self._increases.read_us = now.low_us
+            self.meter.complete_us = self.meter.increases.read_us = now.low_us
 
     def name_unread(self, from_us: int) -> None:
         if now := self.now():
             self._report(self._watermark_us, [(from_us or self._born_us, now.high_us)])
 
-    def end(self, *, lost: bool, handing_over: bool = False) -> None:
-        """With `lost`, name the time since the last reading. `handing_over` also names the time to come."""
-        if self._increases and (now := self.now()):
+    def end(self, ending: Ending) -> None:
+        self.settle()
+        if not (self.meter and (now := self.now())):
+            return
+        from_us, unread, uncertain = self._unread_from_us, [], []
+        if ending in ("complete", "uncertain"):
+            # Series that lag behind the readings have not told of the time since.
+            to_us = now.high_us if ending == "uncertain" else self.meter.increases.read_us or 0
+            uncertain = self.meter.doubt_all((from_us, to_us), "", self._stamps()) if from_us < to_us else []
+        elif self.rules.rules:
             ahead_us = max((each.lease_us for each in self.grant_state.experiments), default=0)
-            unread = self._unread_from_us, now.high_us + ahead_us * handing_over
-            self._report(now.high_us, [unread] if lost and self.rules.rules else [])
+            unread = [(from_us, now.high_us + ahead_us * (ending == "handed_over"))]
+        self._report(now.high_us, unread, uncertain)
+
+    @property
+    def silent_us(self) -> int:
+        now = self.now()
+        return now.low_us - (self.meter.increases.read_us or self._unread_from_us) if now and self.meter else 0
 
     @property
     def _unread_from_us(self) -> int:
-        assert self._increases
-        return (
-            self._increases.read_us or max(self._increases.uncounted_from_us, self.listed_us) or self._born_us
-        )
+        assert self.meter
+        uncounted_from_us = self.meter.increases.uncounted_from_us
+        return self.meter.complete_us or max(uncounted_from_us, self.listed_us) or self._born_us
 
     @property
     def _born_us(self) -> int:
         return self.spool.origin.born_us + (self.spool.progress.offset_us or 0)
+
+    def _stamps(self) -> Stamps:
+        return Stamps(self.grant_state, self._clock.monotonic_us(), self._sources.past, self.listings)
 
     def _has_ended_block(self, now_us: int) -> bool:
         since_us = self._watermark_us or self._born_us
@@ -184,28 +207,42 @@ class Source(AgentStream):
         quiet_us = self._clock.monotonic_us() - self._cut_us
         return self._has_ended_block(now_us) or (quiet_us >= self.link.interval_us and self.link.caught_up)
 
+    def _new_state(self) -> SourceState | None:
+        problems = [SourceProblem("unread", self.problem[:MAX_PROBLEM_CHARACTERS])] if self.problem else []
+        problems += self.meter.problems() if self.meter else ()
+        told, self._told = self._told, SourceState(tuple(problems[:MAX_PROBLEMS]))
+        for each in set(self._told.problems) - set(told.problems):
+            if each.metric:
+                warn_once(f"{each.metric}: {each.text}.")
+        return None if self._told == told else self._told
+
     def _report(
         self,
         watermark_us: int,
         unread: Sequence[Span] = (),
-        rows: Sequence[Rows] = (),
-        report: SourceReport = _NO_INTERVAL,
-        dropped: Dropped | None = None,
+        uncertain: Sequence[tuple[str, int, int]] = (),
+        part: Part = _NO_ROWS,
     ) -> None:
         spans = union((max(from_us, self._named_until_us), to_us) for from_us, to_us in unread)
         self._named_until_us = spans[-1][1] if spans else self._named_until_us
         self._watermark_us, self._cut_us = max(self._watermark_us, watermark_us), self._clock.monotonic_us()
-        report = msgspec.structs.replace(report, unread=spans)
-        seen = Observations(CacheReport(source=report), (), (dropped,) if dropped else ())
-        self.cut(rows, seen, self._watermark_us)
+        by_metric: dict[str, list[Span]] = defaultdict(list)
+        for metric, from_us, to_us in uncertain:
+            by_metric[metric].append((from_us, to_us))
+        hulls = ((metric, min(each)[0], max(to for _, to in each)) for metric, each in by_metric.items())
+        report = SourceReport(part.interval_us, part.time_us, spans, tuple(hulls)[:MAX_GROUPS], self._new_state())
+        self.cut(part.rows, Observations(CacheReport(source=report)), self._watermark_us)
 
 
 class Sources:
-    """An agent's open sources."""
+    """An agent's open sources, and what they share."""
 
     def __init__(self, link_config: LinkConfig, spools: Path) -> None:
         self.link_config = link_config
         self.open: set[Source] = set()
+        self.past = Past()
+        self.possible: set[Selector] = set()
+        """Those that some source has shown it could match."""
         self._spools = spools
         self._turn = asyncio.Lock()
 
@@ -220,7 +257,7 @@ class Sources:
     async def opened(self, name: str, role: Role = "source") -> AsyncIterator[Source]:
         stream = os.urandom(16).hex()
         spool = new_spool(self.link_config, new_folder(self._spools, stream), stream, name, role)
-        source = Source(self.link_config, spool)
+        source = Source(self, spool)
         sending = asyncio.create_task(source.link.run())
         self.open.add(source)
         try:

@@ -1,15 +1,20 @@
-"""Which rules hold for an interval, and the stamps and the time that its rows get. No I/O, and no clock."""
+"""Which rules hold at a time, and the stamps and the time that an interval's rows get. No I/O, and no clock."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 import msgspec
 
-from switchback.agent.series.points import Rules, rules_of
+from switchback.agent.series.levels import Period
+from switchback.agent.series.rules import UNLISTED, Listings, Rules, rules_of
+from switchback.clock import SECOND_US
 from switchback.node.stamper import GrantState, due
 from switchback.spans import Span
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.series import SeriesRule
 from switchback.wire.stamp import Arm, Stamp, Status
+
+MAX_AGE_US = 3600 * SECOND_US
+"""Of a sample that can still be stamped."""
 
 
 def granted_rules(grant_state: GrantState) -> Rules:
@@ -18,61 +23,113 @@ def granted_rules(grant_state: GrantState) -> Rules:
     return rules_of(frozenset(rule for run in runs for rule in run.rules))
 
 
-def running_rules(grant_state: GrantState, time_us: int) -> Rules:
-    """Experiments that share a metric make it alike, but may differ in the edges and labels they want."""
-    by_metric: dict[str, SeriesRule] = {}
-    for _, _, run in _running(grant_state.experiments, time_us):
-        for rule in run.rules:
-            if other := by_metric.get(rule.metric):
-                labels = dict(other.labels)
-                labels |= {label: (*labels.get(label, ()), *values) for label, values in rule.labels}
-                edges = rule.edges or other.edges
-                rule = msgspec.structs.replace(rule, edges=edges, labels=tuple(labels.items()))
-            by_metric[rule.metric] = rule
-    return rules_of(frozenset(by_metric.values()))
-
-
 def blocks_at(grant_state: GrantState, time_us: int) -> list[int]:
     return [(time_us - grant.start_us) // grant.block_us for grant in grant_state.experiments]
 
 
-def stamped(
-    grant_state: GrantState, monotonic_us: int, span: Span, earliest_us: int, sound: bool
-) -> tuple[tuple[Stamp, ...], int]:
-    """The stamps, and the time. An interval is confirmed only if it is `sound` and lies in one block.
+class Past:
+    """The blocks that an agent was lately granted. A grant drops a block before its last samples come."""
 
-    One that begins in a washout is timed in it, so that it is tallied there. That could hide a doubt or a
-    block's end from another experiment, so then it is excluded instead, as it is if that time is before
-    `earliest_us`.
-    """
-    from_us, to_us = span
-    decisions, _ = due(grant_state, monotonic_us)
-    running = list(_running(grant_state.experiments, to_us))
-    stamps, time_us = [], to_us
-    for grant, block, run in running:
-        start_us = grant.start_us + block * grant.block_us
-        whole = sound and from_us >= start_us
-        if run.washout_us and from_us < start_us + run.washout_us <= to_us:
-            if len(running) == 1 and earliest_us < start_us + run.washout_us:
-                time_us = start_us + run.washout_us - 1
-            else:
-                whole = False
-        now = decisions[grant.name].stamp
-        arm = run.arms[block - run.first_block]
-        stamp = Stamp(grant.name, run.version, block, Arm(arm), Status.CONFIRMED)
-        if now and now.status in (Status.HALTED, Status.EXPIRED):
-            stamp = msgspec.structs.replace(stamp, arm=Arm.CONTROL, status=now.status)
-        elif not whole or grant.halted:
-            stamp = msgspec.structs.replace(stamp, status=Status.MIXED)
-        stamps.append(stamp)
-    return tuple(stamps), time_us
+    def __init__(self) -> None:
+        self.grants: dict[str, ExperimentGrant] = {}
+
+    def remember(self, grant_state: GrantState, now_us: int) -> None:
+        """The grant has the last word on the blocks that it reaches."""
+        granted = {grant.name: grant for grant in grant_state.experiments}
+        for name, grant in (self.grants | granted).items():
+            old, runs = self.grants.get(name, grant), grant.runs if name in granted else ()
+            first, now = ((at_us - grant.start_us) // grant.block_us for at_us in (now_us - MAX_AGE_US, now_us))
+            earlier = _between(old.runs, first, runs[0].first_block if runs else now)
+            halted = grant.halted or old.halted
+            self.grants[name] = msgspec.structs.replace(grant, runs=_joined([*earlier, *runs]), halted=halted)
+        self.grants = {name: grant for name, grant in self.grants.items() if grant.runs}
 
 
-def _running(
-    grants: Iterable[ExperimentGrant], time_us: int
-) -> Iterator[tuple[ExperimentGrant, int, GrantedRun]]:
-    for grant in grants:
-        block = (time_us - grant.start_us) // grant.block_us
-        for run in grant.runs:
-            if 0 <= block - run.first_block < len(run.arms):
-                yield grant, block, run
+def _between(runs: tuple[GrantedRun, ...], first: int, end: int) -> Iterator[GrantedRun]:
+    for run in runs:
+        start = max(first, run.first_block)
+        if arms := run.arms[start - run.first_block : max(end - run.first_block, 0)]:
+            yield msgspec.structs.replace(run, first_block=start, arms=arms)
+
+
+def _joined(runs: list[GrantedRun]) -> tuple[GrantedRun, ...]:
+    joined = runs[:1]
+    for run in runs[1:]:
+        last = joined[-1]
+        if (last.version, last.first_block + len(last.arms)) == (run.version, run.first_block):
+            joined[-1] = msgspec.structs.replace(last, arms=last.arms + run.arms)
+        else:
+            joined.append(run)
+    return tuple(joined)
+
+
+class Stamps:
+    """As one source sees the schedule at one moment."""
+
+    def __init__(
+        self, grant_state: GrantState, monotonic_us: int, past: Past, listings: Listings = UNLISTED
+    ) -> None:
+        if grant_state.fix:
+            past.remember(grant_state, grant_state.fix.at(monotonic_us).middle_us)
+        self._decisions, _ = due(grant_state, monotonic_us)
+        self._grants, self._listings = list(past.grants.values()), listings
+        self._rules: dict[tuple[tuple[str, int], ...], Rules] = {}
+
+    @property
+    def ticks_us(self) -> set[int]:
+        return {rule.tick_us for grant in self._grants for run in grant.runs for rule in run.rules} - {0}
+
+    def rules_at(self, time_us: int) -> Rules:
+        """Experiments that share a metric make it alike, but may differ in the edges and labels they want."""
+        running = list(self._running(time_us))
+        if (key := tuple((grant.name, run.version) for grant, _, run in running)) not in self._rules:
+            by_metric: dict[str, SeriesRule] = {}
+            for rule in (rule for *_, run in running for rule in run.rules):
+                if other := by_metric.get(rule.metric):
+                    labels = dict(other.labels)
+                    labels |= {label: (*labels.get(label, ()), *values) for label, values in rule.labels}
+                    edges = rule.edges or other.edges
+                    rule = msgspec.structs.replace(rule, edges=edges, labels=tuple(labels.items()))
+                by_metric[rule.metric] = rule
+            self._rules[key] = rules_of(frozenset(by_metric.values())).under(self._listings)
+        return self._rules[key]
+
+    def period_at(self, time_us: int) -> Period:
+        running = list(self._running(time_us))
+        in_washout = ((time_us - grant.start_us) % grant.block_us < run.washout_us for grant, _, run in running)
+        return tuple(block for _, block, _ in running), tuple(in_washout)
+
+    def stamped(self, span: Span, earliest_us: int, sound: bool) -> tuple[tuple[Stamp, ...], int]:
+        """The stamps, and the time. An interval is confirmed only if it is `sound` and lies in one block.
+
+        One that begins in a washout is timed in it, so that it is tallied there. That could hide a doubt or a
+        block's end from another experiment, so then it is excluded instead, as it is if that time is before
+        `earliest_us`.
+        """
+        from_us, to_us = span
+        running = list(self._running(to_us))
+        stamps, time_us = [], to_us
+        for grant, block, run in running:
+            start_us = grant.start_us + block * grant.block_us
+            whole = sound and from_us >= start_us
+            if run.washout_us and from_us < start_us + run.washout_us <= to_us:
+                if len(running) == 1 and earliest_us < start_us + run.washout_us:
+                    time_us = start_us + run.washout_us - 1
+                else:
+                    whole = False
+            now = decision.stamp if (decision := self._decisions.get(grant.name)) else None
+            arm = run.arms[block - run.first_block]
+            stamp = Stamp(grant.name, run.version, block, Arm(arm), Status.CONFIRMED)
+            if now and now.status.is_stopped:
+                stamp = msgspec.structs.replace(stamp, arm=Arm.CONTROL, status=now.status)
+            elif not whole or grant.halted:
+                stamp = msgspec.structs.replace(stamp, status=Status.MIXED)
+            stamps.append(stamp)
+        return tuple(stamps), time_us
+
+    def _running(self, time_us: int) -> Iterator[tuple[ExperimentGrant, int, GrantedRun]]:
+        for grant in self._grants:
+            block = (time_us - grant.start_us) // grant.block_us
+            for run in grant.runs:
+                if 0 <= block - run.first_block < len(run.arms):
+                    yield grant, block, run

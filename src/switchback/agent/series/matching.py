@@ -1,0 +1,170 @@
+"""Whether a source's series can make each metric, and if not, why. No I/O.
+
+A selector that matches nothing is a true zero only on evidence: the source has series of that name, with
+those labels, and just one label has yet to take the value that is asked for.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from enum import IntEnum
+from functools import lru_cache
+from itertools import islice
+from typing import Literal, NamedTuple
+
+from switchback.agent.series.points import NO_BUCKETS, Page, Point, Series
+from switchback.agent.series.rules import Rules, Term
+from switchback.schedule.selectors import Matcher, Selector, matches
+from switchback.wire.series import SeriesRule
+
+ONLY_ON_ERRORS = "error_type"
+"""By OpenTelemetry's conventions, a request that succeeds does not have this attribute."""
+_LISTED = 6
+
+
+class Grade(IntEnum):
+    UNSEEN = 0
+    """Nothing says whether it could match. Many clients show a counter only once it has counted."""
+    WRONG = 1
+    ZERO = 2
+    MATCHED = 3
+
+
+class Finding(NamedTuple):
+    kind: Literal["blind", "absent"]
+    text: str
+    effect: Literal["none", "invalid", "unmatched"] = "none"
+    """On the measurements that the source still makes of the metric."""
+
+
+class _Evidence(NamedTuple):
+    grade: Grade
+    text: str = ""
+
+
+class Matching:
+    """For one source. What an earlier page has shown still holds, unless a later one contradicts it."""
+
+    def __init__(self, possible: set[Selector]) -> None:
+        """`possible` is shared by an agent's sources: the selectors that one of them could match."""
+        self._possible = possible
+        self._evidence: dict[Term, _Evidence] = {}
+        self._shapes: dict[Term, str] = {}
+
+    def see(self, page: Page, rules: Rules, whole: bool = True) -> None:
+        by_name: dict[tuple[str, bool], list[tuple[Series, Point]]] = defaultdict(list)
+        for are_gauges, points in (False, page.points), (True, page.levels):
+            for each in points:
+                by_name[each[0].name, are_gauges].append(each)
+        before, self._evidence = self._evidence, {}
+        for term in rules.terms:
+            names = {term.selector.name, term.selector.family}
+            family = [each for name in names if term.reads(name) for each in by_name[name, bool(term.rule.tick_us)]]
+            new, old = _evidence(term, family, page, rules), before.get(term)
+            replaces = old is None or new.grade >= old.grade or (whole and new.grade is Grade.WRONG)
+            self._evidence[term] = new if replaces or old is None else old
+            if new.grade is Grade.MATCHED and not (term.rule.per or term.rule.tick_us):
+                used = (point for series, point in family if _is_used(term, series, rules))
+                self._shapes[term] = _wrong_shape(term, islice(filter(None, used), _LISTED))
+
+    def findings(self) -> dict[str, Finding]:
+        by_rule: dict[SeriesRule, dict[Term, _Evidence]] = defaultdict(dict)
+        for term, evidence in self._evidence.items():
+            by_rule[term.rule][term] = evidence
+        found = ((rule.metric, self._finding(rule, terms)) for rule, terms in by_rule.items())
+        return {metric: finding for metric, finding in found if finding}
+
+    def _finding(self, rule: SeriesRule, terms: dict[Term, _Evidence]) -> Finding | None:
+        counts = [each for term, each in terms.items() if term.is_per or not rule.per]
+        tops = [each for term, each in terms.items() if rule.per and not term.is_per]
+        if (best := max(counts)).grade < Grade.MATCHED:
+            if any(each.grade is Grade.MATCHED for each in tops):
+                return Finding("blind", f"{best.text}. Both sides of a ratio must come from one source")
+            return Finding("absent", best.text)
+        if not rule.per:
+            shape = max(self._shapes.get(term, "") for term in terms)
+            return Finding("blind", shape) if shape else None
+        if (best := max(tops)).grade is Grade.WRONG:
+            return Finding("blind", best.text, "invalid")
+        self._possible |= {term.selector for term, each in terms.items() if each.grade >= Grade.ZERO}
+        if unseen := [each for term, each in terms.items() if term.selector not in self._possible]:
+            fix = "If the name and labels are right, have the service export that series as 0"
+            return Finding("absent", f"{unseen[0].text}. {fix}", "unmatched")
+        return None
+
+
+def _evidence(term: Term, family: list[tuple[Series, Point]], page: Page, rules: Rules) -> _Evidence:
+    rule, _, selector = term
+    is_gauge = page.is_gauge.get(selector.name, page.is_gauge.get(selector.family))
+    if rule.tick_us and page.is_gauge.get(selector.name) is False:
+        return _Evidence(Grade.WRONG, f"{selector.name} is not a gauge. Remove `gauge`, and give a counter `per`")
+    if is_gauge and not rule.tick_us and not family:
+        return _Evidence(Grade.WRONG, f'{selector.name} is a gauge. Give it gauge = "mean" or "sum", and no `per`')
+    if any(_is_used(term, series, rules) for series, _ in family):
+        return _Evidence(Grade.MATCHED)
+    nothing = f"No series matches {selector}"
+    if not family:
+        refusals = (why for series, why in page.refused.items() if term.reads(series.name))
+        if why := next(refusals, ""):
+            return _Evidence(Grade.UNSEEN, f"{selector.name} {why}")
+        if is_gauge is None:
+            return _Evidence(Grade.UNSEEN, f"No series is named {selector.name}")
+        return _Evidence(Grade.ZERO, nothing)
+    values: dict[str, set[str]] = defaultdict(set)
+    hopeful = [each for each in selector.matchers if _is_within_per(each, term, rules)]
+    for series, _ in family:
+        for labels in rules.labels_of(series):
+            missed = [each for each in selector.matchers if not matches((each,), labels)]
+            if len(missed) == 1 and missed[0] in hopeful and _could_match(missed[0], labels):
+                return _Evidence(Grade.ZERO, f"{nothing}: it has {_shown(missed[0].label, labels)}")
+            for label, value in labels.items():
+                values[label].add(value)
+    for matcher in selector.matchers:
+        label, seen = matcher.label, sorted(values.get(matcher.label, ()))
+        if not seen and not matcher.accepts("") and label != ONLY_ON_ERRORS:
+            others = ", ".join(sorted(values)[:_LISTED]) or "none"
+            return _Evidence(Grade.WRONG, f"No series of {selector.name} has the label {label}. It has {others}")
+        if seen and not any(matcher.accepts(each) or _could_match(matcher, {label: each}) for each in seen):
+            return _Evidence(Grade.WRONG, f"{matcher} can never match, since {label} is a number")
+    return _Evidence(Grade.UNSEEN, nothing)
+
+
+def _is_used(term: Term, series: Series, rules: Rules) -> bool:
+    uses = rules.gauge_uses(series) if term.rule.tick_us else rules.uses(series)
+    return any(use.rule == term.rule for use in uses) and any(
+        matches(term.selector.matchers, labels) for labels in rules.labels_of(series)
+    )
+
+
+def _is_within_per(matcher: Matcher, term: Term, rules: Rules) -> bool:
+    """A value that the other side of the ratio leaves out may well be misspelt."""
+    pers = [each.selector for each in rules.terms if each.rule == term.rule and each.is_per]
+    return (
+        term.is_per
+        or matcher.operator != "="
+        or not pers
+        or any(all(m.accepts(matcher.value) for m in per.matchers if m.label == matcher.label) for per in pers)
+    )
+
+
+def _could_match(matcher: Matcher, labels: dict[str, str]) -> bool:
+    value = labels.get(matcher.label, "")
+    return _accepts_a_number(matcher) if value.isdigit() else bool(value) or matcher.label == ONLY_ON_ERRORS
+
+
+@lru_cache(256)
+def _accepts_a_number(matcher: Matcher) -> bool:
+    return matcher.value.isdigit() or any(matcher.accepts(str(number)) for number in range(10_000))
+
+
+def _shown(label: str, labels: dict[str, str]) -> str:
+    return f"other values of {label}" if label in labels else f"no {label}"
+
+
+def _wrong_shape(term: Term, points: Iterable[Point]) -> str:
+    name = term.selector.name
+    for point in points:
+        if point.buckets is None:
+            return f'{name} is no histogram. A counter needs `per`, and a gauge needs gauge = "mean"'
+        if term.rule.edges and NO_BUCKETS in point.buckets:
+            return f"{name} has no buckets, so it gives a mean but no quantile. Export it as a histogram"
+    return ""

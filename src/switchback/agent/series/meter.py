@@ -1,0 +1,186 @@
+"""From one source's readings to its rows, the spans that it names, and the reasons. No I/O, and no clock.
+
+A fault in a series touches only the metrics that are made of it.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import groupby
+from typing import NamedTuple
+
+from switchback.agent.series.increases import Doubt, Increase, Increases
+from switchback.agent.series.levels import Levels
+from switchback.agent.series.matching import Finding, Matching
+from switchback.agent.series.points import Reading
+from switchback.agent.series.rows import Columns, Table, counts_of, fill, level_rows, row_count, to_rows
+from switchback.agent.series.rules import Rules
+from switchback.agent.series.stamps import Stamps
+from switchback.clock import SECOND_US
+from switchback.schedule.selectors import Selector
+from switchback.spans import Span
+from switchback.wire.batch import Rows
+from switchback.wire.series import MAX_PROBLEM_CHARACTERS, SourceProblem
+from switchback.wire.stamp import Stamp, Status
+
+MAX_ROWS = 8_000_000
+"""From one reading."""
+TOLD_FOR_US = 300 * SECOND_US
+"""How long `status` gives the cause of a doubt."""
+SLIGHT = 0.1
+"""A ratio of what is known stands, if no more than this share of its measurements can be unknown."""
+_MATCHED_EVERY = 16
+
+
+class Part(NamedTuple):
+    rows: list[Rows]
+    time_us: int
+    interval_us: int
+    """How long before that time a confirmed measurement of these may have finished."""
+
+
+@dataclass
+class Settled:
+    watermark_us: int
+    parts: list[Part] = field(default_factory=list)
+    unread: list[Span] = field(default_factory=list)
+    uncertain: list[tuple[str, int, int]] = field(default_factory=list)
+
+
+class Meter:
+    def __init__(self, uncounted_from_us: int, listed_us: int, possible: set[Selector]) -> None:
+        self.increases = Increases(uncounted_from_us, listed_us)
+        self.is_settled = True
+        self.complete_us = 0
+        """Nothing that is still expected can be timed before this."""
+        self._levels, self._columns, self._matching = Levels(), Columns(), Matching(possible)
+        self._findings: dict[str, Finding] = {}
+        self._matched: set[tuple[object, ...]] = set()
+        self._causes: dict[str, tuple[str, int]] = {}
+        """By metric, the latest, with its time."""
+        self._readings = self._longest_us = self._now_us = 0
+
+    def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
+        """An interval over `longest_us` has missed a reading, and is excluded."""
+        self.is_settled, self._longest_us, self._now_us = False, longest_us, max(self._now_us, reading.high_us)
+        self.increases.see(reading, rules, longest_us)
+        self._levels.see(reading, rules, longest_us)
+        self._readings, page = self._readings + 1, reading.page
+        if self._readings % _MATCHED_EVERY == 0:
+            self._matched.clear()
+        # A page of the same size nearly always has the same series.
+        if (size := (rules, len(page.points), len(page.levels), page.started_us)) not in self._matched:
+            self._matched.add(size)
+            self._matching.see(page, rules, reading.whole)
+
+    def problems(self) -> Iterator[SourceProblem]:
+        for metric, (kind, text, _) in sorted(self._findings.items()):
+            yield SourceProblem(kind, text[:MAX_PROBLEM_CHARACTERS], metric)
+        for metric, (text, at_us) in sorted(self._causes.items()):
+            if self._now_us - at_us < TOLD_FOR_US:
+                yield SourceProblem("uncertain", text[:MAX_PROBLEM_CHARACTERS], metric)
+
+    def doubt_all(self, span: Span, why: str, stamps: Stamps) -> list[tuple[str, int, int]]:
+        metrics = {rule.metric for at_us in span for rule in stamps.rules_at(at_us).rules}
+        return [self._doubt(metric, span, why) for metric in sorted(metrics)]
+
+    def settle(self, stamps: Stamps, earliest_us: int) -> Settled:
+        """No row is timed before `earliest_us`."""
+        read_us = self.increases.read_us
+        increases, doubts = self.increases.settle()
+        self.is_settled, self._findings = True, self._matching.findings()
+        settled = Settled(0)
+        invalid = self._name(doubts, increases, stamps, settled)
+        for its_stamps, time_us, its in self._by_stamps(increases, stamps, earliest_us):
+            span, rules = (min(each.from_us for each in its), time_us), stamps.rules_at(time_us)
+            for metric in self._columns.enter(its_stamps):
+                why = "One side of the ratio grew while the other did not, and then the block ended"
+                settled.uncertain.append(self._doubt(metric, (span[0], max(time_us, span[0] + 1)), why))
+            table = self._columns.take(((each.series, each.point) for each in its), rules)
+            self._mark(table, rules, invalid)
+            self._limit(table, rules, span, settled)
+            if rows := to_rows(table, its_stamps, time_us):
+                confirmed = any(stamp.status is Status.CONFIRMED for stamp in its_stamps)
+                settled.parts.append(Part(rows, time_us, max(time_us - span[0], 0) * confirmed))
+        self._causes |= {metric: (why, self._now_us) for metric, why in self._columns.problems.items()}
+        self._columns.problems.clear()
+        if rows := list(self._gauges(stamps, earliest_us)):
+            settled.parts.append(Part(rows, 0, 0))
+        if read_us and self._now_us - read_us > self._longest_us:
+            gauges = (rule.metric for rule in stamps.rules_at(self._now_us).rules if rule.tick_us)
+            why = "The source was not read for a while"
+            settled.uncertain += (self._doubt(metric, (read_us, self._now_us), why) for metric in gauges)
+        settled.watermark_us = self.complete_us = min(self.increases.complete_us, self._levels.complete_us)
+        return settled
+
+    def _doubt(self, metric: str, span: Span, why: str) -> tuple[str, int, int]:
+        if why:
+            self._causes[metric] = why, self._now_us
+        return metric, *span
+
+    def _name(
+        self, doubts: list[Doubt], increases: list[Increase], stamps: Stamps, settled: Settled
+    ) -> set[str]:
+        """Return the ratios that would be misleading without what is in doubt."""
+        unknown: dict[str, float] = defaultdict(float)
+        rules = stamps.rules_at(self._now_us)
+        for series, from_us, to_us, why, most, died in doubts:
+            uses = {use for at_us in (from_us, to_us) for use in stamps.rules_at(at_us).uses(series)}
+            for metric in {use.rule.metric for use in uses}:
+                named = self._doubt(metric, (from_us, to_us), f"{series.name} {why}")
+                settled.unread += [(from_us, to_us)] * died
+                settled.uncertain += [named] * (not died)
+                sides = {(use.is_per, use.suffix) for use in uses if use.rule.metric == metric}
+                # A histogram's own sum and count make a true mean, whatever other series are absent.
+                if not (sides & {(False, "_sum")} and sides & {(True, "_count"), (True, "")}):
+                    unknown[metric] += most
+        known = Counter[str]()
+        for each in increases if unknown else ():
+            known.update({use.rule.metric: int(each.point.count) for use in rules.uses(each.series) if use.is_per})
+        return {metric for metric, most in unknown.items() if most > SLIGHT * known[metric]}
+
+    def _by_stamps(
+        self, increases: list[Increase], stamps: Stamps, earliest_us: int
+    ) -> list[tuple[tuple[Stamp, ...], int, list[Increase]]]:
+        """Each increase is stamped by its own times. Those that are stamped alike share rows."""
+        by_span: dict[Span, list[Increase]] = defaultdict(list)
+        for each in increases:
+            by_span[each.from_us, each.to_us].append(each)
+        groups: dict[object, tuple[tuple[Stamp, ...], int, list[Increase]]] = {}
+        for (from_us, to_us), its in by_span.items():
+            to_us = max(to_us, earliest_us)
+            sound = to_us - from_us <= self.increases.usual_us
+            its_stamps, time_us = stamps.stamped((from_us, to_us), earliest_us, sound)
+            key = its_stamps, stamps.period_at(time_us)
+            _, latest_us, members = groups.get(key, ((), 0, []))
+            members += its
+            groups[key] = its_stamps, max(latest_us, time_us), members
+        return sorted(groups.values(), key=lambda group: group[1])
+
+    def _mark(self, table: Table, rules: Rules, invalid: set[str]) -> None:
+        for rule in rules.rules:
+            effect = finding.effect if (finding := self._findings.get(rule.metric)) else "none"
+            if effect == "invalid" or (rule.per and rule.metric in invalid):
+                fill(table, rule.metric, rule.metric, math.nan)
+            elif effect == "unmatched" and rule.unmatched:
+                fill(table, rule.metric, rule.unmatched, 1.0)
+
+    def _limit(self, table: Table, rules: Rules, span: Span, settled: Settled) -> None:
+        while row_count(table) > MAX_ROWS:
+            counts = counts_of(table)
+            rule = max(rules.rules, key=lambda each: counts[each.metric])
+            for columns in table.values():
+                for name in rule.metric, rule.unmatched, *(rule.edges or ()):
+                    columns.pop(name, None)
+            why = f"It counts over {MAX_ROWS:,} measurements between two readings, which is the limit"
+            settled.uncertain.append(self._doubt(rule.metric, span, why))
+
+    def _gauges(self, stamps: Stamps, earliest_us: int) -> Iterator[Rows]:
+        levels = self._levels.settle(earliest_us, stamps.rules_at, stamps.period_at, stamps.ticks_us)
+        levels.sort(key=lambda level: level.rule.metric)
+        for (metric, its_stamps), group in groupby(
+            levels, lambda each: (each.rule.metric, stamps.stamped((each.time_us,) * 2, 0, each.sound)[0])
+        ):
+            its = list(group)
+            yield level_rows(metric, its_stamps, [each.time_us for each in its], [each.value for each in its])

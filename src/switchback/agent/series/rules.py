@@ -1,0 +1,92 @@
+"""Which series each metric reads. No I/O."""
+
+from collections.abc import Iterator, Mapping
+from functools import lru_cache
+from typing import NamedTuple
+
+from switchback.agent.series.points import MAX_SERIES, Labels, Series
+from switchback.schedule.selectors import Selector, matches, parse_selectors, plain_name
+from switchback.wire.series import SeriesRule
+
+Listings = frozenset[Labels]
+"""The labels that discovery gives a target. It may be listed several times, and still counts once."""
+UNLISTED: Listings = frozenset([frozenset()])
+
+
+class Term(NamedTuple):
+    rule: SeriesRule
+    is_per: bool
+    selector: Selector
+
+    def reads(self, name: str) -> bool:
+        return name == self.selector.name or (name == self.selector.family and not self.rule.tick_us)
+
+
+class Use(NamedTuple):
+    """One selector's claim on a series."""
+
+    rule: SeriesRule
+    is_per: bool
+    suffix: str
+    """`_count` or `_sum` if it takes just that of a histogram."""
+    labels: Labels
+    """Those of the rule's that the series has. A value that is not listed is empty."""
+
+
+class Rules:
+    """Get it from `rules_of`, so that sources share its answers."""
+
+    def __init__(self, rules: frozenset[SeriesRule], listings: Listings = UNLISTED) -> None:
+        self.rules, self.listings = rules, listings
+        self.terms = [
+            Term(rule, is_per, selector)
+            for rule in rules
+            for is_per, text in ((False, rule.series), (True, rule.per))
+            for selector in (parse_selectors(text) if text else ())
+        ]
+        counted = [selector for rule, _, selector in self.terms if not rule.tick_us]
+        self.counters = frozenset(name for each in counted for name in (each.name, each.family))
+        """With histograms and summaries."""
+        self.gauges = frozenset(selector.name for rule, _, selector in self.terms if rule.tick_us)
+        self.names = self.counters | self.gauges
+        named = {matcher.label for term in self.terms for matcher in term.selector.matchers}
+        named |= {plain_name(label) for rule in rules for label, _ in rule.labels}
+        self._named = named | {label.removeprefix("exported_") for label in named}
+        self.uses = lru_cache(2 * MAX_SERIES)(lambda series: self._uses(series, gauges=False))
+        self.gauge_uses = lru_cache(2 * MAX_SERIES)(lambda series: self._uses(series, gauges=True))
+
+    def under(self, listings: Listings) -> "Rules":
+        """For a target. Those that differ only in labels that no rule names get the same object."""
+        named = frozenset(frozenset(pair for pair in each if pair[0] in self._named) for each in listings)
+        return rules_of(self.rules, named)
+
+    def labels_of(self, series: Series) -> Iterator[dict[str, str]]:
+        """As Prometheus stores them: a target's label wins, and the series' own becomes `exported_NAME`."""
+        for listing in sorted(map(sorted, self.listings)):
+            labels = dict(series.shared) | dict(series.labels)
+            for label, value in listing:
+                if own := labels.get(label):
+                    moved = f"exported_{label}"
+                    while moved in labels:
+                        moved = f"exported_{moved}"
+                    labels[moved] = own
+                labels[label] = value
+            yield labels
+
+    def _uses(self, series: Series, gauges: bool) -> tuple[Use, ...]:
+        uses, views = [], list(self.labels_of(series))
+        for term in self.terms:
+            rule, is_per, selector = term
+            if bool(rule.tick_us) == gauges and term.reads(series.name):
+                matching = [labels for labels in views if matches(selector.matchers, labels)][:1]
+                suffix = selector.name.removeprefix(series.name)
+                uses += [Use(rule, is_per, suffix, _listed(rule, labels)) for labels in matching]
+        return tuple(uses)
+
+
+def _listed(rule: SeriesRule, labels: Mapping[str, str]) -> Labels:
+    given = ((label, labels.get(plain_name(label)), values) for label, values in rule.labels)
+    return frozenset((label, value if value in values else "") for label, value, values in given if value)
+
+
+rules_of = lru_cache(4096)(Rules)
