@@ -154,7 +154,9 @@ class Discovery:
             return _List(data, last.targets, "", f"{name or 'its answer'} {error}")
         listed, skipped = [], ""
         for group in groups:
-            labels = {plain_name(key): text for key, value in (group.labels or {}).items() if (text := _text(value))}
+            labels = {
+                plain_name(key): text for key, value in (group.labels or {}).items() if (text := _text(value))
+            }
             for address in group.targets or ():
                 its = {"instance": address or ""} | labels | {"__address__": address or ""}
                 try:

@@ -26,7 +26,11 @@ def new_session() -> aiohttp.ClientSession:
 
 
 async def fetch(
-    session: aiohttp.ClientSession, url: str, headers: dict[str, str], max_bytes: int, timeout_s: float = TIMEOUT_S
+    session: aiohttp.ClientSession,
+    url: str,
+    headers: dict[str, str],
+    max_bytes: int,
+    timeout_s: float = TIMEOUT_S,
 ) -> Answer:
     body = bytearray()
     try:

@@ -237,7 +237,9 @@ class Increases:
             restarted = started_us > self._newest_start_us and born_us >= (self.read_us or 0)
             for key, track in self._tracks.items():
                 if restarted:
-                    self._doubts.append(Doubt(track.series, track.from_us, reading.high_us, RESTARTED, died=True))
+                    self._doubts.append(
+                        Doubt(track.series, track.from_us, reading.high_us, RESTARTED, died=True)
+                    )
                     track.base, track.why, track.falls, track.last = None, RESTARTED, 0, Point()
                     track.absent = True
                 else:
@@ -265,7 +267,9 @@ class Increases:
         track.from_us = min(born_us, self.read_us or earliest_us)
         return True
 
-    def _follow(self, key: Series | tuple[Series, int], track: _Track, point: Point, reading: Reading) -> None:
+    def _follow(
+        self, key: Series | tuple[Series, int], track: _Track, point: Point, reading: Reading
+    ) -> None:
         last = track.last
         if track.base is None and track.why == RESTARTED and track.absent:
             track.last = point

@@ -67,7 +67,11 @@ class Levels:
             samples.ended = overdue or series in page.refused or (reading.whole and series not in present)
 
     def settle(
-        self, from_us: int, rules_at: Callable[[int], Rules], period_at: Callable[[int], Period], ticks: set[int]
+        self,
+        from_us: int,
+        rules_at: Callable[[int], Rules],
+        period_at: Callable[[int], Period],
+        ticks: set[int],
     ) -> list[Level]:
         """`ticks` are the lengths that any rule has. None before `from_us` is given."""
         awaited = (each.times_us[-1] for each in self._samples.values() if not each.ended)
@@ -87,7 +91,11 @@ class Levels:
         return levels
 
     def _at(self, time_us: int, rules: Rules, period_at: Callable[[int], Period]) -> Iterator[Level]:
-        values, unsound, period = defaultdict[SeriesRule, list[float]](list), set[SeriesRule](), period_at(time_us)
+        values, unsound, period = (
+            defaultdict[SeriesRule, list[float]](list),
+            set[SeriesRule](),
+            period_at(time_us),
+        )
         for series, samples in self._samples.items():
             times_us = samples.times_us
             after = bisect_left(times_us, time_us + 1)

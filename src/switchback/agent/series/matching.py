@@ -58,7 +58,9 @@ class Matching:
         before, self._evidence = self._evidence, {}
         for term in rules.terms:
             names = {term.selector.name, term.selector.family}
-            family = [each for name in names if term.reads(name) for each in by_name[name, bool(term.rule.tick_us)]]
+            family = [
+                each for name in names if term.reads(name) for each in by_name[name, bool(term.rule.tick_us)]
+            ]
             new, old = _evidence(term, family, page, rules), before.get(term)
             replaces = old is None or new.grade >= old.grade or (whole and new.grade is Grade.WRONG)
             self._evidence[term] = new if replaces or old is None else old
@@ -96,9 +98,13 @@ def _evidence(term: Term, family: list[tuple[Series, Point]], page: Page, rules:
     rule, _, selector = term
     is_gauge = page.is_gauge.get(selector.name, page.is_gauge.get(selector.family))
     if rule.tick_us and page.is_gauge.get(selector.name) is False:
-        return _Evidence(Grade.WRONG, f"{selector.name} is not a gauge. Remove `gauge`, and give a counter `per`")
+        return _Evidence(
+            Grade.WRONG, f"{selector.name} is not a gauge. Remove `gauge`, and give a counter `per`"
+        )
     if is_gauge and not rule.tick_us and not family:
-        return _Evidence(Grade.WRONG, f'{selector.name} is a gauge. Give it gauge = "mean" or "sum", and no `per`')
+        return _Evidence(
+            Grade.WRONG, f'{selector.name} is a gauge. Give it gauge = "mean" or "sum", and no `per`'
+        )
     if any(_is_used(term, series, rules) for series, _ in family):
         return _Evidence(Grade.MATCHED)
     nothing = f"No series matches {selector}"
@@ -122,7 +128,9 @@ def _evidence(term: Term, family: list[tuple[Series, Point]], page: Page, rules:
         label, seen = matcher.label, sorted(values.get(matcher.label, ()))
         if not seen and not matcher.accepts("") and label != ONLY_ON_ERRORS:
             others = ", ".join(sorted(values)[:_LISTED]) or "none"
-            return _Evidence(Grade.WRONG, f"No series of {selector.name} has the label {label}. It has {others}")
+            return _Evidence(
+                Grade.WRONG, f"No series of {selector.name} has the label {label}. It has {others}"
+            )
         if seen and not any(matcher.accepts(each) or _could_match(matcher, {label: each}) for each in seen):
             return _Evidence(Grade.WRONG, f"{matcher} can never match, since {label} is a number")
     return _Evidence(Grade.UNSEEN, nothing)
@@ -142,7 +150,9 @@ def _is_within_per(matcher: Matcher, term: Term, rules: Rules) -> bool:
         term.is_per
         or matcher.operator != "="
         or not pers
-        or any(all(m.accepts(matcher.value) for m in per.matchers if m.label == matcher.label) for per in pers)
+        or any(
+            all(m.accepts(matcher.value) for m in per.matchers if m.label == matcher.label) for per in pers
+        )
     )
 
 

@@ -63,7 +63,11 @@ class Meter:
 
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         """An interval over `longest_us` has missed a reading, and is excluded."""
-        self.is_settled, self._longest_us, self._now_us = False, longest_us, max(self._now_us, reading.high_us)
+        self.is_settled, self._longest_us, self._now_us = (
+            False,
+            longest_us,
+            max(self._now_us, reading.high_us),
+        )
         self.increases.see(reading, rules, longest_us)
         self._levels.see(reading, rules, longest_us)
         self._readings, page = self._readings + 1, reading.page
@@ -137,7 +141,9 @@ class Meter:
                     unknown[metric] += most
         known = Counter[str]()
         for each in increases if unknown else ():
-            known.update({use.rule.metric: int(each.point.count) for use in rules.uses(each.series) if use.is_per})
+            known.update(
+                {use.rule.metric: int(each.point.count) for use in rules.uses(each.series) if use.is_per}
+            )
         return {metric for metric, most in unknown.items() if most > SLIGHT * known[metric]}
 
     def _by_stamps(

@@ -131,10 +131,16 @@ class Receiver:
         self._latest.append((body, is_json))
         wanted = {name: its for name, its in exports.items() if any(_is_wanted(each.page) for each in its)}
         if rules.names and not wanted and self._exporters.keys().isdisjoint(exports):
-            warn_once(f"An export has none of {', '.join(sorted(rules.names))}. If none has, check the names.")
-        taken = {name: its for name, its in exports.items() if its and (name in wanted or name in self._exporters)}
+            warn_once(
+                f"An export has none of {', '.join(sorted(rules.names))}. If none has, check the names."
+            )
+        taken = {
+            name: its for name, its in exports.items() if its and (name in wanted or name in self._exporters)
+        }
         offset_us = arrived.middle_us - wall_us
-        takes = (self._take(n, resources[n].service, its, rules, arrived, offset_us) for n, its in taken.items())
+        takes = (
+            self._take(n, resources[n].service, its, rules, arrived, offset_us) for n, its in taken.items()
+        )
         outcomes = await asyncio.gather(*takes, return_exceptions=True)
         accepted, refused = 0, list[str]()
         for its, outcome in zip(taken.values(), outcomes, strict=True):
@@ -174,7 +180,9 @@ class Receiver:
             if cadence.is_next(export) or not export.end_us:
                 source.settle()
             span = (export.end_us + least_us, export.end_us + most_us) if export.end_us else arrived
-            source.see(Reading(export.page, *span, (least_us, most_us), False), source.rules, cadence.patience_us)
+            source.see(
+                Reading(export.page, *span, (least_us, most_us), False), source.rules, cadence.patience_us
+            )
             if export.end_us and (lost := cadence.take(export)):
                 source.doubt((lost[0] + least_us, lost[1] + most_us), "An export of deltas did not arrive")
 

@@ -125,7 +125,9 @@ def fill(table: Table, metric: str, column: str, value: float) -> None:
             columns[column] = [(value, sum(count for _, count in columns[metric]))]
 
 
-def level_rows(metric: str, stamps: tuple[Stamp, ...], times_us: Sequence[int], values: Sequence[float]) -> Rows:
+def level_rows(
+    metric: str, stamps: tuple[Stamp, ...], times_us: Sequence[int], values: Sequence[float]
+) -> Rows:
     return Rows(stamps, array("q", times_us), {metric: array("d", values)})
 
 

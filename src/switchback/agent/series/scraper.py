@@ -155,7 +155,11 @@ class Scraper:
             return "handed_over"
         if answered:
             return "complete"
-        return "uncertain" if source.silent_us < self._patience_us(followed) + TIMEOUT_S * SECOND_US else "unread"
+        return (
+            "uncertain"
+            if source.silent_us < self._patience_us(followed) + TIMEOUT_S * SECOND_US
+            else "unread"
+        )
 
     def _every_s_of(self, followed: _Followed) -> float:
         return followed.target.every_s or self._every_s
@@ -170,7 +174,9 @@ class Scraper:
             elif await self._count(session, followed, source):
                 return True
         except SwitchbackError as error:
-            source.say(NOT_OWNER if source.is_anothers else f"It is not read, since {str(error).rstrip('.')}.")
+            source.say(
+                NOT_OWNER if source.is_anothers else f"It is not read, since {str(error).rstrip('.')}."
+            )
         source.rest(patience_us=self._patience_us(followed))
         return False
 
@@ -244,7 +250,9 @@ async def _places(url: str) -> set[Place]:
     parts = urlsplit(url)
     try:
         async with asyncio.timeout(TIMEOUT_S):
-            found = await asyncio.get_running_loop().getaddrinfo(parts.hostname, None, type=socket.SOCK_STREAM)
+            found = await asyncio.get_running_loop().getaddrinfo(
+                parts.hostname, None, type=socket.SOCK_STREAM
+            )
     except (OSError, ValueError):
         return set()
     return {(str(address[0]), parts.port or 0, parts.path, parts.query) for *_, address in found}

@@ -29,7 +29,13 @@ from switchback.schedule.selectors import Selector
 from switchback.spans import Span, union
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import Grant, Role
-from switchback.wire.series import MAX_PROBLEM_CHARACTERS, MAX_PROBLEMS, SourceProblem, SourceReport, SourceState
+from switchback.wire.series import (
+    MAX_PROBLEM_CHARACTERS,
+    MAX_PROBLEMS,
+    SourceProblem,
+    SourceReport,
+    SourceState,
+)
 from switchback.wire.vouch import CacheReport
 
 MAX_SOURCES = 1000
@@ -184,7 +190,9 @@ class Source(AgentStream):
     @property
     def silent_us(self) -> int:
         now = self.now()
-        return now.low_us - (self.meter.increases.read_us or self._unread_from_us) if now and self.meter else 0
+        return (
+            now.low_us - (self.meter.increases.read_us or self._unread_from_us) if now and self.meter else 0
+        )
 
     @property
     def _unread_from_us(self) -> int:
@@ -230,7 +238,9 @@ class Source(AgentStream):
         for metric, from_us, to_us in uncertain:
             by_metric[metric].append((from_us, to_us))
         hulls = ((metric, min(each)[0], max(to for _, to in each)) for metric, each in by_metric.items())
-        report = SourceReport(part.interval_us, part.time_us, spans, tuple(hulls)[:MAX_GROUPS], self._new_state())
+        report = SourceReport(
+            part.interval_us, part.time_us, spans, tuple(hulls)[:MAX_GROUPS], self._new_state()
+        )
         self.cut(part.rows, Observations(CacheReport(source=report)), self._watermark_us)
 
 

@@ -38,7 +38,9 @@ class Past:
         granted = {grant.name: grant for grant in grant_state.experiments}
         for name, grant in (self.grants | granted).items():
             old, runs = self.grants.get(name, grant), grant.runs if name in granted else ()
-            first, now = ((at_us - grant.start_us) // grant.block_us for at_us in (now_us - MAX_AGE_US, now_us))
+            first, now = (
+                (at_us - grant.start_us) // grant.block_us for at_us in (now_us - MAX_AGE_US, now_us)
+            )
             earlier = _between(old.runs, first, runs[0].first_block if runs else now)
             halted = grant.halted or old.halted
             self.grants[name] = msgspec.structs.replace(grant, runs=_joined([*earlier, *runs]), halted=halted)
@@ -96,7 +98,9 @@ class Stamps:
 
     def period_at(self, time_us: int) -> Period:
         running = list(self._running(time_us))
-        in_washout = ((time_us - grant.start_us) % grant.block_us < run.washout_us for grant, _, run in running)
+        in_washout = (
+            (time_us - grant.start_us) % grant.block_us < run.washout_us for grant, _, run in running
+        )
         return tuple(block for _, block, _ in running), tuple(in_washout)
 
     def stamped(self, span: Span, earliest_us: int, sound: bool) -> tuple[tuple[Stamp, ...], int]:
