@@ -29,7 +29,7 @@ from switchback.agent.cache.watchdog import Duty, Orders, Watch, Watchdog
 from switchback.agent.http_errors import application
 from switchback.agent.monitor import Monitor
 from switchback.agent.options import Options
-from switchback.agent.series.receiver import Receiver
+from switchback.agent.series.receiver import Receiver, refusal
 from switchback.agent.series.scraper import Scraper
 from switchback.agent.series.source import MAX_SOURCES, Sources
 from switchback.agent.shipper import Shipper
@@ -227,7 +227,7 @@ async def _listen(
             log.info(announcement, address_of(*listener.getsockname()[:2]))
     if options.otlp and receiver:
         listener = _bind(*options.otlp, "--otlp")
-        app = application(receiver.routes(), options.token, monitor.statuses)
+        app = application(receiver.routes(), options.token, monitor.statuses, refusal)
         await listening.enter_async_context(serving(app, listener))
         log.info("Taking OTLP at http://%s/v1/metrics.", address_of(*listener.getsockname()[:2]))
 

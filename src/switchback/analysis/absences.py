@@ -19,6 +19,8 @@ SENDING_US = 500_000
 """A batch takes time to cut and send, so a node can outlive its last report by this more than an interval."""
 CLEAR_DIP = 6
 """In median deviations of a block from its neighbours: four standard deviations of normal noise."""
+_ALIVE = "dropped", "uncertain"
+"""A span with such a reason is loss, but neither a silence nor a death."""
 
 
 class Absences(NamedTuple):
@@ -60,7 +62,7 @@ class Absences(NamedTuple):
 def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
     """The fields of `Absences` for one seal, in whose kept window `reported` requests were reported."""
     plan = seal.plan
-    silences = [span for span in seal.missing if span.stream and span.reason != "dropped"]
+    silences = [span for span in seal.missing if span.stream and span.reason not in _ALIVE]
     at_start = sum(span.from_us <= plan.start_us for span in silences)
     fell_silent = [span for span in silences if span.from_us > plan.start_us]
     interval_us = FIRST_INTERVAL_US if seal.format == 1 else BATCH_INTERVAL_US
@@ -84,7 +86,7 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
         dropped = span.count * share * (kept_to_us - kept_from_us) / (span.to_us - span.from_us)
         return dropped / (dropped + reported)
 
-    certain = sum(declared(span) for span in seal.missing if not span.stream or span.reason == "dropped")
+    certain = sum(declared(span) for span in seal.missing if not span.stream or span.reason in _ALIVE)
     for span in fell_silent:  # On average, a node dies halfway to its next report.
         lived_us = min(span.to_us - span.from_us, interval_us) // 2 + SENDING_US
         certain += kept(span.from_us, min(span.to_us, span.from_us + lived_us)) / nodes

@@ -17,7 +17,7 @@ from switchback.agent.cache.targets import CommandTarget, Target, ValkeyTarget
 from switchback.agent.cache.topology import Deployment
 from switchback.agent.cache.valkey import DEFAULT_PARAMETERS
 from switchback.agent.options import Options, Scraping
-from switchback.agent.series.discovery import Discovery, is_url, scrape_url, without_password
+from switchback.agent.series.discovery import Discovery, is_url, scrape_url
 from switchback.agent.series.source import MAX_SOURCES
 from switchback.cli.output import say
 from switchback.clock import SECOND_US
@@ -27,6 +27,7 @@ from switchback.schedule.durations import parse_duration_us
 from switchback.schedule.selectors import parse_matchers
 from switchback.service.logs import add_fields, start_logging
 from switchback.wire.limits import check_cluster_name, check_label
+from switchback.wire.source_names import without_secrets
 from switchback.wire.vouch import CacheState
 
 PASSWORD_VARIABLE = "SWITCHBACK_VALKEY_PASSWORD"
@@ -154,11 +155,11 @@ def _scraping(
         urls, option = tuple(map(scrape_url, urls)), "--match"
         matchers = parse_matchers((match or "").strip().removeprefix("{").removesuffix("}"))
         for place in places:
-            option = f"--discover {without_password(place)}"
+            option = f"--discover {without_secrets(place)}"
             if is_url(place):
                 scrape_url(place)
             else:
-                Discovery(place, matchers).from_files()
+                Discovery(place, matchers).check()
     except InputError as error:
         raise InputError(f"{option}: {str(error).rstrip('.')}.") from error
     every_us = _duration_us("--scrape-every", every, 100_000)

@@ -4,6 +4,7 @@ import asyncio
 import math
 import os
 import time
+from functools import cache
 from typing import NamedTuple
 
 import aiohttp
@@ -11,6 +12,7 @@ import msgspec
 import numpy as np
 
 from switchback.analysis.table import Floats
+from switchback.cli.output import note
 from switchback.clock import SECOND_US
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule.durations import UNITS_US, format_duration
@@ -105,8 +107,9 @@ async def _read(
                 # A name with no suffix may be a histogram's or a counter's.
                 named = selector.name.endswith(("_total", "_count", "_sum"))
                 names = [selector.name + suffix] * (not named) + [selector.name] * (named or bool(query.per))
+                names += [f"{selector.name}_total"] if query.per and not named else []
                 text = " or ".join(
-                    f"sum by ({by}) (increase({name}{{{selector.labels}}}[{step_s}s]))" for name in names
+                    f"sum by ({by}) (increase({selector._replace(name=name)}[{step_s}s]))" for name in names
                 )
                 for at in range(0, steps, _STEPS_A_QUERY):
                     last = min(at + _STEPS_A_QUERY, steps) - 1
@@ -118,6 +121,12 @@ async def _read(
                             if at <= step <= last and math.isfinite(number := float(value)):
                                 row[step] += number
     return counts, sums
+
+
+@cache
+def _tell(warning: str) -> None:
+    """Once, though every query may repeat it."""
+    note(f"Prometheus warns: {warning}")
 
 
 async def _ask(session: aiohttp.ClientSession, url: str, fields: dict[str, str | int]) -> list[_Result]:
@@ -134,6 +143,6 @@ async def _ask(session: aiohttp.ClientSession, url: str, fields: dict[str, str |
         raise InputError(f"That is not an answer of Prometheus's API (status {status}). {fix}.") from error
     if answer.status != "success" or answer.data is None:
         raise InputError(f"Prometheus refused the query {fields['query']}: {answer.error[:300]}")
-    if answer.warnings:
-        raise UnavailableError(f"Prometheus's answer may be incomplete: {answer.warnings[0][:300]}")
+    for warning in answer.warnings:
+        _tell(warning[:300])
     return answer.data.result

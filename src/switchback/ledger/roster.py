@@ -8,7 +8,10 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import Format, Gone, Member, Missing, MissingReason
 from switchback.schedule.plan import BlockPlan
+from switchback.spans import Spans, union
+from switchback.wire.limits import MAX_METRICS
 from switchback.wire.node_report import NodeReport
+from switchback.wire.series import SourceState
 
 GONE_LISTED_US = 24 * 3600 * SECOND_US
 MAX_GONE = 2048
@@ -36,6 +39,9 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
     gaps: tuple[Missing, ...] = ()
     report: NodeReport | None = None
     """From its latest batch."""
+    source: SourceState | None = None
+    uncertain: dict[str, Spans] | None = None
+    """By metric, when a source may have counted more. Only blocks that have the metric name these spans."""
 
     @property
     def takes_questions(self) -> bool:
@@ -82,6 +88,15 @@ class Roster(msgspec.Struct, array_like=True):
             from_us, to_us, count = min(from_us, last.from_us), max(to_us, last.to_us), None
         stream.gaps = (*gaps, Missing(stream_id, stream.node, from_us, to_us, reason, count))
 
+    def add_uncertain(self, stream_id: str, metric: str, from_us: int, to_us: int) -> None:
+        stream = self.streams[stream_id]
+        by_metric = stream.uncertain = stream.uncertain or {}
+        if metric in by_metric or len(by_metric) < MAX_METRICS:
+            spans = union(by_metric.get(metric, ()), [(from_us, to_us)])
+            by_metric[metric] = (
+                spans if len(spans) <= _MAX_GAPS else (*spans[:-2], (spans[-2][0], spans[-1][1]))
+            )
+
     def roll_call(self, plan: BlockPlan) -> tuple[list[Member], list[Missing]]:
         members, missing = [], []
         for stream_id, stream in sorted(self.streams.items()):
@@ -89,6 +104,9 @@ class Roster(msgspec.Struct, array_like=True):
             if stream.owes(plan):
                 reason: MissingReason = "operator" if stream.marked else "silent"
                 gaps.append(Missing(stream_id, stream.node, stream.watermark_us, plan.end_us, reason))
+            if stream.uncertain:
+                spans = union(span for metric in plan.metrics for span in stream.uncertain.get(metric, ()))
+                gaps += (Missing(stream_id, stream.node, *span, "uncertain") for span in spans)
             for gap in gaps:
                 from_us, to_us = max(gap.from_us, plan.start_us), min(gap.to_us, plan.end_us)
                 if from_us < to_us:
@@ -132,7 +150,9 @@ class Roster(msgspec.Struct, array_like=True):
 
     def closed_in_order(self) -> list[str]:
         return [
-            key for key, stream in self.streams.items() if stream.ended_us is not None and not stream.gaps
+            key
+            for key, stream in self.streams.items()
+            if stream.ended_us is not None and not (stream.gaps or stream.uncertain)
         ]
 
     def forget_before(self, time_us: int) -> None:
@@ -140,6 +160,12 @@ class Roster(msgspec.Struct, array_like=True):
         for stream_id, stream in list(self.streams.items()):
             if stream.gaps:
                 stream.gaps = tuple(gap for gap in stream.gaps if gap.to_us > time_us)
+            if stream.uncertain:
+                stream.uncertain = {
+                    metric: later
+                    for metric, spans in stream.uncertain.items()
+                    if (later := tuple(span for span in spans if span[1] > time_us))
+                }
             if stream.ended_us is not None and stream.ended_us < time_us and not stream.gaps:
                 del self.streams[stream_id]
         for name, owner in list(self.owners.items()):

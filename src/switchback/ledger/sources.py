@@ -61,6 +61,10 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
         if stream.gaps and (last := stream.gaps[-1]).reason == "unread" and last.to_us == from_us:
             from_us, stream.gaps = last.from_us, stream.gaps[:-1]
         roster.add_gap(stream_id, from_us, to_us, "unread")
+    for metric, from_us, to_us in report.uncertain:
+        roster.add_uncertain(stream_id, metric, from_us, min(to_us, state.at_us))
+    if report.state:
+        stream.source = report.state
     for tally in state.tallies:
         if tally.plan.start_us <= report.time_us < tally.plan.end_us:
             state.caches.note_interval(tally.plan, report.interval_us)

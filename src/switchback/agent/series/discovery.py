@@ -47,7 +47,7 @@ class _Text(yaml.SafeLoader):
 
 
 for _kind in "bool", "int", "float", "timestamp", "value":
-    _Text.add_constructor(f"tag:yaml.org,2002:{_kind}", _Text.construct_yaml_str)
+    _Text.add_constructor(f"tag:yaml.org,2002:{_kind}", lambda _, node: str(node.value))
 
 
 def is_url(place: str) -> bool:

@@ -1,4 +1,4 @@
-"""Which rules hold at a time, and the stamps and the time that an interval's rows get. No I/O, and no clock."""
+"""Which rules hold at a time, and the stamps and the time of an interval's rows. No I/O, and no clock."""
 
 from collections.abc import Iterator
 

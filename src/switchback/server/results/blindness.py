@@ -83,12 +83,12 @@ def _unapplied(experiment: Experiment, by_cluster: Mapping[str, list[Sight]]) ->
 
 def _unread(experiment: Experiment, by_cluster: Mapping[str, list[Sight]]) -> Iterator[Concern]:
     rules = {rule.metric: rule for rule in experiment.series_rules}
-    edges = {edge for rule in rules.values() for edge in rule.edges or ()}
+    companions = {edge for rule in rules.values() for edge in (*(rule.edges or ()), rule.unmatched)}
     for metric in experiment.recorded_metrics:
         blind = {
             cluster: some for cluster, some in by_cluster.items() if all(metric in s.unread for s in some)
         }
-        if not blind or metric in edges:
+        if not blind or metric in companions:
             continue
         text = f"The metric {metric} of {experiment.name} reads nothing in {listed(blind)}."
         if metric in rules:

@@ -26,6 +26,7 @@ from switchback.segments.store import SegmentStore
 from switchback.server.scans.export_rows import RawRows
 from switchback.server.scans.export_seals import sealed_schema, sealed_table
 from switchback.server.scans.scan import Scan, late_by_shard, published_seals, unexpired
+from switchback.wire.source_names import without_secrets
 
 _CHUNK_BYTES = 1 << 19
 _SEALS_A_GROUP = 64
@@ -119,14 +120,14 @@ async def _gather(
     checkpoint, steps = await read_since(store, head, scan.since_us)
     ledger = await read_ledger(store, scan.cluster, checkpoint)
     state = ledger.state
-    joined = {stream_id: (stream.node, stream.role) for stream_id, stream in state.roster.streams.items()}
+    joined = {key: (without_secrets(each.node), each.role) for key, each in state.roster.streams.items()}
     rows.opened = state.opened.get(name, -1)
     rows.sealed = first_open(ledger, name) - 1
     async for step in steps:
         for record in step.records:
             match record:
                 case Join():
-                    joined[record.stream] = record.node, record.role
+                    joined[record.stream] = without_secrets(record.node), record.role
                 case Open() if record.plan.experiment == name:
                     rows.opened = record.plan.block
                 case Sealed() | PartClosed() if record.experiment == name:
