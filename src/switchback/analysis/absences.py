@@ -84,7 +84,7 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
         if not (span.count and share):
             return share / (nodes if span.stream else 1)
         dropped = span.count * share * (kept_to_us - kept_from_us) / (span.to_us - span.from_us)
-        return dropped / (dropped + reported)
+        return min(dropped / (dropped + reported), share / nodes if span.reason == "uncertain" else 1.0)
 
     certain = sum(declared(span) for span in seal.missing if not span.stream or span.reason in _ALIVE)
     for span in fell_silent:  # On average, a node dies halfway to its next report.

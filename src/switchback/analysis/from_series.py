@@ -45,7 +45,7 @@ def _ticks(experiment: Experiment, blocks: range) -> Floats:
     """How many there are, by block and slice."""
     starts_us = np.array([experiment.start_of(block) for block in blocks], np.int64)
     edges_us = starts_us[:, None] + np.array(experiment.edges_us[: KEPT.stop + 1])
-    return np.diff(-(-edges_us // experiment.tick_us), axis=1).astype(float)
+    return np.asarray(np.diff(-(-edges_us // experiment.tick_us), axis=1), float)
 
 
 def _over_time(gauge: Series, ticks: Floats) -> Series:

@@ -8,10 +8,9 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import Format, Gone, Member, Missing, MissingReason
 from switchback.schedule.plan import BlockPlan
-from switchback.spans import Spans, union
 from switchback.wire.limits import MAX_METRICS
 from switchback.wire.node_report import NodeReport
-from switchback.wire.series import SourceState
+from switchback.wire.series import SourceState, Uncertain, merged
 
 GONE_LISTED_US = 24 * 3600 * SECOND_US
 MAX_GONE = 2048
@@ -40,7 +39,7 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
     report: NodeReport | None = None
     """From its latest batch."""
     source: SourceState | None = None
-    uncertain: dict[str, Spans] | None = None
+    uncertain: dict[str, list[Uncertain]] | None = None
     """By metric, when a source may have counted more. Only blocks that have the metric name these spans."""
 
     @property
@@ -88,14 +87,13 @@ class Roster(msgspec.Struct, array_like=True):
             from_us, to_us, count = min(from_us, last.from_us), max(to_us, last.to_us), None
         stream.gaps = (*gaps, Missing(stream_id, stream.node, from_us, to_us, reason, count))
 
-    def add_uncertain(self, stream_id: str, metric: str, from_us: int, to_us: int) -> None:
+    def add_uncertain(self, stream_id: str, span: Uncertain) -> None:
         stream = self.streams[stream_id]
         by_metric = stream.uncertain = stream.uncertain or {}
-        if metric in by_metric or len(by_metric) < MAX_METRICS:
-            spans = union(by_metric.get(metric, ()), [(from_us, to_us)])
-            by_metric[metric] = (
-                spans if len(spans) <= _MAX_GAPS else (*spans[:-2], (spans[-2][0], spans[-1][1]))
-            )
+        if span.metric in by_metric or len(by_metric) < MAX_METRICS:
+            spans = by_metric[span.metric] = merged([*by_metric.get(span.metric, ()), span])
+            if len(spans) > _MAX_GAPS:
+                spans[-2:] = [spans[-2].joined(spans[-1])]
 
     def roll_call(self, plan: BlockPlan) -> tuple[list[Member], list[Missing]]:
         members, missing = [], []
@@ -105,8 +103,12 @@ class Roster(msgspec.Struct, array_like=True):
                 reason: MissingReason = "operator" if stream.marked else "silent"
                 gaps.append(Missing(stream_id, stream.node, stream.watermark_us, plan.end_us, reason))
             if stream.uncertain:
-                spans = union(span for metric in plan.metrics for span in stream.uncertain.get(metric, ()))
-                gaps += (Missing(stream_id, stream.node, *span, "uncertain") for span in spans)
+                # Metrics that are made of the same series have the same spans, which count once.
+                named = (span for metric in plan.metrics for span in stream.uncertain.get(metric, ()))
+                spans = merged({(s.from_us, s.to_us, s.most): s for s in named}.values())
+                gaps += (
+                    Missing(stream_id, stream.node, s.from_us, s.to_us, "uncertain", s.most) for s in spans
+                )
             for gap in gaps:
                 from_us, to_us = max(gap.from_us, plan.start_us), min(gap.to_us, plan.end_us)
                 if from_us < to_us:
@@ -164,7 +166,7 @@ class Roster(msgspec.Struct, array_like=True):
                 stream.uncertain = {
                     metric: later
                     for metric, spans in stream.uncertain.items()
-                    if (later := tuple(span for span in spans if span[1] > time_us))
+                    if (later := [span for span in spans if span.to_us > time_us])
                 }
             if stream.ended_us is not None and stream.ended_us < time_us and not stream.gaps:
                 del self.streams[stream_id]

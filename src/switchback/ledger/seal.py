@@ -60,7 +60,8 @@ class Missing(msgspec.Struct, frozen=True, array_like=True):
     unread: an agent could not tell all that a source counted. uncertain: a source lived, or left in order,
     but part of what it counted cannot be placed in time."""
     count: int | None = None
-    """How many measurements a node dropped. They may include some from the blocks on either side."""
+    """How many measurements a node dropped, or the most that an uncertain span lacks. They may include some
+    from the blocks on either side."""
 
 
 class Gone(msgspec.Struct, frozen=True, array_like=True):

@@ -61,8 +61,8 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
         if stream.gaps and (last := stream.gaps[-1]).reason == "unread" and last.to_us == from_us:
             from_us, stream.gaps = last.from_us, stream.gaps[:-1]
         roster.add_gap(stream_id, from_us, to_us, "unread")
-    for metric, from_us, to_us in report.uncertain:
-        roster.add_uncertain(stream_id, metric, from_us, min(to_us, state.at_us))
+    for span in report.uncertain:
+        roster.add_uncertain(stream_id, msgspec.structs.replace(span, to_us=min(span.to_us, state.at_us)))
     if report.state:
         stream.source = report.state
     for tally in state.tallies:

@@ -1,5 +1,7 @@
 """What is said about sources: processes whose own counters and histograms an agent reads for them."""
 
+from collections.abc import Iterable
+from operator import attrgetter
 from typing import Annotated, Literal
 
 import msgspec
@@ -8,6 +10,7 @@ from msgspec import Meta
 from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS, Count, Instant, Label
 
 MAX_PROBLEMS = 24
+MAX_UNCERTAIN = 1 << 40
 MAX_PROBLEM_CHARACTERS = 300
 
 
@@ -40,6 +43,31 @@ class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     problems: Annotated[tuple[SourceProblem, ...], Meta(max_length=MAX_PROBLEMS)] = ()
 
 
+class Uncertain(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A span in which a source lived, or left in order, and a metric may still not all be counted."""
+
+    metric: Label
+    from_us: Instant
+    to_us: Instant
+    most: Count | None = None
+    """How many measurements can be lacking, if that is known."""
+
+    def joined(self, other: "Uncertain") -> "Uncertain":
+        most = None if self.most is None or other.most is None else min(self.most + other.most, MAX_UNCERTAIN)
+        return Uncertain(self.metric, min(self.from_us, other.from_us), max(self.to_us, other.to_us), most)
+
+
+def merged(spans: Iterable[Uncertain]) -> list[Uncertain]:
+    """In order, with those that touch made one."""
+    found: list[Uncertain] = []
+    for each in sorted(spans, key=attrgetter("from_us")):
+        if found and each.from_us <= found[-1].to_us:
+            found[-1] = found[-1].joined(each)
+        elif each.from_us < each.to_us:
+            found.append(each)
+    return found
+
+
 class SourceReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the owner of a source says in a batch. The source is the one with the stream's node name."""
 
@@ -49,7 +77,6 @@ class SourceReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unread: Annotated[tuple[tuple[Instant, Instant], ...], Meta(max_length=MAX_GROUPS)] = ()
     """Spans in which it did not answer, or died. One that reaches into the future is cut short when the
     source has an owner again."""
-    uncertain: Annotated[tuple[tuple[Label, Instant, Instant], ...], Meta(max_length=MAX_GROUPS)] = ()
-    """Metrics, each with a span in which it lived, or left in order, and may still not all be counted."""
+    uncertain: Annotated[tuple[Uncertain, ...], Meta(max_length=MAX_GROUPS)] = ()
     state: SourceState | None = None
     """None if it has not changed."""

@@ -10,8 +10,9 @@ from urllib.parse import parse_qsl, urlsplit
 import numpy as np
 import pytest
 
-from switchback.agent.series.points import Point, Series, rules_of
+from switchback.agent.series.points import Point, Series
 from switchback.agent.series.rows import Columns
+from switchback.agent.series.rules import rules_of
 from switchback.analysis.intervals import Look
 from switchback.analysis.quantiles import across_buckets, quantile_effect
 from switchback.analysis.table import Histograms

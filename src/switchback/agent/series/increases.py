@@ -29,6 +29,8 @@ _ROUNDING_US = 5000
 """Linux dates a process to 10 ms, from a boot time in whole seconds that moves as the clock is set."""
 _FALLS = 3
 """So many falls, each within `MEMORY` readings of the last, are no resets."""
+_IDLE = 3
+"""A series that has not moved in so many readings, and then goes away, has only expired."""
 _DELTAS_KEPT = 1024
 
 LATE = "has a series that was first seen with a count of unknown age. It counts from then on"
@@ -76,8 +78,9 @@ class _Track(msgspec.Struct, gc=False):
     heard_us: int = 0
     """When it last had a new sample."""
     gap_us: int = 0
-    moved: float = 0.0
-    """Its last increase."""
+    moved: bool = False
+    """Between its last two readings."""
+    moved_in: int = -MEMORY
     seen: int = 0
     absent: bool = False
     newest_start_us: int = 0
@@ -167,7 +170,7 @@ class Increases:
                 track.base, track.why, track.absent = None, refused[track.series], True
             elif whole and track.series not in present:
                 track.base, track.why = None, track.why if track.base is None else HIDDEN
-                self._miss(track, reading.high_us, track.moved)
+                self._miss(track, reading.high_us)
 
     def settle(self) -> tuple[list[Increase], list[Doubt]]:
         if (reading := self._reading) is None:
@@ -200,14 +203,15 @@ class Increases:
         return increases, doubts
 
     def _settle(self, track: _Track) -> None:
-        series, track.moved = track.series, 0.0
+        series, track.moved = track.series, False
         if track.base is not None:
             if track.grown:
                 self._increases.append(Increase(series, track.grown, track.from_us, track.high_us))
-                track.moved = track.grown.count
-        elif track.last or track.why != LATE:
-            most = track.last.count if track.why == LATE else math.inf
+                track.moved, track.moved_in = True, self._round
+        elif track.last or track.why not in (LATE, HIDDEN):
+            most = track.last.count if track.why in (LATE, HIDDEN) else math.inf
             self._doubts.append(Doubt(series, track.from_us, track.high_us, track.why, most))
+            track.moved_in = self._round
         if track.base is not None and track.end_us:  # Its own pace may be slower than that of the readings.
             self.usual_us = max(self.usual_us, min(2 * track.gap_us, MAX_WAIT_US))
             track.gap_us = track.low_us - track.from_us
@@ -220,14 +224,13 @@ class Increases:
         elif not reading.whole:
             heirs = (each for each in self._tracks.values() if each.series == track.series)
             died = any(each.last.start_us > track.last.start_us for each in heirs)
-            self._miss(track, track.high_us + (track.gap_us or self._longest_us), 0.0, died)
+            self._miss(track, track.high_us + (track.gap_us or self._longest_us), died)
 
-    def _miss(self, track: _Track, to_us: int, most: float, died: bool = False) -> None:
-        """One that was idle has only expired."""
-        if not track.absent and (track.moved or track.grown or died):
+    def _miss(self, track: _Track, to_us: int, died: bool = False) -> None:
+        if not track.absent and (track.grown or died or track.seen - track.moved_in < _IDLE):
             why = RESTARTED if died else HIDDEN
-            self._doubts.append(Doubt(track.series, track.from_us, to_us, why, most, died))
-        track.absent, track.moved, track.grown = True, 0.0, None
+            self._doubts.append(Doubt(track.series, track.from_us, to_us, why, died=died))
+        track.absent, track.moved, track.grown = True, False, None
 
     def _see_process(self, reading: Reading) -> None:
         started_us, before_us = reading.page.started_us, self._started_us
@@ -281,8 +284,6 @@ class Increases:
                 self._doubts.append(Doubt(track.series, from_us, reading.high_us, RESTARTED))
                 return
         elif point.total == last.total and point.buckets == last.buckets:
-            if track.absent and track.why == HIDDEN and track.base is None:
-                track.base, track.from_us = last, reading.span_of(point)[0]
             return
         elif (step := point.minus(last)) is not None and not self._is_jump_back(track, point):
             if step:  # A sum that has grown before its buckets waits for them.

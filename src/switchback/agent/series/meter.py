@@ -21,7 +21,7 @@ from switchback.clock import SECOND_US
 from switchback.schedule.selectors import Selector
 from switchback.spans import Span
 from switchback.wire.batch import Rows
-from switchback.wire.series import MAX_PROBLEM_CHARACTERS, SourceProblem
+from switchback.wire.series import MAX_PROBLEM_CHARACTERS, MAX_UNCERTAIN, SourceProblem, Uncertain
 from switchback.wire.stamp import Stamp, Status
 
 MAX_ROWS = 8_000_000
@@ -45,7 +45,7 @@ class Settled:
     watermark_us: int
     parts: list[Part] = field(default_factory=list)
     unread: list[Span] = field(default_factory=list)
-    uncertain: list[tuple[str, int, int]] = field(default_factory=list)
+    uncertain: list[Uncertain] = field(default_factory=list)
 
 
 class Meter:
@@ -85,7 +85,7 @@ class Meter:
             if self._now_us - at_us < TOLD_FOR_US:
                 yield SourceProblem("uncertain", text[:MAX_PROBLEM_CHARACTERS], metric)
 
-    def doubt_all(self, span: Span, why: str, stamps: Stamps) -> list[tuple[str, int, int]]:
+    def doubt_all(self, span: Span, why: str, stamps: Stamps) -> list[Uncertain]:
         metrics = {rule.metric for at_us in span for rule in stamps.rules_at(at_us).rules}
         return [self._doubt(metric, span, why) for metric in sorted(metrics)]
 
@@ -95,7 +95,7 @@ class Meter:
         increases, doubts = self.increases.settle()
         self.is_settled, self._findings = True, self._matching.findings()
         settled = Settled(0)
-        invalid = self._name(doubts, increases, stamps, settled)
+        invalid = self._name(doubts, increases, read_us, stamps, settled)
         for its_stamps, time_us, its in self._by_stamps(increases, stamps, earliest_us):
             span, rules = (min(each.from_us for each in its), time_us), stamps.rules_at(time_us)
             for metric in self._columns.enter(its_stamps):
@@ -118,13 +118,18 @@ class Meter:
         settled.watermark_us = self.complete_us = min(self.increases.complete_us, self._levels.complete_us)
         return settled
 
-    def _doubt(self, metric: str, span: Span, why: str) -> tuple[str, int, int]:
+    def _doubt(self, metric: str, span: Span, why: str, most: float = math.inf) -> Uncertain:
         if why:
             self._causes[metric] = why, self._now_us
-        return metric, *span
+        return Uncertain(metric, *span, math.ceil(most) if 0 < most < MAX_UNCERTAIN else None)
 
     def _name(
-        self, doubts: list[Doubt], increases: list[Increase], stamps: Stamps, settled: Settled
+        self,
+        doubts: list[Doubt],
+        increases: list[Increase],
+        read_us: int | None,
+        stamps: Stamps,
+        settled: Settled,
     ) -> set[str]:
         """Return the ratios that would be misleading without what is in doubt."""
         unknown: dict[str, float] = defaultdict(float)
@@ -132,12 +137,13 @@ class Meter:
         for series, from_us, to_us, why, most, died in doubts:
             uses = {use for at_us in (from_us, to_us) for use in stamps.rules_at(at_us).uses(series)}
             for metric in {use.rule.metric for use in uses}:
-                named = self._doubt(metric, (from_us, to_us), f"{series.name} {why}")
+                named = self._doubt(metric, (from_us, to_us), f"{series.name} {why}", most)
                 settled.unread += [(from_us, to_us)] * died
                 settled.uncertain += [named] * (not died)
                 sides = {(use.is_per, use.suffix) for use in uses if use.rule.metric == metric}
                 # A histogram's own sum and count make a true mean, whatever other series are absent.
-                if not (sides & {(False, "_sum")} and sides & {(True, "_count"), (True, "")}):
+                is_whole = sides & {(False, "_sum")} and sides & {(True, "_count"), (True, "")}
+                if not is_whole and to_us > (read_us or 0):
                     unknown[metric] += most
         known = Counter[str]()
         for each in increases if unknown else ():

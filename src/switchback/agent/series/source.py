@@ -9,7 +9,7 @@ import logging
 import os
 from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
-from functools import lru_cache
+from functools import lru_cache, reduce
 from pathlib import Path
 from typing import Literal
 
@@ -35,6 +35,7 @@ from switchback.wire.series import (
     SourceProblem,
     SourceReport,
     SourceState,
+    Uncertain,
 )
 from switchback.wire.vouch import CacheReport
 
@@ -221,26 +222,24 @@ class Source(AgentStream):
         told, self._told = self._told, SourceState(tuple(problems[:MAX_PROBLEMS]))
         for each in set(self._told.problems) - set(told.problems):
             if each.metric:
-                warn_once(f"{each.metric}: {each.text}.")
+                warn_once(f"The metric {each.metric}, at one source or more: {each.text}.")
         return None if self._told == told else self._told
 
     def _report(
         self,
         watermark_us: int,
         unread: Sequence[Span] = (),
-        uncertain: Sequence[tuple[str, int, int]] = (),
+        uncertain: Sequence[Uncertain] = (),
         part: Part = _NO_ROWS,
     ) -> None:
         spans = union((max(from_us, self._named_until_us), to_us) for from_us, to_us in unread)
         self._named_until_us = spans[-1][1] if spans else self._named_until_us
         self._watermark_us, self._cut_us = max(self._watermark_us, watermark_us), self._clock.monotonic_us()
-        by_metric: dict[str, list[Span]] = defaultdict(list)
-        for metric, from_us, to_us in uncertain:
-            by_metric[metric].append((from_us, to_us))
-        hulls = ((metric, min(each)[0], max(to for _, to in each)) for metric, each in by_metric.items())
-        report = SourceReport(
-            part.interval_us, part.time_us, spans, tuple(hulls)[:MAX_GROUPS], self._new_state()
-        )
+        by_metric: dict[str, list[Uncertain]] = defaultdict(list)
+        for each in uncertain:
+            by_metric[each.metric].append(each)
+        named = tuple(reduce(Uncertain.joined, each) for each in by_metric.values())[:MAX_GROUPS]
+        report = SourceReport(part.interval_us, part.time_us, spans, named, self._new_state())
         self.cut(part.rows, Observations(CacheReport(source=report)), self._watermark_us)
 
 

@@ -1,8 +1,6 @@
 """The parts between a source's bytes and its rows, with no network."""
 
-import json
 import math
-import random
 from collections import Counter
 
 import numpy as np
@@ -10,15 +8,18 @@ import pytest
 
 from switchback.agent.series.discovery import Discovery
 from switchback.agent.series.exposition import parse_exposition
-from switchback.agent.series.increases import Increases
-from switchback.agent.series.otlp import by_source, parse_export, points_of
-from switchback.agent.series.points import Point, Reading, Series, rules_of
+from switchback.agent.series.points import Point, Reading, Series
 from switchback.agent.series.rows import Columns, to_rows
+from switchback.agent.series.rules import rules_of
+from switchback.agent.series.twins import Twins
+from switchback.api.blocks import Gap
 from switchback.errors import InputError
 from switchback.schedule.files import parse_experiment
 from switchback.schedule.selectors import parse_matchers
 from switchback.wire.labels import labels_in
 from switchback.wire.series import SeriesRule
+from switchback.wire.source_names import name_of
+from tests.agent.series.meters import exports, request, us
 
 S = 1_000_000
 RULES = rules_of(
@@ -30,20 +31,6 @@ RULES = rules_of(
     )
 )
 ASKED = Series("asked_total", frozenset())
-
-
-def scrape(increases, at_s, text):
-    points, started_us = parse_exposition(text.encode(), RULES.names)
-    return increases.take(Reading(points, at_s * S, at_s * S + 1, 0, True, started_us), RULES, RULES)
-
-
-def export(increases, value, start_s, end_s, delta=False):
-    points = [(ASKED, Point(value, None, start_s * S, end_s * S, delta))]
-    return increases.take(Reading(points, end_s * S, end_s * S + 1, 0, False), RULES, RULES)
-
-
-def total(interval):
-    return sum(point.total for _, point in interval.increases)
 
 
 def test_every_spelling_of_a_line_reads_alike_the_first_time_and_the_next():
@@ -60,109 +47,52 @@ def test_every_spelling_of_a_line_reads_alike_the_first_time_and_the_next():
     for line in lines:
         for value in "3", "4.5e1":
             body = f"# HELP asked_total x\nother 1\nasked_total_more 2\n{line.replace('{}', value)}".encode()
-            assert parse_exposition(body, RULES.names).points == [(series, Point(float(value)))]
-    body = b'asked_total 5 # {trace_id="a"} 1.0\nasked_created 2.0\n# EOF\n'
-    assert parse_exposition(body, RULES.names, True).points == [(ASKED, Point(5.0, None, 2 * S))]
+            ((found, point),) = parse_exposition(body, RULES).points
+            time_ms = int(last) if (last := line.split()[-1]).isdigit() else 0
+            assert (found, point) == (series, Point(float(value), end_us=1000 * time_ms))
+
+
+def test_openmetrics_has_exemplars_and_times_in_seconds():
+    body = b'asked_total{job="run # {id}"} 5 7.5 # {trace_id="a"} 1.0\nasked_created{job="run # {id}"} 2.0\n'
+    series = Series("asked_total", frozenset({("job", "run # {id}")}))
+    for _ in range(2):
+        assert parse_exposition(body, RULES, True).points == [(series, Point(5.0, None, 2 * S, 7_500_000))]
+
+
+def test_buckets_that_stand_alone_are_read():
+    body = (
+        b'took_bucket{vmrange="1e-1...2e-1"} 3\ntook_bucket{vmrange="4e0...+Inf"} 1\ntook_sum 9\ntook_count 4'
+    )
+    assert parse_exposition(body, RULES).points[0][1] == Point(9, {(0.1, 0.2): 3, (4, math.inf): 1})
 
 
 @pytest.mark.parametrize(
     ("text", "cause"),
     [
-        ("# TYPE took gauge\ntook 1", "is a gauge"),
-        ("asked_total NaN", "cannot have this value"),
-        ("asked_total -1", "cannot have this value"),
-        ('asked_total{code="2', "not a line"),
-        ("asked_total", "not a line"),
-        ("took_bucket 3", "not a line"),
+        ("asked_total NaN", "no counter can have"),
+        ("asked_total -1", "no counter can have"),
+        ('asked_total{code="2', "not in Prometheus's text format"),
+        ("asked_total", "not in Prometheus's text format"),
+        ("asked_total 1 inf", "not in Prometheus's text format"),
+        ("took_bucket 3", "not in Prometheus's text format"),
         ('took_bucket{le="1"} 3\ntook_bucket{le="+Inf"} 2', "not cumulative"),
+        ('took_bucket{le="NaN"} 3', "not cumulative"),
     ],
 )
-def test_a_bad_exposition_is_refused_with_its_cause(text, cause):
-    with pytest.raises(InputError, match=cause):
-        parse_exposition(text.encode(), RULES.names)
+def test_a_bad_series_is_refused_with_its_cause(text, cause):
+    page = parse_exposition(text.encode(), RULES)
+    assert not page.points and page.refused and all(cause in why for why in page.refused.values())
 
 
-@pytest.mark.parametrize("tells_its_start", [True, False])
-@pytest.mark.parametrize("seed", range(20))
-def test_scrapes_count_everything_outside_the_spans_that_they_name(seed, tells_its_start):
-    chance, increases, counts, started_s = random.Random(seed), Increases(50 * S), Counter(), 95
-    for at_s in range(100, 1000, 10):
-        served, event = 0, chance.random()
-        if event < 0.1:
-            served, counts, started_s = chance.randrange(5), Counter(), at_s - 5
-        for code in ["200"] * (1 if event < 0.1 else 30) + ["500"] * (event > 0.8):
-            counts[code] += 1
-            served += 1
-        text = "".join(f'asked_total{{code="{code}"}} {count}\n' for code, count in counts.items())
-        interval = scrape(increases, at_s, text + f"process_start_time_seconds {started_s}" * tells_its_start)
-        assert total(interval) <= served
-        if event >= 0.1 and at_s > 100:
-            assert total(interval) == served and not interval.unread
-        elif tells_its_start and at_s > 100:
-            assert total(interval) == 1 and interval.unread == [((at_s - 10) * S, at_s * S + 1)]
-
-
-def test_a_restart_that_overtakes_the_old_count_is_seen_by_its_start():
-    increases = Increases(0)
-    assert total(scrape(increases, 100, "asked_total 5\nprocess_start_time_seconds 90")) == 5
-    interval = scrape(increases, 110, "asked_total 8\nprocess_start_time_seconds 105")
-    assert total(interval) == 8 and interval.unread and interval.partial
-
-
-def test_a_process_that_an_earlier_owner_may_have_counted_is_not_counted_from_zero():
-    increases = Increases(95 * S)
-    interval = scrape(increases, 100, "asked_total 500\nprocess_start_time_seconds 90")
-    assert total(interval) == 0 and interval.unread == [(95 * S, 100 * S + 1)]
-    assert total(scrape(increases, 110, "asked_total 508\nprocess_start_time_seconds 90.4")) == 8
-
-
-def test_processes_behind_one_address_are_never_counted():
-    increases = Increases(95 * S)
-    for at_s in range(100, 200, 10):
-        count, started_s = (at_s * 9, 10) if at_s % 20 else (at_s, 50)
-        interval = scrape(increases, at_s, f"asked_total {count}\nprocess_start_time_seconds {started_s}")
-        assert total(interval) == 0 and interval.unread
-
-
-@pytest.mark.parametrize("delta", [True, False])
-def test_exports_count_once_however_they_are_repeated_or_reordered(delta):
-    sent = [
-        (7, at_s - 10, at_s) if delta else (7 * (at_s - 90) // 10, 90, at_s) for at_s in range(100, 200, 10)
-    ]
-    for seed in range(30):
-        increases, order = Increases(0), random.Random(seed).sample(sent * 3, 30)
-        assert sum(total(export(increases, *each, delta)) for each in order) == 70
-
-
-@pytest.mark.parametrize("delta", [True, False])
-def test_a_retry_to_the_next_owner_is_not_counted_again(delta):
-    increases = Increases(101 * S)
-    assert total(export(increases, 7, 90, 100, delta)) == 0
-    after = export(increases, 7 if delta else 14, 100 if delta else 90, 110, delta)
-    assert total(after) == 7 or after.unread
-
-
-def test_processes_that_share_a_resource_are_both_counted():
-    for delta, sent in (
-        (False, [(5, 10, 20), (50, 12, 22), (6, 10, 30), (60, 12, 32)]),
-        (True, [(5, 10, 20), (50, 9, 19), (1, 20, 30), (10, 19, 29)]),
-    ):
-        increases = Increases(0)
-        assert sum(total(export(increases, *each, delta)) for each in sent) == 66
-
-
-def test_a_lost_delta_is_named():
-    increases = Increases(0)
-    export(increases, 7, 90, 100, True)
-    assert export(increases, 7, 110, 120, True).unread == [(100 * S, 110 * S)]
+def json_page(kind, data, **point):
+    point = {"startTimeUnixNano": str(us(0) * 1000), "timeUnixNano": us(1) * 1000, "unknown": 1, **point}
+    metric = {"name": "took", kind: {"aggregationTemporality": 2, **data, "dataPoints": [point]}}
+    (export,) = exports(request({"name": "x"}, metric), RULES)
+    return export.page
 
 
 def json_points(kind, data, **point):
-    point = {"startTimeUnixNano": "1000", "timeUnixNano": 2000, "unknown": 1, **point}
-    metric = {"name": "took", kind: {"aggregationTemporality": 2, **data, "dataPoints": [point]}}
-    body = json.dumps({"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "x"}, metric]}]}]})
-    (resources,) = by_source(parse_export(body.encode(), True, RULES.names)).values()
-    return [point for _, point in points_of(resources, RULES.names)]
+    return [point for _, point in json_page(kind, data, **point).points]
 
 
 def test_an_exponential_histogram_can_change_its_scale():
@@ -183,21 +113,23 @@ def test_an_exponential_histogram_can_change_its_scale():
 @pytest.mark.parametrize(
     ("kind", "data", "point", "cause"),
     [
-        ("gauge", {}, {}, "can fall"),
-        ("sum", {}, {"asInt": "1"}, "can fall"),
-        ("sum", {"isMonotonic": True}, {"asDouble": "NaN"}, "cannot be nan"),
+        ("sum", {"isMonotonic": True}, {"asDouble": "NaN"}, "no counter can have"),
         ("histogram", {"aggregationTemporality": 0}, {}, "cumulative or a delta"),
         ("histogram", {}, {"timeUnixNano": 0}, "has no time"),
         ("histogram", {}, {"count": 2, "bucketCounts": [1]}, "do not add up"),
         ("histogram", {}, {"bucketCounts": [1, 1]}, "one more bucket"),
-        ("histogram", {}, {"bucketCounts": [1, 1, 1], "explicitBounds": [2, 1]}, "must increase"),
-        ("histogram", {}, {"count": "many"}, "not an OTLP export"),
+        ("histogram", {}, {"bucketCounts": [1, 1, 1], "explicitBounds": [2, 1]}, "do not increase"),
         ("exponentialHistogram", {}, {"scale": -2000}, "scale"),
     ],
 )
-def test_a_bad_export_is_refused_with_its_cause(kind, data, point, cause):
-    with pytest.raises(InputError, match=cause):
-        json_points(kind, data, **point)
+def test_a_bad_point_is_refused_with_its_cause(kind, data, point, cause):
+    page = json_page(kind, data, **point)
+    assert not page.points and [cause in why for why in page.refused.values()] == [True]
+
+
+def test_what_is_no_export_is_refused_whole():
+    with pytest.raises(InputError, match="not an OTLP export"):
+        json_page("histogram", {}, count="many")
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -251,11 +183,62 @@ def test_discovery_reads_files_as_prometheus_does(tmp_path):
         "- targets: [a:1]\n  labels: {job: x}\n- targets: [c:9]\n"
         "- targets: [b]\n  labels: {job: x, __scheme__: https, __metrics_path__: /m, __param_n: 5}\n"
     )
-    assert Discovery(f"{tmp_path}/*", parse_matchers('job="x"')).from_files() == {
+    assert Discovery(f"{tmp_path}/*", parse_matchers('job="x"')).from_files().keys() == {
         "http://a:1/metrics",
         "http://[::1]:2/metrics",
         "https://b:443/m?n=5",
     }
+
+
+def test_discovery_reads_labels_as_they_are_written(tmp_path):
+    (tmp_path / "a.yml").write_text(
+        "- targets: [a:1]\n  labels: {version: 1.10, country: no, since: 2026-01-31, rack: , code: 007,\n"
+        "    __scrape_interval__: 1m30s, __scrape_timeout__: 500ms}\n"
+    )
+    (target,) = Discovery(f"{tmp_path}/a.yml", ()).from_files().values()
+    labels = {"version": "1.10", "country": "no", "since": "2026-01-31", "code": "007", "instance": "a:1"}
+    assert target == ({frozenset(labels.items())}, 90, 0.5)
+
+
+def test_a_bad_file_or_target_costs_no_other(tmp_path):
+    files = {
+        "a.json": '[{"targets": ["a:1", "http://b:2/m?token=x", ""]}]',
+        "b.json": '[{"targets": ["b:1"]}]',
+    }
+    for name, text in (files | {"c.json": "null", "d.yml": "# none yet\n", "e.yml": ""}).items():
+        (tmp_path / name).write_text(text)
+    discovery, both = Discovery(f"{tmp_path}/*", ()), {"http://a:1/metrics", "http://b:1/metrics"}
+    assert (
+        discovery.from_files().keys() == both and not discovery.failure and "HOST:PORT" in discovery.skipped
+    )
+    for half_written in "", '[{"targets": ["b':
+        (tmp_path / "b.json").write_text(half_written)
+        assert discovery.from_files().keys() == both and "b.json is not a list" in discovery.failure
+    (tmp_path / "b.json").unlink()
+    assert discovery.from_files().keys() == {"http://a:1/metrics"} and not discovery.failure
+    (tmp_path / "b.json").touch()
+    Discovery(f"{tmp_path}/b.json", ()).check()
+
+
+def test_no_secret_reaches_a_name():
+    url = "http://user:hunter2@a:1/probe?target=db%3A5432&token=hunter{}&hunter4&target=redis%3A%2F%2Fu%3Ahunter5"
+    names = {name_of(url.format(each)) for each in "23"}
+    assert len(names) == 2 and all("hunter" not in name and "target=db%3A5432&" in name for name in names)
+    assert name_of("http://a:1/metrics") == "http://a:1/metrics"
+    for name in names:
+        assert Gap("", name, 0, 1, "unread", None).node == name
+    assert Gap("", "http://a:1/m?token=hunter2", 0, 1, "unread", None).node == "http://a:1/m?token=*"
+
+
+@pytest.mark.parametrize(("offset", "others"), [(0, {"a"}), (1000, set()), (-1000, set())])
+def test_two_names_for_one_address_are_one_source_unless_their_counts_differ(offset, others):
+    twins = Twins()
+    for name, port in ("a", 1), ("b", 1), ("c", 2):
+        twins.add(name, [("127.0.0.1", port, "/metrics", "")])
+    for at, name in enumerate("ababab"):
+        count = (5000 if at < 3 else 2000) + 10 * at + offset * (name == "b")  # It restarts half way.
+        twins.see(name, Reading(parse_exposition(b"asked_total %d" % count, RULES), at, at, (0, 0), True))
+    assert twins.of("b") == others and not twins.of("c")
 
 
 @pytest.mark.parametrize(
@@ -286,6 +269,11 @@ def test_bad_options_are_refused_with_their_cause(cli, options, cause):
         ('series = "x", per = "y", quantiles = [0.5]', "only a histogram"),
         ('series = "x", scale = 0', "from 1e-12"),
         ('per = "y"', "apply to a series"),
+        ('gauge = "sum"', "apply to a series"),
+        ('series = "x", gauge = "max"', "not a choice"),
+        ('series = "x", per = "y", gauge = "mean"', "mean over time"),
+        ('series = "x", gauge = "sum", halt_above = 9', "too late for a limit"),
+        ("series = '{__name__=~\"x.*\"}'", "one metric exactly"),
     ],
 )
 def test_a_bad_mapping_is_refused_with_its_cause(fields, cause):

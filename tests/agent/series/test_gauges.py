@@ -1,0 +1,39 @@
+"""A gauge is its mean over time in each block."""
+
+import pytest
+
+from tests.agent.series.meters import Bench, gauge, level, us
+
+MEMORY = gauge("memory", "memory_bytes")
+
+
+def test_a_gauge_is_weighed_by_time_and_not_by_readings():
+    bench = Bench(MEMORY, gauge("replicas", "up"))
+    for at_s in [*range(50), *range(50, 120, 10)]:
+        bench.scrape(at_s, f'memory_bytes{{pool="a"}} {at_s}\nmemory_bytes{{pool="b"}} -1')
+    count, total = bench.included("memory", 0)
+    assert count == 100 and total / count == pytest.approx(48.5, abs=0.5)
+    assert bench.included("replicas", 0) == (100, 100) and not bench.named("memory")
+
+
+@pytest.mark.parametrize("how", ["scraped", "timed", "otlp"])
+def test_a_block_has_only_its_own_samples(how):
+    bench = Bench(MEMORY)
+    for at_s in range(-3, 460, 23):
+        if how == "otlp":
+            bench.export(level("memory.bytes", at_s, at_s // 100))
+        else:
+            bench.scrape(
+                at_s + 40 * (how == "timed"),
+                f"memory_bytes {at_s // 100} " + f"{us(at_s) // 1000}" * (how == "timed"),
+            )
+    assert [bench.included("memory", block) for block in range(4)] == [
+        (100, 100 * block) for block in range(4)
+    ]
+
+
+def test_a_gauge_is_not_guessed_while_it_is_absent_or_unread():
+    bench = Bench(MEMORY)
+    for at_s in 0, 10, 20, 30, 40, 80, 90:
+        bench.scrape(at_s, "memory_bytes 5" * (at_s != 20))
+    assert bench.included("memory") == (30, 150) and bench.named("memory") == [(40, 80)]

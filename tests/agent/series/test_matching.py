@@ -1,0 +1,174 @@
+"""What selectors mean, and when matching nothing is a zero."""
+
+import pytest
+
+from switchback.schedule.selectors import matches, parse_selectors
+from switchback.wire.series import SeriesRule
+from tests.agent.series.meters import ERROR, MS, Bench, counter, gauge, level, ratio
+
+
+def twice(bench, text):
+    """Every N is 0 at first, and then 10."""
+    for at_s, value in (10, "0"), (20, "10"):
+        bench.scrape(at_s, text.replace("N", value))
+    return bench
+
+
+def listed(*listings):
+    return frozenset(frozenset(each.items()) for each in listings)
+
+
+@pytest.mark.parametrize(
+    ("series", "page", "cause"),
+    [
+        ('asked_total{code=~"5.."}', 'asked_total{status="200"} N', "has the label code. It has status"),
+        ('asked_total{code="5.."}', 'asked_total{code="200"} N', "can never match"),
+        ('asked_total{code=~"5xx"}', 'asked_total{code="200"} N', "can never match"),
+        ("open", "asked_total N\n# TYPE open gauge\nopen N", "is a gauge"),
+    ],
+)
+def test_a_selector_that_cannot_match_is_no_zero(series, page, cause):
+    bench = twice(Bench(ratio("error", series, "asked_total")), page)
+    assert bench.stored["error"] == 10 and bench.included("error") == (0, 0) and cause in bench.said("error")
+
+
+@pytest.mark.parametrize(
+    ("series", "per"),
+    [
+        ("erors_total", "asked_total"),
+        ("asked_total", "asked_total + mises_total"),
+        ('asked_total{code="500", route="/serch"}', "asked_total"),
+        ('asked_total{code="200", route="/serch"}', 'asked_total{route="/search"}'),
+    ],
+)
+def test_a_selector_that_may_never_match_marks_its_measurements(series, per):
+    bench = twice(Bench(ratio("error", series, per)), 'asked_total{code="200",route="/search"} N')
+    assert bench.stored["error.unmatched"] == bench.stored["error"] == 10 and "No series" in bench.said(
+        "error"
+    )
+
+
+@pytest.mark.parametrize(
+    ("series", "page"),
+    [
+        ('asked_total{code=~"5.."}', 'asked_total{code="200"} N'),
+        ('asked_total{code=~"5..", route="/a"}', 'asked_total{code="200",route="/a"} N'),
+        ('asked_total{outcome="error"}', 'asked_total{outcome="fine"} N'),
+        ('asked_total{error.type!=""}', "asked_total N"),
+        ("errors_total", "asked_total N\n# TYPE errors_total counter"),
+        ("errors_total", "asked_total N\n# TYPE errors counter"),
+    ],
+)
+def test_a_service_that_has_no_errors_has_a_rate_of_zero(series, page):
+    bench = twice(Bench(ratio("error", series, "asked_total")), page)
+    assert (
+        bench.included("error") == (10, 0) and not bench.said("error") and not bench.stored["error.unmatched"]
+    )
+
+
+def test_a_counter_that_one_source_has_is_a_zero_at_the_others():
+    rule, possible = ratio("error", "errors_total", "asked_total"), set()
+    assert twice(Bench(rule, possible=possible), "errors_total N").said("error").endswith("from one source")
+    assert twice(Bench(rule, possible=possible), "asked_total N").stored["error.unmatched"] == 10
+    twice(Bench(rule, possible=possible), "asked_total N\nerrors_total N")
+    assert twice(Bench(rule, possible=possible), "asked_total N").stored == {"error": 10}
+
+
+@pytest.mark.parametrize("head", ["", "# TYPE errors counter\n", "# TYPE errors_total counter\n"])
+def test_a_counter_answers_with_or_without_total(head):
+    bench = Bench(ratio("bare", "errors", "asked_total"), ratio("whole", "errors_total", "asked_total"))
+    twice(bench, f"{head}errors_total N\nasked N")
+    assert bench.included("bare") == bench.included("whole") == (10, 10)
+
+
+def test_a_name_that_is_exposed_is_not_taken_for_another():
+    bench = twice(Bench(ratio("x", "jobs", "asked")), "jobs N\njobs_total NN\nasked N")
+    assert bench.included("x") == (10, 10)
+
+
+def test_an_otlp_series_has_the_names_and_labels_that_prometheus_gives_it():
+    bench = Bench(ratio("x", 'busy_seconds_total{job="eu/shop", instance="7"}', "asked_total"))
+    resource = {"service.namespace": "eu", "service.name": "shop", "service.instance.id": "7"}
+    bench.export(counter("busy", (5, 10, 3), unit="s"), counter("asked", (5, 10, 6)), **resource)
+    assert bench.settle().included("x") == (6, 3)
+
+
+@pytest.mark.parametrize(
+    ("matchers", "count"),
+    [
+        ('job="shop"', 10),
+        ('track!="canary"', 0),
+        ('job="own"', 0),
+        ('exported_job="own"', 10),
+        ('job="other", track=""', 0),
+        ('job=~"shop|second"', 10),
+        ('job="second"', 10),
+    ],
+)
+def test_a_selector_sees_the_labels_of_its_target(matchers, count):
+    listings = listed({"job": "shop", "track": "canary"}, {"job": "second", "track": "canary"})
+    bench = Bench(ratio("x", *[f"asked_total{{{matchers}}}"] * 2), listings=listings)
+    assert twice(bench, 'asked_total{job="own"} N').included("x")[0] == count
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "a_b{c_d='x.1'}",
+        "a.b{c.d=~`x\\.\\d`,}",
+        '{__name__="a_b", c_d=~"[[:alpha:]]\\x2e1"}',
+        '{"a.b", "c.d"=~"(?i)X.*", e=""}',
+    ],
+)
+def test_promqls_spellings_of_a_selector(text):
+    (selector,) = parse_selectors(text)
+    assert selector.name == "a_b" and parse_selectors(str(selector)) == (selector,)
+    assert matches(selector.matchers, {"c_d": "x.1"}) and not matches(selector.matchers, {"c_d": "y.11"})
+
+
+def test_a_summary_gives_its_mean_and_no_buckets():
+    bench = twice(Bench(MS), '# TYPE took summary\ntook{quantile="0.99"} 7\ntook_count N\ntook_sum N')
+    assert (
+        bench.stored == {"ms": 10}
+        and bench.included("ms") == (10, 10_000)
+        and "no quantile" in bench.said("ms")
+    )
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "# TYPE bad gauge\nbad N",
+        "bad N",
+        "bad NaN",
+        'bad{code="2',
+        "bad_bucket N",
+        'bad_bucket{le="1"} 3\nbad_bucket{le="+Inf"} 2',
+        'bad{a="1"} 1\nbad{a="1"} 2',
+    ],
+)
+def test_a_bad_metric_costs_no_other(lines):
+    bench = Bench(ERROR, SeriesRule("bad", "bad", "", 1.0, None))
+    twice(bench, f'asked_total{{code="500"}} N\n{lines}'.replace("NaN", "nan"))
+    assert bench.stored == {"error": 10} and not bench.named("error") and bench.said("bad")
+
+
+def test_a_bad_point_costs_no_other_series():
+    def point(count, in_buckets, route):
+        return counter("", (5, 10, 0, {"route": route}))["sum"]["dataPoints"][0] | {
+            "count": count, "sum": count, "explicitBounds": [2], "bucketCounts": [in_buckets, 0]
+        }  # fmt: skip
+
+    bench = Bench(MS, ratio("x", "depth", "asked"), ratio("y", "asked", "asked"))
+    took = {
+        "name": "took",
+        "histogram": {"aggregationTemporality": 2, "dataPoints": [point(7, 6, "a"), point(5, 5, "b")]},
+    }
+    bench.export(took, level("depth", 10, 3), counter("asked", (5, 10, 5)))
+    assert bench.settle().included("ms") == (5, 5000) and "do not add up" in bench.said("ms")
+    assert bench.included("y") == (5, 5) and not bench.included("x")[0] and "is a gauge" in bench.said("x")
+
+
+def test_a_counter_is_no_gauge():
+    bench = twice(Bench(gauge("x", "asked_total")), "# TYPE asked_total counter\nasked_total N")
+    assert not bench.stored and "not a gauge" in bench.said("x")
