@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from switchback.wire.limits import MAX_STREAMS, StreamId
+from switchback.wire.source_names import without_secrets
 
 
 class Counts(msgspec.Struct, frozen=True):
@@ -22,9 +23,17 @@ class Totals(msgspec.Struct, frozen=True):
     invalid: int
 
 
-class Gap(msgspec.Struct, frozen=True):
+class _Named(msgspec.Struct, frozen=True):
     stream: str
     node: str
+
+    def __post_init__(self) -> None:
+        """Release 0.3 named a scraped source by its whole URL. Its seals are kept as they are."""
+        if "?" in self.node:
+            msgspec.structs.force_setattr(self, "node", without_secrets(self.node))
+
+
+class Gap(_Named, frozen=True):
     from_us: int
     to_us: int
     reason: str
@@ -57,15 +66,11 @@ class BlockPage(msgspec.Struct, frozen=True):
     """Pass it as `after` for the rest."""
 
 
-class Reporter(msgspec.Struct, frozen=True):
-    stream: str
-    node: str
+class Reporter(_Named, frozen=True):
     role: str
 
 
-class LateStream(msgspec.Struct, frozen=True):
-    stream: str
-    node: str
+class LateStream(_Named, frozen=True):
     count: int
 
 
@@ -96,11 +101,9 @@ class Unconfirmed(msgspec.Struct, frozen=True):
     to_us: int
 
 
-class GoneStream(msgspec.Struct, frozen=True):
+class GoneStream(_Named, frozen=True):
     """It left the roster before the block began, without having closed."""
 
-    stream: str
-    node: str
     since_us: int
 
 
@@ -122,11 +125,9 @@ class SealDetail(msgspec.Struct, frozen=True):
     """How many more streams were gone, for which `gone` had no room."""
 
 
-class Node(msgspec.Struct, frozen=True):
+class Node(_Named, frozen=True):
     """A stream on a cluster's roster."""
 
-    stream: str
-    node: str
     role: str
     connected: bool
     watermark_us: int

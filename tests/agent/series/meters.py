@@ -92,19 +92,19 @@ class Bench:
             self.meter.see(Reading(page, us(at_s), us(at_s) + 1, (0, 0), True), self.rules, 30 * S)
             if not (probe or self.meter.increases.surprised) or (text := probes()) is None:
                 break
-        self.settle()
+        self.settle(final=False)
 
     def export(self, *metrics, **fields):
         for export in exports(request(*metrics, **fields), self.rules, self._now_s + 300):
             if self.cadence.is_next(export):
-                self.settle()
+                self.settle(final=False)
             self._now_s = max(self._now_s, export.end_us / S - T)
             reading = Reading(export.page, export.end_us, export.end_us, (0, 0), False)
             self.meter.see(reading, self.rules, self.cadence.patience_us)
             if lost := self.cadence.take(export):
                 self.uncertain[""].append(lost)
 
-    def settle(self):
+    def settle(self, final=True):
         """As a server's, the grant has only the blocks from ten seconds ago on."""
         now_us, first = us(self._now_s), max(int(self._now_s - 10) // 100, 0)
         run = GrantedRun(
@@ -114,7 +114,7 @@ class Bench:
         stamps = Stamps(
             GrantState((grant,), 0, Fix(0, Interval(now_us, now_us))), 0, self._past, self._listings
         )
-        settled = self.meter.settle(stamps, self.watermark_us)
+        settled = self.meter.settle(stamps, self.watermark_us, final)
         for rows in (rows for part in settled.parts for rows in part.rows):
             assert min(rows.times_us) >= self.watermark_us
             for metric, values in rows.columns.items():

@@ -27,8 +27,8 @@ MAX_WAIT_US = 900 * SECOND_US
 """For a series that has its own times."""
 _ROUNDING_US = 5000
 """Linux dates a process to 10 ms, from a boot time in whole seconds that moves as the clock is set."""
-_FALLS = 3
-"""So many falls, each within `MEMORY` readings of the last, are no resets."""
+_FALLS, _SOON = 3, 8
+"""So many falls, each within so many readings of the last, are no resets."""
 _IDLE = 3
 """A series that has not moved in so many readings, and then goes away, has only expired."""
 _DELTAS_KEPT = 1024
@@ -50,6 +50,8 @@ class Increase(NamedTuple):
     point: Point
     from_us: int
     to_us: int
+    low_us: int
+    """The earliest that it can have ended."""
 
 
 class Doubt(NamedTuple):
@@ -206,7 +208,9 @@ class Increases:
         series, track.moved = track.series, False
         if track.base is not None:
             if track.grown:
-                self._increases.append(Increase(series, track.grown, track.from_us, track.high_us))
+                self._increases.append(
+                    Increase(series, track.grown, track.from_us, track.high_us, track.low_us)
+                )
                 track.moved, track.moved_in = True, self._round
         elif track.last or track.why not in (LATE, HIDDEN):
             most = track.last.count if track.why in (LATE, HIDDEN) else math.inf
@@ -300,6 +304,8 @@ class Increases:
         return bool(track.falls) and low < high <= point.count and 2 * track.last.count < low + high
 
     def _fall(self, key: Series | tuple[Series, int], track: _Track, to: float, start: float) -> None:
+        if track.falls < _FALLS and self._round - track.fell > _SOON:
+            track.falls = 0
         self.surprised |= track.falls < _FALLS
         track.base, track.why, track.fell_between = None, FELL, (to, start)
         track.falls, track.fell = track.falls + 1, self._round
@@ -332,6 +338,6 @@ class Increases:
             return
         self._deltas[mark] = point.end_us
         if from_us >= self.uncounted_from_us:
-            self._increases.append(Increase(series, point, min(from_us, low_us), high_us))
+            self._increases.append(Increase(series, point, min(from_us, low_us), high_us, low_us))
         elif low_us > self.uncounted_from_us:
             self._doubts.append(Doubt(series, self.uncounted_from_us, high_us, LATE, point.count))

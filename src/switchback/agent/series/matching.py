@@ -66,7 +66,7 @@ class Matching:
             self._evidence[term] = new if replaces or old is None else old
             if new.grade is Grade.MATCHED and not (term.rule.per or term.rule.tick_us):
                 used = (point for series, point in family if _is_used(term, series, rules))
-                self._shapes[term] = _wrong_shape(term, islice(filter(None, used), _LISTED))
+                self._shapes[term] = _wrong_shape(term, islice(used, _LISTED))
 
     def findings(self) -> dict[str, Finding]:
         by_rule: dict[SeriesRule, dict[Term, _Evidence]] = defaultdict(dict)

@@ -7,11 +7,10 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import groupby
 from typing import NamedTuple
 
 from switchback.agent.series.increases import Doubt, Increase, Increases
-from switchback.agent.series.levels import Levels
+from switchback.agent.series.levels import Level, Levels
 from switchback.agent.series.matching import Finding, Matching
 from switchback.agent.series.points import Reading
 from switchback.agent.series.rows import Columns, Table, counts_of, fill, level_rows, row_count, to_rows
@@ -59,6 +58,10 @@ class Meter:
         self._matched: set[tuple[object, ...]] = set()
         self._causes: dict[str, tuple[str, int]] = {}
         """By metric, the latest, with its time."""
+        self._ahead: list[Increase] = []
+        self._last_stamps: tuple[Stamp, ...] = ()
+        self._last_span = 0, 0
+        """Of the latest increases to have gone into rows."""
         self._readings = self._longest_us = self._now_us = 0
 
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
@@ -71,7 +74,7 @@ class Meter:
         self.increases.see(reading, rules, longest_us)
         self._levels.see(reading, rules, longest_us)
         self._readings, page = self._readings + 1, reading.page
-        if self._readings % _MATCHED_EVERY == 0:
+        if self._readings % _MATCHED_EVERY == 0 or self._readings.bit_count() == 1:
             self._matched.clear()
         # A page of the same size nearly always has the same series.
         if (size := (rules, len(page.points), len(page.levels), page.started_us)) not in self._matched:
@@ -89,34 +92,44 @@ class Meter:
         metrics = {rule.metric for at_us in span for rule in stamps.rules_at(at_us).rules}
         return [self._doubt(metric, span, why) for metric in sorted(metrics)]
 
-    def settle(self, stamps: Stamps, earliest_us: int) -> Settled:
-        """No row is timed before `earliest_us`."""
-        read_us = self.increases.read_us
+    def settle(self, stamps: Stamps, earliest_us: int, final: bool = False) -> Settled:
+        """No row is timed before `earliest_us`. Nothing is held back from a `final` call."""
+        read_us, settled = self.increases.read_us, Settled(0)
         increases, doubts = self.increases.settle()
         self.is_settled, self._findings = True, self._matching.findings()
-        settled = Settled(0)
         invalid = self._name(doubts, increases, read_us, stamps, settled)
-        for its_stamps, time_us, its in self._by_stamps(increases, stamps, earliest_us):
+        # A request waits one reading for its error, if that is in a series whose samples come later.
+        ready, self._ahead, complete_us = self._ahead, [], self.increases.complete_us
+        for each in increases:
+            is_ahead = each.low_us - complete_us > (each.low_us - each.from_us) // 10 > 0
+            (self._ahead if is_ahead and not final else ready).append(each)
+        for its_stamps, time_us, its in self._by_stamps(ready, stamps, earliest_us):
+            confirmed = {stamp for stamp in its_stamps if stamp.status is Status.CONFIRMED}
+            if not confirmed.issubset(self._last_stamps):
+                self._drop_waiting(settled)
             span, rules = (min(each.from_us for each in its), time_us), stamps.rules_at(time_us)
-            for metric in self._columns.enter(its_stamps):
-                why = "One side of the ratio grew while the other did not, and then the block ended"
-                settled.uncertain.append(self._doubt(metric, (span[0], max(time_us, span[0] + 1)), why))
+            self._last_stamps, self._last_span = its_stamps, span
             table = self._columns.take(((each.series, each.point) for each in its), rules)
             self._mark(table, rules, invalid)
             self._limit(table, rules, span, settled)
             if rows := to_rows(table, its_stamps, time_us):
-                confirmed = any(stamp.status is Status.CONFIRMED for stamp in its_stamps)
-                settled.parts.append(Part(rows, time_us, max(time_us - span[0], 0) * confirmed))
+                settled.parts.append(Part(rows, time_us, max(time_us - span[0], 0) * bool(confirmed)))
+        last_us = self._last_span[1]
+        if final or (
+            complete_us > last_us and stamps.period_at(complete_us)[0] != stamps.period_at(last_us)[0]
+        ):
+            self._drop_waiting(settled)
         self._causes |= {metric: (why, self._now_us) for metric, why in self._columns.problems.items()}
         self._columns.problems.clear()
-        if rows := list(self._gauges(stamps, earliest_us)):
-            settled.parts.append(Part(rows, 0, 0))
-        if read_us and self._now_us - read_us > self._longest_us:
-            gauges = (rule.metric for rule in stamps.rules_at(self._now_us).rules if rule.tick_us)
-            why = "The source was not read for a while"
-            settled.uncertain += (self._doubt(metric, (read_us, self._now_us), why) for metric in gauges)
-        settled.watermark_us = self.complete_us = min(self.increases.complete_us, self._levels.complete_us)
+        self._settle_gauges(stamps, earliest_us, read_us, settled)
+        settled.watermark_us = self.complete_us = min(complete_us, self._levels.complete_us)
         return settled
+
+    def _drop_waiting(self, settled: Settled) -> None:
+        why = "One side of the ratio grew, and the other did not within the same block"
+        settled.uncertain += (
+            self._doubt(each, self._last_span, why) for each in self._columns.drop_waiting()
+        )
 
     def _doubt(self, metric: str, span: Span, why: str, most: float = math.inf) -> Uncertain:
         if why:
@@ -188,11 +201,20 @@ class Meter:
             why = f"It counts over {MAX_ROWS:,} measurements between two readings, which is the limit"
             settled.uncertain.append(self._doubt(rule.metric, span, why))
 
-    def _gauges(self, stamps: Stamps, earliest_us: int) -> Iterator[Rows]:
-        levels = self._levels.settle(earliest_us, stamps.rules_at, stamps.period_at, stamps.ticks_us)
-        levels.sort(key=lambda level: level.rule.metric)
-        for (metric, its_stamps), group in groupby(
-            levels, lambda each: (each.rule.metric, stamps.stamped((each.time_us,) * 2, 0, each.sound)[0])
-        ):
-            its = list(group)
-            yield level_rows(metric, its_stamps, [each.time_us for each in its], [each.value for each in its])
+    def _settle_gauges(self, stamps: Stamps, earliest_us: int, read_us: int | None, settled: Settled) -> None:
+        by_stamps: dict[tuple[str, tuple[Stamp, ...]], list[Level]] = defaultdict(list)
+        for each in self._levels.settle(earliest_us, stamps.rules_at, stamps.period_at, stamps.ticks_us):
+            by_stamps[
+                each.rule.metric, stamps.stamped((each.time_us, each.time_us), 0, each.sound)[0]
+            ].append(each)
+        rows = [
+            level_rows(*key, [each.time_us for each in its], [each.value for each in its])
+            for key, its in by_stamps.items()
+        ]
+        if rows:
+            last = settled.parts.pop() if settled.parts else Part([], 0, 0)
+            settled.parts.append(last._replace(rows=last.rows + rows))
+        if read_us and self._now_us - read_us > self._longest_us:
+            gauges = (rule.metric for rule in stamps.rules_at(self._now_us).rules if rule.tick_us)
+            why = "The source was not read for a while"
+            settled.uncertain += (self._doubt(metric, (read_us, self._now_us), why) for metric in gauges)

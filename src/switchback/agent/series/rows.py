@@ -15,7 +15,7 @@ from switchback.agent.series.rules import Rules
 from switchback.wire.batch import Rows
 from switchback.wire.labels import column_name, with_labels
 from switchback.wire.series import SeriesRule
-from switchback.wire.stamp import Stamp, Status
+from switchback.wire.stamp import Stamp
 
 Runs = list[tuple[float, int]]
 """Values, and how many times each stands in a row."""
@@ -43,20 +43,18 @@ class Columns:
     def __init__(self) -> None:
         self.problems: dict[str, str] = {}
         """By metric."""
-        self._stamps: tuple[Stamp, ...] = ()
         self._sums: dict[SeriesRule, dict[Labels, Sum]] = {}
         self._shared_labels: dict[SeriesRule, set[str]] = {}
         """Those that both sides of a ratio have. Any other would part a total from its count."""
 
-    def enter(self, stamps: tuple[Stamp, ...]) -> set[str]:
-        """The next rows have these stamps. Return the metrics whose waiting totals may not go into them."""
-        before, self._stamps, lost = self._stamps, stamps, set()
-        if any(stamp.status is Status.CONFIRMED and stamp not in before for stamp in stamps):
-            for rule, by_labels in self._sums.items():
-                for each in by_labels.values():
-                    lost |= {rule.metric} if any(each.totals) else set()
-                    each.totals = []
-        return lost
+    def drop_waiting(self) -> set[str]:
+        """Return the metrics that had a total waiting."""
+        dropped = set()
+        for rule, by_labels in self._sums.items():
+            for each in by_labels.values():
+                dropped |= {rule.metric} if any(each.totals) else set()
+                each.totals = []
+        return dropped
 
     def take(self, increases: Iterable[tuple[Series, Point]], rules: Rules) -> Table:
         sums = self._sums = {rule: self._sums.get(rule) or defaultdict(Sum) for rule in rules.rules}

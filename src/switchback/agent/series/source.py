@@ -122,12 +122,12 @@ class Source(AgentStream):
             self._begin(0)
         self.meter.see(reading, rules, longest_us)
 
-    def settle(self) -> None:
+    def settle(self, *, final: bool = False) -> None:
         """The readings since the last call make a whole."""
-        if not (meter := self.meter) or meter.is_settled or not self.owns:
+        if not (meter := self.meter) or (meter.is_settled and not final) or not self.owns:
             return
         earliest_us = max(self._watermark_us, self._born_us, meter.increases.uncounted_from_us)
-        settled = meter.settle(self._stamps(), earliest_us)
+        settled = meter.settle(self._stamps(), earliest_us, final)
         *earlier, last = settled.parts or [_NO_ROWS]
         for part in earlier:
             self._report(self._watermark_us, part=part)
@@ -175,7 +175,8 @@ class Source(AgentStream):
             self._report(self._watermark_us, [(from_us or self._born_us, now.high_us)])
 
     def end(self, ending: Ending) -> None:
-        self.settle()
+        if self.spool.origin.role == "source":
+            self.settle(final=True)
         if not (self.meter and (now := self.now())):
             return
         from_us, unread, uncertain = self._unread_from_us, [], []

@@ -78,7 +78,7 @@ def _unapplied(experiment: Experiment, by_cluster: Mapping[str, list[Sight]]) ->
                 f"there drives it, and no app has asked for the arm.{hint} Compare the experiment file with "
                 "the agent's --setting, or with the name in arm() and settings()."
             )
-            yield Concern("nodes", text, f"switchback nodes {min(lacking)}", True, [experiment.name])
+            yield Concern("blind", text, f"switchback nodes {min(lacking)}", True, [experiment.name])
 
 
 def _unread(experiment: Experiment, by_cluster: Mapping[str, list[Sight]]) -> Iterator[Concern]:
@@ -96,4 +96,4 @@ def _unread(experiment: Experiment, by_cluster: Mapping[str, list[Sight]]) -> It
         else:
             known = {name for some in blind.values() for each in some for name in each.known_metrics}
             text += f"{suggestion(metric, known - {metric})} Compare it with the names that the nodes record."
-        yield Concern("nodes", text, f"switchback nodes {min(blind)}", True, [experiment.name])
+        yield Concern("blind", text, f"switchback nodes {min(blind)}", True, [experiment.name])

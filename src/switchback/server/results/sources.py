@@ -74,4 +74,4 @@ def of_sources(
             text = f"The metric {metric} cannot be fully read at {where}: {why}."
         if experiments:
             urgent = kind == "blind" or any(each.everywhere for each in its)
-            yield Concern("nodes", text, urgent=urgent, experiments=experiments)
+            yield Concern("blind", text, urgent=urgent, experiments=experiments)
