@@ -5,12 +5,12 @@ C_SOURCES := $(wildcard src/switchback/*/*.c)
 # Each worker's tests start servers of their own, so more workers than this only slow each other.
 MAX_WORKERS ?= 8
 
-.PHONY: demo test lint sanitize install etcd valkey seaweedfs promtool kubernetes browsers node-example valkey-example lock clean
+.PHONY: demo test lint sanitize install etcd valkey seaweedfs promtool prometheus kubernetes browsers node-example valkey-example lock clean
 
 demo: install
 	$(BIN)/switchback demo
 
-test: lint etcd valkey seaweedfs promtool kubernetes browsers node-example
+test: lint etcd valkey seaweedfs promtool prometheus kubernetes browsers node-example
 	SWITCHBACK_ETCD="$(CURDIR)/.tools/etcd" $(BIN)/pytest -n auto --maxprocesses $(MAX_WORKERS) --dist worksteal $(PYTEST_ARGS)
 
 lint: install
@@ -65,6 +65,12 @@ promtool: install .tools/promtool
 
 .tools/promtool:
 	scripts/get-tool.sh .tools promtool
+
+prometheus: install .tools/prometheus .tools/prometheus-redis-exporter
+	ln -sf ../../.tools/prometheus ../../.tools/prometheus-redis-exporter $(BIN)/
+
+.tools/prometheus .tools/prometheus-redis-exporter:
+	scripts/get-tool.sh .tools $(@F)
 
 kubernetes: install .tools/helm .tools/kube-apiserver
 	ln -sf ../../.tools/helm ../../.tools/kube-apiserver $(BIN)/

@@ -19,6 +19,10 @@ weed)
     programs=weed debian="" conda=seaweedfs wanted="SeaweedFS 4.18 or later" ask_version=version ;;
 promtool)
     programs=promtool debian_program=promtool debian=prometheus conda=prometheus wanted="promtool, from Prometheus" ;;
+prometheus)
+    programs=prometheus debian_program=prometheus debian=prometheus conda=prometheus wanted=Prometheus ;;
+prometheus-redis-exporter)
+    programs="$name redis_exporter" debian_program=$name debian=$name conda="" wanted=redis_exporter ;;
 helm)
     programs=helm debian="" conda=kubernetes-helm wanted="Helm 3 or later" ask_version=version ;;
 kube-apiserver)
@@ -65,7 +69,8 @@ from_debian() {
 }
 
 from_conda_forge() {
-    command -v micromamba >/dev/null && micromamba create -q -y -p "$PWD/conda-$name" -c conda-forge "$conda" &&
+    [ -n "$conda" ] && command -v micromamba >/dev/null &&
+        micromamba create -q -y -p "$PWD/conda-$name" -c conda-forge "$conda" &&
         ln -sf "$PWD/conda-$name/bin/$name" "$name" && works "./$name"
 }
 

@@ -5,14 +5,16 @@ from array import array
 import msgspec
 import pytest
 
+from switchback.analysis.absences import Absences, absences_of
 from switchback.errors import FormatError
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Join, Leave, Mark, Open, Upgrade
 from switchback.ledger.roster import OWNER_KEPT_US
+from switchback.ledger.seal import Missing
 from switchback.ledger.sources import check_owner, uncounted_from_us
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Rows, decode_batch, encode_batch
-from switchback.wire.series import SourceReport
+from switchback.wire.series import SourceReport, Uncertain
 from switchback.wire.stamp import Arm
 from switchback.wire.vouch import CacheReport, Vouch
 
@@ -55,6 +57,20 @@ def test_the_next_owner_counts_from_where_the_last_ended_and_cuts_its_span_short
     story.report(100, B, CacheReport(source=SourceReport()))
     (gap,) = story.ledger.seal("e", 0).missing
     assert (gap.node, gap.reason, gap.from_us, gap.to_us) == ("t", "unread", START + 9 * S, START + 15 * S)
+
+
+def test_an_uncertain_span_is_named_only_where_its_metric_is_and_is_no_death():
+    story = Story()
+    spans = [("x", 10, 20, 2), ("x", 20, 30, 3), ("y", 40, 50, None)]
+    for metric, from_s, to_s, most in spans:
+        uncertain = Uncertain(metric, START + from_s * S, START + to_s * S, most)
+        story.report(to_s, A, CacheReport(source=SourceReport(uncertain=(uncertain,))))
+    story.at(60, Leave(A, None), Leave(B, None))
+    story.at(100)
+    seal = story.ledger.seal("e", 0)
+    assert seal.missing == (Missing(A, "t", START + 10 * S, START + 30 * S, "uncertain", 5),)
+    absences = Absences(*absences_of(seal, 995))
+    assert absences.certain == pytest.approx(0.005) and not absences.fell_silent
 
 
 def test_an_owner_that_was_marked_as_gone_cannot_deliver_what_its_heir_counted():

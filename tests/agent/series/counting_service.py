@@ -32,7 +32,6 @@ if otlp:
     provider = metrics.MeterProvider([export.PeriodicExportingMetricReader(exporter, 300)], resource)
     instrument = provider.get_meter("fares").create_histogram("request.seconds")
 else:
-    prometheus_client.disable_created_metrics()
     histogram = prometheus_client.Histogram("request_seconds", "", ["code"])
     prometheus_client.start_http_server(int(port), "127.0.0.1")
 

@@ -37,6 +37,10 @@ class Prometheus(BaseHTTPRequestHandler):
             if "took" in fields["query"]
         ]
         answer = {"status": "success", "data": {"resultType": "matrix", "result": result}}
+        if 'http_route="/a"' in fields["query"]:
+            answer["warnings"] = ["one store was slow"]
+        elif "http.route" in fields["query"]:
+            answer = {"status": "error", "error": "parse error"}
         if "heavy" in fields["query"]:
             answer = {"status": "error", "error": "too many samples"}
         self.send_response(200 if url.path == "/api/v1/query_range" else 404)
@@ -59,6 +63,12 @@ def test_a_plan_is_made_from_a_range_query(cli, url):
     plan = json.loads(cli("plan", "--prometheus", url, "--series", "took", "--scale", 1000, "--json").stdout)
     assert plan["level"] == pytest.approx(50, rel=0.01) and plan["history_pairs"] == 14 * 12
     assert plan["weights"] == pytest.approx({"a": 0.25, "b": 0.75})
+
+
+def test_a_plan_takes_a_dotted_label_and_passes_a_warning_on(cli, url):
+    done = cli("plan", "--prometheus", url, "--series", 'took{http.route="/a"}', "--scale", 1000, "--json")
+    assert json.loads(done.stdout)["level"] == pytest.approx(50, rel=0.01)
+    assert done.stderr.count("one store was slow") == 1
 
 
 @pytest.mark.parametrize(

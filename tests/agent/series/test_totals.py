@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import os
 import re
 import signal
 import subprocess
@@ -26,14 +27,16 @@ SLACK_S = 0.25
 
 
 class Service:
-    def __init__(self, rig, *otlp):
+    def __init__(self, rig, *otlp, tells_created=True):
+        self._variables = os.environ | {"PROMETHEUS_DISABLE_CREATED_SERIES": str(not tells_created)}
         self._rig, self._otlp, self.port = rig, otlp, free_port()
         self.diary, self.address = rig.folder / f"diary-{self.port}", f"127.0.0.1:{self.port}"
         self.start()
 
     def start(self):
         script = Path(__file__).with_name("counting_service.py")
-        self.process = self._rig.start(sys.executable, script, self.port, self.diary, *self._otlp)
+        command = sys.executable, script, self.port, self.diary, *self._otlp
+        self.process = self._rig.start(*command, env=self._variables)
         self.serve()
 
     def lines(self):
@@ -110,7 +113,7 @@ def test_two_agents_count_each_request_once_with_its_exact_sums(rig):
 def test_scraped_totals_hold_through_kills_and_resets(rig):
     agent = scraper(rig, "--discover", listing(rig))
     create(rig)
-    services = one, two = [Service(rig), Service(rig)]
+    services = one, two = [Service(rig, tells_created=False), Service(rig, tells_created=False)]
     listing(rig, *services)
     for fault in (
         one.restart,
@@ -124,7 +127,7 @@ def test_scraped_totals_hold_through_kills_and_resets(rig):
     one.serve(600)
     blocks, served, lost = compare(rig, services)
     assert 0 < lost < served * 0.75
-    assert {gap["reason"] for block in blocks for gap in block["missing"]} == {"unread", "lost"}
+    assert {gap["reason"] for block in blocks for gap in block["missing"]} == {"unread", "lost", "uncertain"}
     assert not blocks[-1]["missing"]
 
 

@@ -25,6 +25,8 @@ MEMORY = 64
 """For this many readings, a series that has vanished or fallen is remembered."""
 MAX_WAIT_US = 900 * SECOND_US
 """For a series that has its own times."""
+_YOUNG_US = 60 * SECOND_US
+"""An older series is not counted from 0. Its whole past would be stored in one block, as excluded."""
 _ROUNDING_US = 5000
 """Linux dates a process to 10 ms, from a boot time in whole seconds that moves as the clock is set."""
 _FALLS, _SOON = 3, 8
@@ -266,9 +268,10 @@ class Increases:
         """Count it from 0, if it says that it began lately, and nobody can have counted it yet."""
         born_us = point.start_us + reading.shifts_us[0]
         earliest_us = born_us - CLOCK_SLACK_US * reading.whole
+        is_old = reading.high_us - born_us > max(self._longest_us, _YOUNG_US)
         is_new = track.newest_start_us < point.start_us < (point.end_us or math.inf)
         track.newest_start_us = max(track.newest_start_us, point.start_us)
-        if not is_new or earliest_us < self.uncounted_from_us or reading.high_us - born_us > self._longest_us:
+        if not is_new or earliest_us < self.uncounted_from_us or is_old:
             return False
         track.base, track.grown, track.last = Point(0.0, None if point.buckets is None else {}), point, point
         track.from_us = min(born_us, self.read_us or earliest_us)

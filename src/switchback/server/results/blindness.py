@@ -15,6 +15,7 @@ from switchback.schedule.experiment import MINUTE_US, Experiment
 from switchback.schedule.rules import suggestion
 from switchback.schedule.versions import History
 from switchback.server.ingest.owned_shard import OwnedShard
+from switchback.server.results.sources import SourceTrouble, of_sources, troubles_of
 from switchback.wire.limits import MAX_METRICS
 from switchback.wording.format import listed
 
@@ -34,6 +35,7 @@ class Sight(msgspec.Struct, frozen=True):
     """As in a seal."""
     known_metrics: list[str] = []
     """Some that its nodes do record, if any is unread."""
+    troubles: list[SourceTrouble] = []
 
 
 def sights_of(shard: OwnedShard) -> Iterator[Sight]:
@@ -44,6 +46,7 @@ def sights_of(shard: OwnedShard) -> Iterator[Sight]:
     state, by_experiment, known = ledger.state, defaultdict(list), None
     for tally in ledger.tallies():
         by_experiment[tally.plan.experiment].append(tally)
+    troubles = troubles_of(state)
     for name, tallies in by_experiment.items():
         first, closed = tallies[0].plan, ledger.last_read.get(name)
         due_us = first.start_us + min(FIRST_LOOK_US, (first.end_us - first.start_us) // 2)
@@ -52,7 +55,7 @@ def sights_of(shard: OwnedShard) -> Iterator[Sight]:
         if (unread := [metric for metric in first.metrics if metric not in read]) and known is None:
             groups = (group for sender in shard.senders.by_stream.values() for group in sender.meter.groups)
             known = sorted({name for group in groups for name in group.metrics})[:MAX_METRICS]
-        yield Sight(state.cluster, name, due, unread, applied(state, tallies[-1]), known or [])
+        yield Sight(state.cluster, name, due, unread, applied(state, tallies[-1]), known or [], troubles)
 
 
 def of_blindness(sights: Iterable[Sight], histories: Mapping[str, History], now_us: int) -> Iterator[Concern]:
@@ -64,7 +67,10 @@ def of_blindness(sights: Iterable[Sight], histories: Mapping[str, History], now_
             experiment = history.version_at(history.experiment.block_at(now_us)).experiment
             due = {cluster: some for cluster, some in by_cluster.items() if all(each.due for each in some)}
             yield from _unapplied(experiment, due)
-            yield from _unread(experiment, due)
+            troubles = [each for some in by_cluster.values() for sight in some for each in sight.troubles]
+            yield from of_sources(experiment, troubles)
+            explained = {(each.cluster, each.problem.metric) for each in troubles if each.everywhere}
+            yield from _unread(experiment, due, explained)
 
 
 def _unapplied(experiment: Experiment, by_cluster: Mapping[str, list[Sight]]) -> Iterator[Concern]:
@@ -81,12 +87,16 @@ def _unapplied(experiment: Experiment, by_cluster: Mapping[str, list[Sight]]) ->
             yield Concern("blind", text, f"switchback nodes {min(lacking)}", True, [experiment.name])
 
 
-def _unread(experiment: Experiment, by_cluster: Mapping[str, list[Sight]]) -> Iterator[Concern]:
+def _unread(
+    experiment: Experiment, by_cluster: Mapping[str, list[Sight]], explained: set[tuple[str, str]]
+) -> Iterator[Concern]:
     rules = {rule.metric: rule for rule in experiment.series_rules}
     companions = {edge for rule in rules.values() for edge in (*(rule.edges or ()), rule.unmatched)}
     for metric in experiment.recorded_metrics:
         blind = {
-            cluster: some for cluster, some in by_cluster.items() if all(metric in s.unread for s in some)
+            cluster: some
+            for cluster, some in by_cluster.items()
+            if all(metric in s.unread for s in some) and (cluster, metric) not in explained
         }
         if not blind or metric in companions:
             continue

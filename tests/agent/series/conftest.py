@@ -1,0 +1,1 @@
+from tests.agent.series.targets import serve as serve

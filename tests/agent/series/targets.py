@@ -1,0 +1,56 @@
+"""Pages that a test serves itself, and that know who has read them."""
+
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+
+class Target:
+    def __init__(self, page):
+        """`page` takes the Accept header, and gives the body and its type."""
+        self.page, self.reads = page, {"agent": [], "prometheus": []}
+        target = self
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self):
+                began_s, (body, kind) = time.time(), target.page(self.headers.get("Accept", ""))
+                self.send_response(200)
+                self.send_header("Content-Type", kind)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+                target.reads["prometheus" if "Prometheus" in self.headers["User-Agent"] else "agent"].append(
+                    began_s
+                )
+
+            def log_message(self, *_):
+                pass
+
+        self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self.address = f"127.0.0.1:{self.server.server_port}"
+        threading.Thread(target=self.server.serve_forever, daemon=True).start()
+
+    def was_read(self, since_s, by=("agent",)):
+        """For long enough that a reading has been settled."""
+        later = ([at_s for at_s in self.reads[reader] if at_s > since_s] for reader in by)
+        return all(len(times) > 2 and times[-2] - times[0] > 0.5 for times in later)
+
+
+@pytest.fixture
+def serve():
+    targets = []
+
+    def start(page):
+        targets.append(Target(page))
+        return targets[-1]
+
+    yield start
+    for each in targets:
+        each.server.shutdown()
+        each.server.server_close()
+
+
+def text(page):
+    return lambda _: (page().encode(), "text/plain; version=0.0.4")
