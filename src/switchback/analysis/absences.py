@@ -13,8 +13,10 @@ import numpy as np
 from switchback.analysis.table import Flags, Floats, ratio
 from switchback.ledger.seal import Missing, Seal
 from switchback.schedule.plan import KEPT
-from switchback.timing import BATCH_INTERVAL_US, FIRST_INTERVAL_US, report_window_us
+from switchback.timing import BATCH_INTERVAL_US, report_window_us
 
+FORMAT_1_INTERVAL_US = 1_000_000
+"""Nodes of releases 0.1 and 0.2 reported every second."""
 SENDING_US = 500_000
 """A batch takes time to cut and send, so a node can outlive its last report by this more than an interval."""
 CLEAR_DIP = 6
@@ -65,7 +67,7 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
     silences = [span for span in seal.missing if span.stream and span.reason not in _ALIVE]
     at_start = sum(span.from_us <= plan.start_us for span in silences)
     fell_silent = [span for span in silences if span.from_us > plan.start_us]
-    interval_us = FIRST_INTERVAL_US if seal.format == 1 else BATCH_INTERVAL_US
+    interval_us = FORMAT_1_INTERVAL_US if seal.format == 1 else BATCH_INTERVAL_US
     # Every node reports again soon after a block's end, so few that fell silent earlier outlived the block.
     outlived_us = interval_us + SENDING_US
     probably_us = min(outlived_us // 2, report_window_us(plan.end_us - plan.start_us))
