@@ -5,7 +5,7 @@ import sys
 
 BOTH = """
 import socket
-from switchback.service.listener import bind
+from switchback.service.sockets import bind
 
 with bind("::", 0) as listener:
     for host in ["127.0.0.1"] + ["::1"] * socket.has_dualstack_ipv6():

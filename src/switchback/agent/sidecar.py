@@ -39,8 +39,9 @@ from switchback.errors import InputError, SwitchbackError, UnavailableError
 from switchback.node.halt_file import HaltFile
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.orphans import adopt_orphans, boot_id, cluster_spools_path, new_folder
-from switchback.service.listener import MAX_CONNECTIONS, bind, serving
+from switchback.service.listener import MAX_CONNECTIONS, serving
 from switchback.service.logs import add_task_fields
+from switchback.service.sockets import bind
 from switchback.wire.addresses import address_of
 from switchback.wire.limits import new_stream_id
 from switchback.wire.messages import Role

@@ -21,7 +21,7 @@ from switchback.deploy.work_dir import linked_bundle
 from switchback.durable import write_secret
 from switchback.errors import InputError
 from switchback.segments.bucket import Bucket, parse_bucket
-from switchback.service.listener import every_address
+from switchback.service.sockets import every_address
 
 s3_option = click.option(
     "--s3",

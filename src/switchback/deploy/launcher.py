@@ -32,7 +32,7 @@ from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.server.settings import HALTS_FILE, STANDBY_VARIABLE
 from switchback.service.http import json_response
-from switchback.service.listener import bind
+from switchback.service.sockets import bind
 
 MAX_LOG_BYTES = 16 << 20
 RENEWAL_POLL_S = 5.0

@@ -44,8 +44,8 @@ from switchback.server.results.verdicts import Verdicts
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
 from switchback.server.worker_link import start_worker
-from switchback.service.listener import bind
 from switchback.service.processes import usable_cores
+from switchback.service.sockets import bind
 
 if TYPE_CHECKING:
     from switchback.segments.s3 import S3Segments

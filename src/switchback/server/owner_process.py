@@ -14,7 +14,7 @@ from switchback.server.process import Process, identity
 from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.settings import ServerSettings
 from switchback.server.worker_link import to_server
-from switchback.service.listener import bind
+from switchback.service.sockets import bind
 
 
 async def own(settings: ServerSettings, number: int) -> None:

@@ -25,7 +25,7 @@ from switchback.server.process import Process, identity
 from switchback.server.results.owners import SelfReport
 from switchback.server.settings import ServerSettings
 from switchback.service.http import json_response
-from switchback.service.listener import bind
+from switchback.service.sockets import bind
 
 _BRIEF_EVERY_S = 0.1
 _WAITING = "This server waits for a quorum of etcd. Until then it only takes halts."

@@ -14,7 +14,7 @@ import ssl
 from collections.abc import Callable
 
 from switchback.server.door.tls_transport import TlsTransport
-from switchback.service.listener import bind
+from switchback.service.sockets import bind
 
 ACCEPTS_PER_TURN = 4
 _LISTEN_BACKLOG = 8192
