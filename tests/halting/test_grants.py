@@ -36,11 +36,13 @@ async def test_a_suspension_reaches_its_clusters_from_any_server_and_can_be_lift
     await watcher.create(experiment())
     world.now_us = T0 + 5 * S
     await other.read()
-    before = other.changes
+    before = {cluster: other.edition(cluster) for cluster in "ab"}
     await watcher.suspend("eviction", (), (ON_A,))
     await other.read()
     (on_a,), (on_b,) = other.grants("a"), other.grants("b")
-    assert other.changes > before and not on_a.halted
+    assert [cluster for cluster in "ab" if other.edition(cluster) != before[cluster]] == [
+        "a"
+    ] and not on_a.halted
     assert [status_under(one, world.now_us) for one in (on_a, on_b)] == [Status.SUSPENDED, Status.CONFIRMED]
     as_release_0_3_reads_it = msgspec.convert(
         msgspec.to_builtins(on_a, builtin_types=[bytes])[:7], ExperimentGrant

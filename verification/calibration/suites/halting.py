@@ -56,6 +56,11 @@ def _daily(fleet: Fleet, random: np.random.Generator, times: float = 1) -> list[
     return found
 
 
+def _ten_minutes(fleet: Fleet, random: np.random.Generator) -> list[Incident]:
+    """Five a day to the whole fleet, all alike."""
+    return [Incident(at_s, at_s + 10 * MINUTE_S, ALL, 0.2) for at_s in _times_s(fleet, 5, random)]
+
+
 def _blips(fleet: Fleet, random: np.random.Generator) -> list[Incident]:
     """Ten a day to the whole fleet, of about a minute: as long as it takes to notice and withdraw."""
     starts_s = _times_s(fleet, 10, random)
@@ -115,6 +120,7 @@ def _cases(fleet: Fleet) -> list[Case]:
         "daily-incidents": (fleet, _daily),
         "daily-incidents-limit": (limited, _daily),
         "five-times-the-incidents": (fleet, partial(_daily, times=5)),
+        "ten-minute-incidents": (fleet, _ten_minutes),
         "blips": (fleet, _blips),
         "blips-limit": (limited, _blips),
         "flapping-limit": (limited, _flapping),
@@ -132,6 +138,7 @@ def _cases(fleet: Fleet) -> list[Case]:
         "meltdown-in-2-to-5-hours": replace(meltdown, after_s=(2 * HOUR_S, 5 * HOUR_S)),
         "meltdown-slow-to-heal": replace(meltdown, heals_s=5 * MINUTE_S),
         "meltdown-very-slow-to-heal": replace(meltdown, heals_s=15 * MINUTE_S),
+        "meltdown-without-pattern": replace(meltdown, after_s=(2 * HOUR_S, 5 * HOUR_S), heals_s=5 * MINUTE_S),
         "meltdown-creeping": replace(meltdown, ramp_s=HOUR_S),
         "meltdown-wear-stays": replace(meltdown, wear_stays=True),
         "meltdown-hangs": replace(meltdown, does="hang", size=1),
@@ -157,6 +164,25 @@ def _cases(fleet: Fleet) -> list[Case]:
     ]
 
 
+_EVERYWHERE = (
+    "one-incident",
+    "one-incident-limit",
+    "meltdown-shared",
+    "meltdown-own",
+    "meltdown-hangs",
+    "hangs",
+)
+_ALSO_ON_40 = *_EVERYWHERE, "daily-incidents", "daily-incidents-limit", "meltdown-among-incidents"
+
+
+def _only(names: Sequence[str], fleet: Fleet) -> list[Case]:
+    return [case for case in _cases(fleet) if case.name.split("/")[1] in names]
+
+
+# A run with incidents in each of 40 clusters takes ten times as long as one with four.
 CASES = [
-    case for count in (40, 4) for lengths in ((20, 5), (60, 30)) for case in _cases(Fleet(count, lengths))
+    *_cases(Fleet(4, (60, 30))),
+    *_only(_EVERYWHERE, Fleet(4, (20, 5))),
+    *_only(_ALSO_ON_40, Fleet(40, (60, 30))),
+    *_only(_EVERYWHERE, Fleet(40, (20, 5))),
 ]

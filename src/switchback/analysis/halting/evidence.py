@@ -4,6 +4,7 @@ An unrelated incident takes no notice of us. So the evidence is coincidence, in 
 
 - The harm ended just after treatment was withdrawn, though it had lasted much longer before.
 - It came back just after treatment did, or after the same time on treatment as the last time.
+- Failing those, it has come many times, and only ever under treatment.
 
 One such coincidence is common in a fortnight, so evidence adds up over suspensions that look alike. To make
 each worth more, the waits grow with the evidence, and are drawn at random so that no clockwork can keep step.
@@ -89,6 +90,14 @@ def after_recovery(
     tries = len(earlier) - earlier.index(other) - (returned >= PROMPT_RETURN)
     recurred = max(returned, of_same_age(one, other, block_us)) - PER_TRY * tries
     return max(own + max(other.evidence + recurred, 0), 0)
+
+
+def of_numbers(seen: Sequence[Suspension], treated_share: float) -> float:
+    """For harm that has never been seen without treatment. It is slow, but needs no timing at all.
+
+    Incidents come in bursts, so only one after a calm hour counts, and as one toss of a coin at most.
+    """
+    return -math.log(max(treated_share, 0.5)) * sum(age_us(one) >= 60 * MINUTE_US for one in seen)
 
 
 def is_suspect(total: float, share: float, explained: int) -> bool:

@@ -39,6 +39,9 @@ class Monitor:
         """At the last look, a bad spell ended under treatment, or began without it."""
         self.spells = np.zeros(shape)
         """How many such spells there were in the last `SPELLS_S` or so."""
+        self.ever_unaided = np.zeros(shape, bool)
+        self.since_s, self.treated_s = now_s, np.zeros(clusters)
+        """When it began to look, and how long each cluster has run treatment since."""
         self._full_s = np.where(self.bars.traffic, TRAFFIC_FULL_S, FULL_S)
         self._looked_s = now_s
         self._score_s, self._quiet_s = np.zeros(shape), np.full(shape, MOST_CREDIT_S, float)
@@ -93,6 +96,7 @@ class Monitor:
         """`reading` is by part, cluster and signal: see `Signal.read`. The rest is by cluster."""
         passed_s, self._looked_s = max(now_s - self._looked_s, 0), now_s
         heard = reading[2] > 0
+        self.treated_s += passed_s * treated
         self._inherit(treated[:, None] & (self._bad_untreated_s > 0))
         self._quiet_s += passed_s
         self._recent *= np.where(heard, np.exp(-self._quiet_s.clip(0, 600) / RECENT_S), 1)
@@ -130,6 +134,7 @@ class Monitor:
         treated_throughout = treated & (flipped_s <= self.began_s + MOST_CREDIT_S)
         began, ended = self.bad & ~was_bad, was_bad & ~self.bad
         self.unaided = (began & began_untreated) | (ended & treated_throughout)
+        self.ever_unaided |= self.unaided
         self.spells = self.spells * np.exp(-passed_s / SPELLS_S) + self.unaided
         self._note_passed(ended & (began_untreated | treated_throughout), self.last_bad_s - self.began_s)
 

@@ -133,13 +133,24 @@ class Suspender:
         assert one.recovered_us is not None
         if self._broke_limit_from_the_start(one, cell[1]):
             return one, True
-        enough = one.evidence >= evidence.ENOUGH - math.log(share)
+        enough = max(one.evidence, self._of_numbers([*earlier, one], cell)) >= evidence.ENOUGH - math.log(
+            share
+        )
         # A relapse may be beginning. But a witness that falls silent must not keep treatment off for ever.
         calm_us = now_us - one.recovered_us - (0 if monitor.calm[cell] else LONGEST_WAIT_US)
         if enough:
             return one, calm_us >= evidence.calm_to_halt_us(one, earlier, block_us)
         resumes = calm_us >= evidence.calm_to_resume_us(one, self._draw(one.from_us))
         return replace(one, until_us=now_us if resumes else None), False
+
+    def _of_numbers(self, suspensions: list[Suspension], cell: tuple[int, int]) -> float:
+        """Only this server knows what it has seen without treatment, so only what it saw counts."""
+        monitor = self.monitor
+        seen = [one for one in suspensions if one.harmed_us >= monitor.since_s * SECOND_US]
+        if monitor.ever_unaided[cell] or not seen:
+            return 0
+        watched_s = seen[-1].from_us / SECOND_US - monitor.since_s
+        return evidence.of_numbers(seen, monitor.treated_s[cell[0]] / max(watched_s, 1))
 
     def _broke_limit_from_the_start(self, one: Suspension, column: int) -> bool:
         """An experiment starts only once, so harm that comes with it and goes with it is no coincidence."""

@@ -129,7 +129,7 @@ class Catalog:
         """It changes when the cluster's nodes need a new grant at once. A horizon's move is no such
         change."""
         schedules = self._by_cluster.get(cluster, {})
-        return {name: (_edit(one.history), name in self._halting) for name, one in schedules.items()}
+        return {name: (_edit(one.history, cluster), name in self._halting) for name, one in schedules.items()}
 
     def grants(self, cluster: str) -> tuple[ExperimentGrant, ...] | None:
         """None until there has been a read with fleet time."""
@@ -392,8 +392,8 @@ def restoration_puts(restoration: Restoration) -> dict[str, bytes]:
     return {RESTORE: msgspec.msgpack.encode(restoration), CATALOG: msgspec.json.encode(RecentWrites())}
 
 
-def _edit(history: History) -> object:
-    suspended = [each.clusters for each in history.suspensions if each.until_us is None]
+def _edit(history: History, cluster: str) -> object:
+    suspended = any(each.until_us is None and each.covers(cluster) for each in history.suspensions)
     return history.versions[-1].digest, history.halted_us, suspended
 
 
