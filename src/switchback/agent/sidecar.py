@@ -29,6 +29,7 @@ from switchback.agent.cache.watchdog import Duty, Orders, Watch, Watchdog
 from switchback.agent.http_errors import application
 from switchback.agent.monitor import Monitor
 from switchback.agent.options import Options
+from switchback.agent.preview import Previewer
 from switchback.agent.series.receiver import Receiver, refusal
 from switchback.agent.series.scraper import Scraper
 from switchback.agent.series.source import MAX_SOURCES, Sources
@@ -168,7 +169,10 @@ async def _serve(
     signer = Signer(signing_key(options.cluster, options.config.node_token))
     port = Port(stream, shipper, signer, link_config.clock)
     drives = tuple(actuator.settings) if isinstance(driver, Reconciler) else ()
-    stream.describe = lambda: NodeReport(port.asked, drives, bool(options.listen), bool(readers))
+    previewer = Previewer(stream, scraper, receiver)
+    stream.describe = lambda: NodeReport(
+        port.asked, drives, bool(options.listen), bool(readers), previewer.answer
+    )
 
     async with contextlib.AsyncExitStack() as listening:
         if options.listen or options.monitor or options.otlp:
@@ -185,6 +189,8 @@ async def _serve(
             driving = tasks.create_task(driver.run()) if driver else None
             reading = [tasks.create_task(each.run()) for each in readers]
             chores = [tasks.create_task(HaltFile(options.state_dir).watch(stream.on_halt_file))]
+            if readers:
+                chores.append(tasks.create_task(previewer.run()))
             if not shared_spools:
                 chores += map(tasks.create_task, (adopt_orphans(spools, link_config), _watch(stream)))
             fault = await _until_stopped(membership.stop, state_dir)

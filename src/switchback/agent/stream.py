@@ -40,6 +40,8 @@ class AgentStream(GrantHolder):
         self._members: tuple[str, ...] = ()
         """The debt and the members in the last report, and the first batch since which all have had them."""
         self.question: CacheQuestion | None = None
+        self.questioned = asyncio.Event()
+        """Set when that changes."""
         self.describe: Callable[[], NodeReport | None] = lambda: None
         self._committed_seq = 0
 
@@ -86,7 +88,9 @@ class AgentStream(GrantHolder):
     def on_grant(self, grant: Grant) -> None:
         if not self.grant_state.granted_us:
             self.first_state = grant.cache
-        self.question = grant.question
+        if grant.question != self.question:
+            self.question = grant.question
+            self.questioned.set()
         super().on_grant(grant)
 
     def _learn_grant(self) -> None:

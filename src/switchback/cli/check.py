@@ -92,10 +92,10 @@ def _check_settings(experiment: Experiment, checks: Checks, found: Findings) -> 
 
 def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> None:
     rules = {rule.metric: rule for rule in experiment.series_rules}
-    edges = {edge for rule in rules.values() for edge in rule.edges or ()}
+    companions = {name for rule in rules.values() for name in rule.companions}
     if silent := [f"{name} of {cluster}" for cluster, check in checks.items() for name in check.silent]:
         found.unchecked.append(f"The series that {listed(silent)} reads, since it gave no answer.")
-    for metric in (name for name in experiment.recorded_metrics if name not in edges):
+    for metric in (name for name in experiment.recorded_metrics if name not in companions):
         by_cluster = {
             cluster: [r for r in (check.series if metric in rules else check.recorded) if r.metric == metric]
             for cluster, check in checks.items()

@@ -57,7 +57,7 @@ class Flipper:
         self._alone: set[str] = set()
         """Experiments whose lease has ended here, and perhaps nowhere else."""
         self._stopped: set[str] = set()
-        """Those, and the halted: a halt file, too, stops only this machine."""
+        """Those, and the halted and suspended, of which a machine that is cut off may not have heard."""
         self._apply = apply
         self._grant_state = grant_state
         self._publish = publish
@@ -149,8 +149,7 @@ class Flipper:
         self._alone = {
             name for name, (stamp, _, _) in running.items() if stamp and stamp.status is Status.EXPIRED
         }
-        halted = (name for name, (stamp, _, _) in running.items() if stamp and stamp.status is Status.HALTED)
-        self._stopped = self._alone.union(halted)
+        self._stopped = {name for name, (stamp, _, _) in running.items() if stamp and stamp.status.is_stopped}
         wanted = {}
         for name, control in list(self._controls.items()):
             if name in running:

@@ -30,6 +30,11 @@ class SeriesRule(msgspec.Struct, frozen=True, array_like=True):
     unmatched: str = ""
     """The metric that marks measurements made while one of the selectors had no series at all."""
 
+    @property
+    def companions(self) -> tuple[str, ...]:
+        """The metrics that are recorded beside its own, and that no file names."""
+        return (*(self.edges or ()), self.unmatched)
+
 
 class SourceProblem(msgspec.Struct, frozen=True, array_like=True, gc=False):
     kind: Literal["unread", "blind", "absent", "uncertain"]

@@ -91,7 +91,7 @@ def _unread(
     experiment: Experiment, by_cluster: Mapping[str, list[Sight]], explained: set[tuple[str, str]]
 ) -> Iterator[Concern]:
     rules = {rule.metric: rule for rule in experiment.series_rules}
-    companions = {edge for rule in rules.values() for edge in (*(rule.edges or ()), rule.unmatched)}
+    companions = {name for rule in rules.values() for name in rule.companions}
     for metric in experiment.recorded_metrics:
         blind = {
             cluster: some

@@ -1,0 +1,118 @@
+"""What the metrics of an experiment that has not been created would read, for `create --check`."""
+
+import asyncio
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from switchback.agent.series.matching import Matching
+from switchback.agent.series.points import Page
+from switchback.agent.series.receiver import Receiver
+from switchback.agent.series.rows import Columns
+from switchback.agent.series.rules import Rules, rules_of
+from switchback.agent.series.scraper import Scraper
+from switchback.agent.stream import AgentStream
+from switchback.clock import SECOND_US
+from switchback.errors import InputError
+from switchback.schedule.selectors import Selector
+from switchback.wire.node_report import MAX_PROBLEM_CHARACTERS, MetricPreview, Preview
+from switchback.wire.series import SeriesRule
+from switchback.wire.vouch import CacheQuestion
+
+BETWEEN_SCRAPES_S = 1.0
+Sample = list[tuple[Page, Rules]]
+
+
+class _Totals(NamedTuple):
+    sources: int = 0
+    rows: float = 0
+    sum: float = 0
+
+
+class Previewer:
+    def __init__(self, stream: AgentStream, scraper: Scraper | None, receiver: Receiver | None) -> None:
+        self.answer: Preview | None = None
+        self._stream = stream
+        self._scraper = scraper
+        self._receiver = receiver
+
+    async def run(self) -> None:
+        while True:
+            await self._stream.questioned.wait()
+            self._stream.questioned.clear()
+            self.answer = None
+            if (question := self._stream.question) and question.rules:
+                try:
+                    self.answer = await self._preview(question)
+                except InputError as error:  # An agent of another release may not read every selector.
+                    refusals = (
+                        _refused(rule, f"An agent cannot read it: {error}") for rule in question.rules
+                    )
+                    self.answer = Preview(question.id, 1, tuple(refusals))
+                self._stream.cut_wanted.set()
+
+    async def _preview(self, question: CacheQuestion) -> Preview:
+        """Two scrapes give the present. An export cannot be asked for, so the latest must do."""
+        rules, now_s = rules_of(frozenset(question.rules)), asyncio.get_running_loop().time
+        exported = await self._receiver.sample(rules) if self._receiver else []
+        before, after, span_s = Sample(), Sample(), 0.0
+        if self._scraper:
+            began_s, before = now_s(), await self._scraper.sample(rules)
+            await asyncio.sleep(BETWEEN_SCRAPES_S)
+            span_s, after = now_s() - began_s, await self._scraper.sample(rules)
+        sample = after + exported
+        return Preview(
+            question.id,
+            len(sample),
+            previews(question.rules, sample, [] if exported else before, int(span_s * SECOND_US)),
+        )
+
+
+def previews(
+    rules: Sequence[SeriesRule], sample: Sample, before: Sample, span_us: int
+) -> tuple[MetricPreview, ...]:
+    """With an earlier sample of the same sources, counters give what they have counted since."""
+    if not sample:
+        return ()
+    possible, matchings = set[Selector](), []
+    for page, own in sample:
+        matchings.append(matching := Matching(possible))
+        matching.see(page, own)
+        matching.findings()  # It adds to `possible`, on which the others' findings depend.
+    findings, now, earlier = [each.findings() for each in matchings], _totals(sample), _totals(before)
+    found = []
+    for rule in rules:
+        new, old = now.get(rule.metric, _Totals()), earlier.get(rule.metric, _Totals())
+        problems = [each[rule.metric] for each in findings if rule.metric in each]
+        if len(problems) == len(sample):
+            telling = max(problems, key=lambda each: (each.kind == "blind", each.effect != "none"))
+            found.append(_refused(rule, f"{telling.text}."))
+        elif not rule.tick_us and old.sources == new.sources and old.rows < new.rows and old.sum <= new.sum:
+            found.append(
+                MetricPreview(rule.metric, new.sources, new.rows - old.rows, new.sum - old.sum, span_us)
+            )
+        else:
+            found.append(MetricPreview(rule.metric, len(sample) - len(problems), new.rows, new.sum, 0))
+    return tuple(found)
+
+
+def _refused(rule: SeriesRule, why: str) -> MetricPreview:
+    return MetricPreview(rule.metric, 0, 0, 0, 0, why[:MAX_PROBLEM_CHARACTERS])
+
+
+def _totals(sample: Sample) -> dict[str, _Totals]:
+    """By metric. A gauge has one value from each source."""
+    totals: dict[str, _Totals] = {}
+    for page, rules in sample:
+        own: dict[str, list[tuple[float, int]]] = {}
+        for by_metric in Columns().take(page.points, rules).values():
+            for metric, runs in by_metric.items():
+                own.setdefault(metric, []).extend(runs)
+        for series, point in page.levels:
+            for rule, *_ in rules.gauge_uses(series):
+                own[rule.metric] = [(own.get(rule.metric, [(0, 1)])[0][0] + point.total * rule.scale, 1)]
+        for metric, runs in own.items():
+            valid, old = [run for run in runs if math.isfinite(run[0])], totals.get(metric, _Totals())
+            count, total = sum(count for _, count in valid), sum(value * count for value, count in valid)
+            totals[metric] = _Totals(old.sources + 1, old.rows + count, old.sum + total)
+    return totals
