@@ -57,9 +57,7 @@ async def deliver(
         frames, sent = FrameReader(FROM_SERVER), 0
         while answered < batches and (data := await reader.read(1 << 16)):
             for message in frames.feed(data):
-                if isinstance(message, wire.Redirect):
-                    address = message.address
-                elif isinstance(message, wire.Ack):
+                if isinstance(message, wire.Ack):
                     told = [(answer.seq, answer.count) for answer in message.late]
                     assert told == [(seq, ROWS) for seq in range(answered, message.next_seq)]
                     answered, until = message.next_seq, min(message.next_seq + WINDOW, batches)

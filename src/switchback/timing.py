@@ -14,8 +14,6 @@ from switchback.clock import SECOND_US
 
 BATCH_INTERVAL_US = 10 * SECOND_US
 """The longest that a connected node is silent, with or without measurements. Welcome tells it."""
-FIRST_INTERVAL_US = SECOND_US
-"""Until it has been told. The servers of release 0.2 never tell, and take a longer silence for an outage."""
 SLOT_US = 100_000
 """Nodes speak only at multiples of this. A server that wakes once for many messages spends less on each."""
 COMMIT_TICK_US = SECOND_US
@@ -63,7 +61,6 @@ def _floored(span_us: int) -> int:
     return span_us - span_us % SLOT_US
 
 
-assert FIRST_INTERVAL_US <= BATCH_INTERVAL_US
 assert report_window_us(0) > 0
 # A healthy commit draws no Ping, and a node that gives up on its server has two seconds for the next.
 assert COMMIT_TICK_US < OVERDUE_US <= FAILOVER_US - PING_TIMEOUT_US - 2 * SECOND_US

@@ -75,6 +75,9 @@ class Platform:
         self.late_before_us = 0
         self.refuse_seq: int | None = None
         self.lose_answers = False
+        self.refuses = False
+        self.has_owner: Callable[[], bool] = lambda: True
+        """Without one, Pings are answered and all else waits."""
         self.tells_behind = True
         self.servers: tuple[str, ...] = ()
         self.streams: dict[str, Received] = {}
@@ -139,10 +142,9 @@ class Session:
     stream: Received
     hung_up = False
 
-    def __init__(self, platform: Platform, write: Callable[[bytes], None], redirect: str | None = None):
+    def __init__(self, platform: Platform, write: Callable[[bytes], None]) -> None:
         self._platform = platform
         self._write = write
-        self._redirect = redirect
         self._frames = FrameReader(FROM_NODE)
         self._ended = False
         self._answers: list[bytes] = []
@@ -158,7 +160,9 @@ class Session:
 
     def _answer(self, count: int) -> None:
         """A commit answers all that came before it too."""
-        if count > self._answered:
+        if not self._platform.has_owner():
+            asyncio.get_running_loop().call_later(0.1, self._answer, count)
+        elif count > self._answered:
             self._write(b"".join(self._answers[self._answered : count]))
             self._answered = count
 
@@ -175,9 +179,9 @@ class Session:
     def _receive(self, message: wire.NodeMessage) -> None:
         platform = self._platform
         match message:
-            case wire.Hello() if self._redirect:
+            case wire.Hello() if platform.refuses:
                 self._ended = True
-                self.send(wire.Redirect(self._redirect))
+                self.send(wire.Refuse("unavailable", "this server is cut off"))
             case wire.Hello():
                 self.stream = platform.streams.setdefault(message.stream, Received(message))
                 platform.sessions.append(self)
@@ -188,7 +192,7 @@ class Session:
                 now_us, behind_us = platform.now_us(), round(platform.commit_s * SECOND_US)
                 behind_us *= platform.tells_behind
                 self.send(wire.Pong(message.sent_us, now_us, now_us, behind_us))
-            case wire.Renew():
+            case wire.Renew() if platform.has_owner():
                 self.send(platform.grant(self.stream.hello.stream))
             case wire.Send() if decode_batch(message.batch).seq == platform.refuse_seq:
                 self._ended = True

@@ -205,6 +205,7 @@ async def test_answers_resume_within_five_seconds_of_losing_the_owner(fault):
 @simulated
 async def test_the_next_server_gets_the_batches_with_the_hello():
     with World() as world:
+        world.configured = (world.owner,)
         node = await world.ready_node()
         await asyncio.sleep(2)
         calls, hellos = world.calls, len(world.heard_at_us(wire.Hello))
@@ -219,40 +220,40 @@ async def test_the_next_server_gets_the_batches_with_the_hello():
 
 
 @simulated
-async def test_a_node_whose_relay_was_refused_tries_the_owner_itself():
+async def test_a_new_owner_s_welcome_costs_no_call_and_no_second_copy_of_a_batch():
     with World() as world:
+        world.configured = ("b:1",)
         node = await world.ready_node()
         await asyncio.sleep(2)
-        world.set("paused", world.owner)
-        world.owner, world.platform.commit_s = "b:1", 1
-        node.stream.link.dialer.welcomed(["b:1"])
-        node.stream.cut(heartbeat=True)
-        while len(world.platform.sessions) < 2:
-            await asyncio.sleep(0.01)
-        world.platform.sessions[-1].send(wire.Refuse("unavailable", "cannot reach the owner either"))
-        await asyncio.sleep(1)
-        hellos = [sent for _, sent in world.platform.heard if isinstance(sent, wire.Hello)]
-        assert [hello.unreachable for hello in hellos if hello.unreachable] == ["a:1"]
-        assert not hellos[-1].unreachable
+        world.set("dead", world.owner)
+        node.record(5)
+        assert not await node.stream.flush(20)
+        world.owner, session = "c:1", world.platform.sessions[-1]
+        for message in wire.Welcome(()), wire.Ack(0, 32 << 10), world.platform.grant(node.id):
+            session.send(message)
+        assert await node.stream.flush(1)
+        batches = [sent.batch for sent in world.heard(wire.Send)]
+        assert (world.calls, len(batches), world.platform.values()) == (1, len(set(batches)), list(range(5)))
 
 
 @simulated
-async def test_a_crowd_that_reconnects_to_a_slow_owner_calls_nobody_else():
+async def test_a_crowd_that_reconnects_to_slow_servers_shakes_hands_once():
     with World() as world:
         nodes = [world.node() for _ in range(50)]
         await asyncio.sleep(3)
-        calls, world.delay_s = world.calls, 0.3
+        handshakes, world.delay_s = len(world.handshakes()), 0.3
         world.set("dead")
         world.set("up")
         await asyncio.sleep(4)
         assert all(node.stream.stats().connected for node in nodes)
-        assert world.calls == calls + len(nodes)
+        assert len(world.handshakes()) == handshakes + len(nodes)
 
 
 @simulated
 async def test_an_owner_that_has_been_slow_gets_longer_until_it_is_quick_again():
     with World() as world:
         node = await world.ready_node()
+        (world.owner,) = world.handshakes()
         calls, world.platform.commit_s = world.calls, 1.5
         await asyncio.sleep(4)
         world.delay_s = 1.2
@@ -261,7 +262,7 @@ async def test_an_owner_that_has_been_slow_gets_longer_until_it_is_quick_again()
         world.platform.commit_s, world.delay_s = 0.1, 0.001
         await asyncio.sleep(25)
         world.set("paused", world.owner)
-        world.owner = node.stream.link.dialer._order[1]
+        world.owner = node.stream.link.dialer._turns[0]
         node.record()
         assert await node.stream.flush(3)
 
@@ -309,13 +310,13 @@ async def test_a_stall_of_our_own_is_not_taken_for_silence():
 
 
 @simulated
-async def test_redirects_in_a_circle_are_slowed():
+async def test_calls_to_servers_that_all_refuse_are_slowed():
     with World() as world:
-        world.circle = True
+        world.platform.refuses = True
         node = world.node()
         await asyncio.sleep(60)
         assert world.calls < 60 * 6
-        world.circle = False
+        world.platform.refuses = False
         assert await node.stream.wait_ready(2)
 
 

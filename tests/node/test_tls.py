@@ -69,7 +69,7 @@ def test_what_arrives_while_the_loop_stalls_is_read_before_any_timeout(settings,
 
 
 @pytest.mark.parametrize("ending", ["read", "abort"])
-async def test_drain_waits_for_a_peer_that_does_not_read(settings, ending):
+async def test_a_write_waits_for_a_peer_that_does_not_read(settings, ending):
     peers, data = asyncio.Queue(), os.urandom(48 << 20)
     server = await asyncio.start_server(
         lambda *streams: peers.put_nowait(streams), "127.0.0.1", 0, ssl=settings.serving_tls()
@@ -78,14 +78,16 @@ async def test_drain_waits_for_a_peer_that_does_not_read(settings, ending):
     reader, writer = await peers.get()
     try:
         connection.write(data)
-        draining = asyncio.create_task(connection.drain())
+        reading = asyncio.create_task(connection.read())
         await asyncio.sleep(0.1)
-        assert not draining.done()
+        assert connection.has_undelivered()
         if ending == "read":
             assert await reader.readexactly(len(data)) == data
+            writer.write(b"done")
+            assert await reading == b"done"
         else:
             connection.abort()
-        await draining
+            assert await reading == b""
     finally:
         connection.abort()
         writer.transport.abort()

@@ -29,8 +29,7 @@ class Pipe:
         self._up: deque[bytes] = deque()
         self._down: deque[bytes] = deque()
         self._open = True
-        redirect = None if address == world.owner and not world.circle else world.owner
-        self._session = Session(world.platform, self._answer, redirect)
+        self._session = Session(world.platform, self._answer)
 
     def _carry(self, flying: deque[bytes], data: bytes, deliver) -> None:
         def arrive() -> None:
@@ -116,9 +115,8 @@ class World:
         self.states = dict.fromkeys(ADDRESSES, "up")
         self.configured = ADDRESSES
         self.owner: str | None = ADDRESSES[0]
-        """None if any server takes any node."""
-        self.circle = False
-        """Even the owner redirects to the owner."""
+        """The server that commits. None if it is one that never fails."""
+        self.platform.has_owner = lambda: self.owner is None or self.states[self.owner] == "up"
         self.delay_s = 0.001
         self.stalled_until_s = 0.0
         """The servers read and answer nothing until then, and lose nothing."""

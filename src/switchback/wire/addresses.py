@@ -1,4 +1,4 @@
-"""`host:port`, as Welcome, Redirect and `client.toml` give it. An IPv6 host goes in brackets."""
+"""`host:port`, as Welcome and `client.toml` give it. An IPv6 host goes in brackets."""
 
 
 def address_of(host: str, port: int) -> str:

@@ -2,7 +2,7 @@
 
     node                               server
     Hello                        ->
-                                 <-    Redirect or Refuse, and the connection ends; or else,
+                                 <-    Refuse, and the connection ends; or else,
                                  <-    once the stream is on the roster: Welcome, Ack, Grant
     Ping (any time after Hello)  ->    Pong, at once (unless the server does not know fleet time yet)
     Send, in order, within credit ->   Ack, after the commit
@@ -10,7 +10,8 @@
     Close                        ->    Closed, after the commit
                                  <-    Halted, at any time, if the Hello had `hears_halts`
 
-A server may send Redirect or Refuse at any time, and then ends the connection. Fields may be added at
+Any server takes any stream. Welcome, Ack and Grant come again whenever the stream's shard has a new owner.
+A server may send Refuse at any time, and then ends the connection. Fields may be added at
 the end of a message, with a default, without a new protocol number.
 """
 
@@ -18,7 +19,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from switchback.timing import FIRST_INTERVAL_US
+from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.limits import Count, Instant, Label, Name, StreamId
 from switchback.wire.rounding import Rounding
 from switchback.wire.series import SeriesRule
@@ -44,8 +45,8 @@ class Hello(Message, frozen=True, tag=1):
     """How long ago the stream began. It is on the roster from then."""
     unanswered_seq: Count
     """The first batch whose answer the sender lacks. The first Ack repeats late answers from here on."""
-    unreachable: str = ""
-    """An address that the sender tried in vain. If the owner is there, this server relays the connection."""
+    unused: str = ""
+    """It keeps the later fields in their places. Release 0.3 may put an address here."""
     courier: bool = False
     """The sender has a spool of this stream, but no proof that the stream's own process is dead.
 
@@ -93,7 +94,7 @@ class Close(Message, frozen=True, tag=5):
 class Welcome(Message, frozen=True, tag=16):
     servers: tuple[str, ...]
     """`host:port` of every server, to try when this connection fails."""
-    interval_us: Annotated[int, msgspec.Meta(ge=100_000, le=60_000_000)] = FIRST_INTERVAL_US
+    interval_us: Annotated[int, msgspec.Meta(ge=100_000, le=60_000_000)] = BATCH_INTERVAL_US
     """Send a batch at least this often."""
 
 
@@ -184,10 +185,6 @@ class Closed(Message, frozen=True, tag=20):
     pass
 
 
-class Redirect(Message, frozen=True, tag=21):
-    address: str
-
-
 class Refuse(Message, frozen=True, tag=22):
     code: Literal["unavailable", "denied", "protocol", "limit", "bad_batch", "forked"]
     """After `bad_batch`, drop batch `seq` and go on with `after_gap`. After `forked`, another process has
@@ -206,4 +203,4 @@ class Halted(Message, frozen=True, tag=23):
 
 
 NodeMessage = Hello | Ping | Send | Renew | Close
-ServerMessage = Welcome | Pong | Ack | Grant | Closed | Redirect | Refuse | Halted
+ServerMessage = Welcome | Pong | Ack | Grant | Closed | Refuse | Halted

@@ -1,15 +1,14 @@
-"""Which server to call, and when.
+"""Which server to call, and when. Any server takes any node, so they are called in turn.
 
-A dead server refuses at once, but a paused or cut-off one says nothing, and so does a live one in a
-stampede. So a slow call is never given up for another: a second starts beside it, and the first to connect
+A dead server refuses at once, but a paused or cut-off one says nothing, and so does a live one with a queue
+of callers. So a slow call is never given up for another: a second starts beside it, and the first to connect
 is used. The others are hung up at once, before they cost a handshake. There is at most one call to each
 address.
-
-If the owner alone cannot be reached, the next Hello says so, and the server that hears it relays.
 """
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from random import Random
 from typing import Any, Protocol
@@ -22,17 +21,13 @@ MAX_BACKOFF_S = 0.7
 """Also how long a call has before another starts beside it."""
 MOST_CALLS = 3
 """At once. A call that waits in a busy server's queue still takes a place there."""
-CROWD_S = 3.0
-"""How long a call has after a Redirect. Hundreds are calling that server, and would all call twice."""
+SCATTER_S = 1.5
+"""A server that hangs up without a word has done so on all its nodes. They call again within this time."""
 
-# After a heal, a node may wait, call a server that is still silent, and shake hands twice.
+# After a heal, a node may wait, call a server that is still silent, and then shake hands.
 assert 2 * MAX_BACKOFF_S * SECOND_US < NEWBORN_WAIT_US / 2
 
 _log = logging.getLogger("switchback")
-
-
-class BusyError(TimeoutError):
-    """The server's machine answered, and the server did not. A relay would only add to its load."""
 
 
 class Connection(Protocol):
@@ -59,105 +54,66 @@ class Dialer:
     def __init__(self, addresses: Iterable[str], open_connection: Opener, random: Random) -> None:
         self.problem = ""
         """Why the node is not connected, for its user."""
-        self.unreachable = ""
-        """The owner's address, if it has just failed us and no other has."""
         self._configured = list(addresses)
         random.shuffle(self._configured)
-        self._order = list(self._configured)
+        self._turns = deque(self._configured)
         self._open_connection = open_connection
         self._random = random
-        self._calls: dict[str, asyncio.Task[Connection]] = {}
-        self._owner = self._connected = ""
-        self._pause_s, self._backoff_s, self._patience_s = 0.0, FIRST_BACKOFF_S, MAX_BACKOFF_S
-        self._redirected = self._redirects = self._balanced = False
+        self._connected = ""
+        self._pause_s, self._backoff_s = 0.0, FIRST_BACKOFF_S
 
     async def connect(self) -> Connection:
         """Return a new connection, however long that takes."""
         now_s = asyncio.get_running_loop().time
+        calls: dict[str, asyncio.Task[Connection]] = {}
         next_call_s = now_s() + self._pause_s
-        while True:
-            for address in [address for address, call in self._calls.items() if call.done()]:
-                if not (error := (call := self._calls.pop(address)).exception()):
-                    self._connected, self._pause_s = address, self._back_off()
-                    self.hang_up(keep=self._owner if self._redirects else "")
-                    return call.result()
-                self._failed(address, error)
-                next_call_s = min(next_call_s, now_s() + self._back_off())
-            if now_s() >= next_call_s:
-                self._call_next()
-                next_call_s = now_s() + self._patience_s * self._random.uniform(0.5, 1)
-            timer = asyncio.create_task(asyncio.sleep(next_call_s - now_s()))
-            try:
-                await asyncio.wait([timer, *self._calls.values()], return_when=asyncio.FIRST_COMPLETED)
-            finally:
-                next_call_s = next_call_s if timer.cancel() else 0
+        try:
+            while True:
+                for address in [address for address, call in calls.items() if call.done()]:
+                    if not (error := (call := calls.pop(address)).exception()):
+                        self._connected, self._pause_s = address, self._back_off()
+                        return call.result()
+                    self.problem = f"cannot reach {address}: {error!r}"
+                    _log.debug("%s", self.problem)
+                    next_call_s = min(next_call_s, now_s() + self._back_off())
+                if now_s() >= next_call_s:
+                    self._call_next(calls)
+                    next_call_s = now_s() + MAX_BACKOFF_S * self._random.uniform(0.5, 1)
+                timer = asyncio.create_task(asyncio.sleep(next_call_s - now_s()))
+                try:
+                    await asyncio.wait([timer, *calls.values()], return_when=asyncio.FIRST_COMPLETED)
+                finally:
+                    next_call_s = next_call_s if timer.cancel() else 0
+        finally:
+            for call in calls.values():
+                if not call.cancel() and not call.cancelled() and not call.exception():
+                    call.result().abort()
 
-    def _call_next(self) -> None:
-        if self._calls:
-            self._patience_s = MAX_BACKOFF_S
-        address = next((each for each in self._order if each not in self._calls), None)
-        if address and len(self._calls) < MOST_CALLS:
-            self._order.sort(key=address.__eq__)
-            self._calls[address] = asyncio.create_task(self._open_connection(address))
+    def welcomed(self, servers: Iterable[str]) -> None:
+        """The next server is drawn at random, so that a dead one's nodes scatter evenly."""
+        others = list(servers)
+        self._random.shuffle(others)
+        configured = sorted(self._configured, key=self._connected.__eq__)
+        if others and self._connected not in others and self._connected in configured:
+            # It is a load balancer, with other servers behind it. Their own addresses may be out of reach.
+            self._turns = deque(address for other in others for address in (*configured, other))
+        else:
+            self._turns = deque(sorted(dict.fromkeys([*others, *configured]), key=self._connected.__eq__))
+        self.problem = ""
+        self._pause_s, self._backoff_s = self._random.uniform(0, SCATTER_S), FIRST_BACKOFF_S
+
+    def call_soon(self) -> None:
+        """The server has refused the node or fallen silent, so a batch is probably waiting."""
+        self._pause_s = min(self._pause_s, self._backoff_s)
+
+    def _call_next(self, calls: dict[str, asyncio.Task[Connection]]) -> None:
+        for _ in range(len(self._turns) if len(calls) < MOST_CALLS else 0):
+            address = self._turns[0]
+            self._turns.rotate(-1)
+            if address not in calls:
+                calls[address] = asyncio.create_task(self._open_connection(address))
+                return
 
     def _back_off(self) -> float:
         wait_s, self._backoff_s = self._backoff_s, min(2 * self._backoff_s, MAX_BACKOFF_S)
         return wait_s * self._random.uniform(0.5, 1)
-
-    def _failed(self, address: str, error: BaseException) -> None:
-        self.problem = f"cannot reach {address}: {error!r}"
-        _log.debug("%s", self.problem)
-        if address != self._owner or isinstance(error, BusyError):
-            self._owner, self._patience_s = "", MAX_BACKOFF_S
-        self.unreachable, self._redirected = self._owner, False
-
-    def fell_silent(self) -> None:
-        self._owner = self.unreachable = self._connected
-        self.turn_away()
-
-    def refused(self) -> None:
-        """A relay that failed is not asked for again, until the owner itself has failed us anew."""
-        self.unreachable = ""
-        self.turn_away()
-
-    def turn_away(self) -> None:
-        """After a mere hang-up the same server is called first, which saves a Redirect. Not this time."""
-        self._order.sort(key=self._connected.__eq__)
-        if self._balanced:  # A load balancer has other servers behind the same address.
-            self._order.sort(key=lambda address: address not in self._configured)
-        self._pause_s = min(self._pause_s, self._backoff_s)
-
-    def redirected(self, address: str) -> None:
-        """It is followed at once, unless the last was too. A call that is still ringing keeps its place."""
-        self._balanced = False
-        self.turn_away()
-        self._order = list(dict.fromkeys([address, *self._order]))
-        self._patience_s = MAX_BACKOFF_S if address == self.unreachable else CROWD_S
-        if address in self._calls:
-            self._pause_s = self._patience_s * self._random.uniform(0.5, 1)
-        elif not self._redirected:
-            self._pause_s = 0
-        self._owner, self._redirected, self._redirects = address, True, True
-
-    def welcomed(self, servers: Iterable[str]) -> None:
-        """The servers come in the order in which they would take over.
-
-        Should this one hang up, its nodes scatter their calls: they have grants, and a new node has none.
-        """
-        others = list(servers)
-        self._balanced = bool(others) and self._connected in set(self._configured) - set(others)
-        if not self._redirects:  # Any server will do, so a dead one's nodes scatter evenly.
-            self._random.shuffle(others)
-        others = [*self._configured, *others] if self._balanced else [*others, *self._configured]
-        self._order = list(dict.fromkeys([self._connected, *others]))
-        self._owner, self._redirected = self._connected, False
-        self.problem = self.unreachable = ""
-        self._pause_s = self._random.uniform(FIRST_BACKOFF_S, CROWD_S) / 2
-        self._backoff_s, self._patience_s = FIRST_BACKOFF_S, CROWD_S
-        self.hang_up()
-
-    def hang_up(self, keep: str = "") -> None:
-        """End the calls that were not used."""
-        for call in [self._calls.pop(address) for address in list(self._calls) if address != keep]:
-            if not call.cancel() and not call.cancelled() and not call.exception():
-                call.result().abort()

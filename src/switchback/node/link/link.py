@@ -81,7 +81,7 @@ class Link(LinkState):
             if connection.has_unread():  # The stall was our own.
                 patience.hear(self._clock.monotonic_us())
             elif patience.delivered or connection.has_undelivered():
-                self.dialer.fell_silent()
+                self.dialer.call_soon()
                 return connection.abort()
             else:
                 patience.delivered = True
@@ -89,35 +89,32 @@ class Link(LinkState):
 
     async def run(self) -> None:
         """Return once the spool has ended and its Close is committed, or a courier can do no more."""
-        try:
-            while True:
-                try:
-                    last = await self._talk(await self.dialer.connect())
-                except (OSError, FormatError) as error:
-                    self.dialer.problem = f"the connection failed: {error}"
-                    continue
-                if isinstance(last, wire.Closed):
-                    return
-                if isinstance(last, wire.Redirect):
-                    self.dialer.redirected(last.address)
-                elif last.code != "forked":
-                    await self._refused(last)
-                elif self.sender is Sender.COURIER:
-                    while entry := self.spool.backlog.first():
-                        self.spool.discard(entry)
-                    return
-                else:
-                    self._restart()
-        finally:
-            self.dialer.hang_up()
+        while True:
+            try:
+                last = await self._talk(await self.dialer.connect())
+            except (OSError, FormatError) as error:
+                self.dialer.problem = f"the connection failed: {error}"
+                continue
+            if isinstance(last, wire.Closed):
+                return
+            if last.code != "forked":
+                await self._refused(last)
+            elif self.sender is Sender.COURIER:
+                while entry := self.spool.backlog.first():
+                    self.spool.discard(entry)
+                return
+            else:
+                self._restart()
 
     async def _talk(self, connection: Connection) -> Ending:
         origin, now_us = self.spool.origin, self._clock.monotonic_us()
         session, frames = Session(self, now_us), FrameReader(FROM_SERVER)
         who = wire.PROTOCOL, self._token, self.cluster, origin.stream, origin.node, origin.role
         age_us, courier = max(0, now_us - self.born_us), self.sender is Sender.COURIER
-        where = self.spool.unanswered_seq, self.dialer.unreachable
-        hello = wire.Hello(*who, age_us, *where, courier, True, self.fix and self.fix.at(now_us).middle_us)
+        fleet_us = self.fix and self.fix.at(now_us).middle_us
+        hello = wire.Hello(
+            *who, age_us, self.spool.unanswered_seq, courier=courier, hears_halts=True, fleet_us=fleet_us
+        )
         self._open, self.introduced = (session, connection), True
         try:
             connection.write(b"".join(map(encode_frame, [hello, *session.to_send(now_us)])))
@@ -158,7 +155,7 @@ class Link(LinkState):
     async def _refused(self, refusal: wire.Refuse) -> None:
         self.take_halts(refusal.halted, self._clock.monotonic_us())
         self.dialer.problem = f"refused ({refusal.code}): {refusal.message!r}"
-        self.dialer.refused()
+        self.dialer.call_soon()
         self.wary = True
         if refusal.code == "unavailable":
             return

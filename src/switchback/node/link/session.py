@@ -29,7 +29,7 @@ UPLOAD_US_PER_BYTE = 8
 """A Ping queues behind a batch. Allow for a link as slow as a megabit a second."""
 FIRST_CREDIT_BYTES = 32 << 10
 
-Ending = wire.Closed | wire.Redirect | wire.Refuse
+Ending = wire.Closed | wire.Refuse
 
 _log = logging.getLogger("switchback")
 

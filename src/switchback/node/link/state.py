@@ -12,7 +12,7 @@ from switchback.clock import Fix
 from switchback.errors import FormatError
 from switchback.node.dating import FixKeeper
 from switchback.node.spool.spool import Spool
-from switchback.timing import FIRST_INTERVAL_US, batch_interval_us
+from switchback.timing import BATCH_INTERVAL_US, batch_interval_us
 from switchback.wire.limits import MAX_EXPERIMENTS
 from switchback.wire.messages import Grant
 
@@ -43,7 +43,7 @@ class LinkState:
     fix_keeper: FixKeeper = field(default_factory=FixKeeper)
     grant: Grant | None = None
     granted_us: int = 0
-    longest_interval_us: int = FIRST_INTERVAL_US
+    longest_interval_us: int = BATCH_INTERVAL_US
     """The longest that the last server lets the stream be silent."""
     same_clock: bool = True
     """Whether the batches were dated on this monotonic clock, so that a round trip can check them."""
@@ -62,9 +62,9 @@ class LinkState:
 
     @property
     def interval_us(self) -> int:
-        """Between batches."""
-        experiments = self.grant.experiments if self.grant else ()
-        return batch_interval_us(self.longest_interval_us, (each.block_us for each in experiments))
+        """Between batches. Without a grant, its blocks may be of any length."""
+        blocks_us = [each.block_us for each in self.grant.experiments] if self.grant else [0]
+        return batch_interval_us(self.longest_interval_us, blocks_us)
 
     def take_grant(self, grant: Grant, now_us: int) -> bool:
         """False if it is stale. A halt is final, so one that any server has told of outlasts every grant."""

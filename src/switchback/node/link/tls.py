@@ -22,7 +22,6 @@ import weakref
 from typing import Any
 
 from switchback.config import TLS_NAME
-from switchback.node.link.dialer import BusyError
 from switchback.node.unpatched import Socket, start_thread
 from switchback.wire.addresses import host_and_port
 
@@ -42,7 +41,6 @@ class TlsConnection:
         self._session: Any = context._wrap_socket(plain, False, TLS_NAME)  # type: ignore[attr-defined]
         self._descriptor = plain.fileno()
         self._loop = asyncio.get_running_loop()
-        self._ready = asyncio.Event()
         self._unsent = bytearray()
         """The link's credit bounds this."""
         self._received: asyncio.Future[bytes] | None = None
@@ -56,7 +54,7 @@ class TlsConnection:
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wanted:
                 writing = isinstance(wanted, ssl.SSLWantWriteError)
             if time.monotonic() >= end_s:
-                raise BusyError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s")
+                raise TimeoutError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s")
             await _until_ready(self._descriptor, end_s, writing=writing)
 
     async def read(self) -> bytes:
@@ -97,11 +95,6 @@ class TlsConnection:
     def _queued_bytes(self, request: int) -> int:
         return int.from_bytes(fcntl.ioctl(self._descriptor, request, bytes(4)), sys.byteorder)
 
-    async def drain(self) -> None:
-        while self._unsent and self._is_open:
-            self._ready.clear()
-            await self._ready.wait()
-
     def _send(self) -> bool:
         """False if the socket is full."""
         try:
@@ -109,14 +102,13 @@ class TlsConnection:
                 del self._unsent[: self._session.write(self._unsent[:WRITE_BYTES])]
         except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
             return False
-        except OSError:  # `read` reports the end, after any last words such as a Redirect.
+        except OSError:  # `read` reports the end, after any last words such as a Refuse.
             self._unsent.clear()
         return True
 
     def _send_more(self) -> None:
         if self._send():
             self._loop.remove_writer(self._descriptor)
-            self._ready.set()
 
     @property
     def _is_open(self) -> bool:
@@ -127,7 +119,6 @@ class TlsConnection:
             self._loop.remove_reader(self._descriptor)
             self._loop.remove_writer(self._descriptor)
             self._socket.close()
-            self._ready.set()
             if self._received is not None and not self._received.done():
                 self._received.set_result(b"")
 

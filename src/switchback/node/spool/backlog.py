@@ -78,7 +78,9 @@ class Backlog:
 
     def add(self, cut: Cut) -> bool:
         """False if the disk did not take it."""
-        if self._file_bytes[self._file] >= self._file_limit_bytes:
+        # A full log still takes records without batches. Each gets a file, which the next one replaces.
+        is_full = sum(self._file_bytes.values()) >= self._limit_bytes
+        if is_full or self._file_bytes[self._file] >= self._file_limit_bytes:
             self._file += 1
         record = encode_cut(cut)
         try:

@@ -1,0 +1,96 @@
+"""Nodes of the last release go on reporting to today's servers.
+
+sdk-0.3.0.tar.gz is a `git archive` of that release: pyproject.toml, sdk/, and the sources of the SDK.
+"""
+
+import json
+import signal
+import subprocess
+import sys
+import tarfile
+import time
+import zipfile
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+
+from tests.waiting import until
+
+NODES, ROWS = 30, 10
+FILE = """
+name = "e"
+clusters = ["a", "b", "c"]
+start = {start}
+block = "4s"
+washout = "0s"
+duration = "400s"
+seed = 1
+primary = "x"
+metrics.x.better = "lower"
+arms.control.size = 0
+arms.treatment.size = 1
+"""
+PROGRAM = f"""
+import os, sys, time, switchback
+from switchback.wire import messages
+assert switchback.__file__.startswith(os.getcwd()) and not hasattr(messages, "Halted")
+nodes = [switchback.connect("abc"[number % 3]) for number in range({NODES})]
+assert all(node.wait_ready(90) for node in nodes)
+
+def statuses():
+    return {{stamp.status.name for node in nodes for stamp in node.begin().stamps}}
+
+for line in sys.stdin:
+    end_s = time.monotonic() + 60
+    while statuses() != {{line.strip()}}:
+        assert time.monotonic() < end_s, statuses()
+        time.sleep(0.05)
+    if line == "CONFIRMED\\n":
+        for node in nodes * {ROWS}:
+            node.begin().record(x=1)
+        assert all(node.flush(60) for node in nodes)
+    print(sum(node.stats().acknowledged for node in nodes), flush=True)
+assert all(node.close(60) for node in nodes)
+"""
+
+
+@pytest.fixture
+def old_sdk(tmp_path):
+    with tarfile.open(Path(__file__).with_name("sdk-0.3.0.tar.gz")) as archive:
+        archive.extractall(source := tmp_path / "source", filter="data")
+    build = ["wheel", "-q", "--no-deps", "--no-build-isolation", "--no-index", "./sdk"]
+    subprocess.run([sys.executable, "-m", "pip", *build], cwd=source, check=True)
+    (wheel,) = source.glob("switchback_sdk-0.3.0-*.whl")
+    zipfile.ZipFile(wheel).extractall(tmp_path / "site")
+    return tmp_path / "site"
+
+
+def test_they_report_through_failovers_and_hear_a_halt(old_sdk, three_servers, cli, tmp_path, monkeypatch):
+    monkeypatch.setenv("SWITCHBACK_SPOOL", str(tmp_path / "spools"))
+    start = datetime.fromtimestamp(int(time.time()) + 6, UTC).isoformat()
+    (tmp_path / "e.toml").write_text(FILE.format(start=start))
+    cli("create", tmp_path / "e.toml")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, "-c", PROGRAM], cwd=old_sdk, **pipes) as app:
+
+        def acknowledged_once(status):
+            print(status, file=app.stdin, flush=True)
+            return int(app.stdout.readline())
+
+        assert acknowledged_once("CONFIRMED") == NODES * ROWS
+        three_servers.send(signal.SIGSTOP, "s1")
+        assert acknowledged_once("CONFIRMED") == 2 * NODES * ROWS
+        three_servers.send(signal.SIGCONT, "s1")
+        three_servers.wait_ready(["s1"])
+        three_servers.kill("s2")
+        assert acknowledged_once("CONFIRMED") == 3 * NODES * ROWS
+        cli("halt", "e")
+        assert acknowledged_once("HALTED") == 3 * NODES * ROWS
+    assert app.returncode == 0
+
+    def seals():
+        return json.loads(cli("blocks", "e", "--json").stdout)
+
+    until(lambda: sum(sum(seal["counts"].values()) for seal in seals()) == 3 * NODES * ROWS)
+    assert not any(seal["missing"] for seal in seals())
