@@ -55,6 +55,19 @@ async def test_a_stall_of_three_seconds_is_sat_out():
 
 
 @simulated
+async def test_a_silent_server_is_kept_while_the_others_are_as_busy():
+    with World() as world:
+        nodes = await settled(world, 50)
+        handshakes, world.queue_s = world.handshakes(), dict.fromkeys(ADDRESSES, 30.0)
+        world.stalled_until_s = asyncio.get_running_loop().time() + 20
+        await serve(nodes, 19)
+        assert not any(node.stream.stats().connected for node in nodes)
+        await serve(nodes, 40)
+        assert all(node.stream.stats().connected for node in nodes)
+        assert world.handshakes() == handshakes
+
+
+@simulated
 async def test_slow_round_trips_cost_a_backlog_no_extra_pings_far_from_a_block_s_edge():
     with World() as world:
         any_server_will_do(world)

@@ -50,6 +50,12 @@ Opener = Callable[[str], Coroutine[Any, Any, Connection]]
 """Connects to `host:port`, or raises in a bounded time."""
 
 
+def hang_up(call: asyncio.Task[Connection]) -> None:
+    """Whether or not it has connected."""
+    if not call.cancel() and not call.cancelled() and not call.exception():
+        call.result().abort()
+
+
 class Dialer:
     def __init__(self, addresses: Iterable[str], open_connection: Opener, random: Random) -> None:
         self.problem = ""
@@ -62,11 +68,11 @@ class Dialer:
         self._connected = ""
         self._pause_s, self._backoff_s = 0.0, FIRST_BACKOFF_S
 
-    async def connect(self) -> Connection:
+    async def connect(self, *, at_once: bool = False) -> Connection:
         """Return a new connection, however long that takes."""
         now_s = asyncio.get_running_loop().time
         calls: dict[str, asyncio.Task[Connection]] = {}
-        next_call_s = now_s() + self._pause_s
+        next_call_s = now_s() + (0 if at_once else self._pause_s)
         try:
             while True:
                 for address in [address for address, call in calls.items() if call.done()]:
@@ -86,8 +92,7 @@ class Dialer:
                     next_call_s = next_call_s if timer.cancel() else 0
         finally:
             for call in calls.values():
-                if not call.cancel() and not call.cancelled() and not call.exception():
-                    call.result().abort()
+                hang_up(call)
 
     def welcomed(self, servers: Iterable[str]) -> None:
         """The next server is drawn at random, so that a dead one's nodes scatter evenly."""
@@ -103,7 +108,7 @@ class Dialer:
         self._pause_s, self._backoff_s = self._random.uniform(0, SCATTER_S), FIRST_BACKOFF_S
 
     def call_soon(self) -> None:
-        """The server has refused the node or fallen silent, so a batch is probably waiting."""
+        """The server has refused the node, so a batch is probably waiting."""
         self._pause_s = min(self._pause_s, self._backoff_s)
 
     def _call_next(self, calls: dict[str, asyncio.Task[Connection]]) -> None:

@@ -7,7 +7,7 @@ import logging
 from switchback.clock import SECOND_US
 from switchback.errors import FormatError
 from switchback.node.link.config import LinkConfig
-from switchback.node.link.dialer import Connection, Dialer
+from switchback.node.link.dialer import Connection, Dialer, hang_up
 from switchback.node.link.session import Ending, Session
 from switchback.node.link.state import LinkState, Listener, Sender
 from switchback.node.spool.spool import Spool
@@ -36,6 +36,8 @@ class Link(LinkState):
         self.introduced = False
         """Whether a server may have heard of this stream."""
         self._open: tuple[Session, Connection] | None = None
+        self._replacement: asyncio.Task[Connection] | None = None
+        """The calls for a new connection, while the open one is silent."""
         self._timer: asyncio.TimerHandle | None = None
         self._wake_us = 0
         self._warned = ""
@@ -43,7 +45,7 @@ class Link(LinkState):
     @property
     def connected(self) -> bool:
         opened = self._open
-        return opened is not None and opened[0].acked
+        return opened is not None and opened[0].acked and not self._replacement
 
     @property
     def caught_up(self) -> bool:
@@ -54,7 +56,7 @@ class Link(LinkState):
         """Send what has been cut. `hurry` asks the server not to wait for its commit tick."""
         if hurry:
             self.hurried_seq = self.spool.progress.next_seq
-        if self._open:
+        if self._open and not self._replacement:
             session, connection = self._open
             if messages := session.to_send(self._clock.monotonic_us()):
                 connection.write(b"".join(map(encode_frame, messages)))
@@ -81,17 +83,37 @@ class Link(LinkState):
             if connection.has_unread():  # The stall was our own.
                 patience.hear(self._clock.monotonic_us())
             elif patience.delivered or connection.has_undelivered():
-                self.dialer.call_soon()
-                return connection.abort()
+                return self._replace(connection)
             else:
                 patience.delivered = True
         self.poke()
 
+    def _replace(self, connection: Connection) -> None:
+        """It is kept until another has connected, since the other servers may be just as busy."""
+
+        def end(call: asyncio.Task[Connection]) -> None:
+            if not call.cancelled():
+                connection.abort()
+
+        self.dialer.problem = "the server has fallen silent"
+        self._replacement = asyncio.create_task(self.dialer.connect(at_once=True))
+        self._replacement.add_done_callback(end)
+
     async def run(self) -> None:
         """Return once the spool has ended and its Close is committed, or a courier can do no more."""
+        try:
+            await self._keep_talking()
+        finally:
+            if self._replacement:
+                hang_up(self._replacement)
+            self._replacement = None
+
+    async def _keep_talking(self) -> None:
         while True:
+            connection = await (self._replacement or self.dialer.connect())
+            self._replacement = None
             try:
-                last = await self._talk(await self.dialer.connect())
+                last = await self._talk(connection)
             except (OSError, FormatError) as error:
                 self.dialer.problem = f"the connection failed: {error}"
                 continue
@@ -121,6 +143,8 @@ class Link(LinkState):
             self.poke()
             while data := await connection.read():
                 session.patience.hear(now_us := self._clock.monotonic_us())
+                if self._replacement and self._replacement.cancel():
+                    self._replacement = None
                 last: Ending | None = None
                 for message in frames.feed(data):
                     if isinstance(message, wire.Welcome):

@@ -6,6 +6,8 @@ Leaving costs another server a handshake, which is the work of ten batches, so s
 2. A server that answers Pings is never left. If it cannot serve a node, it says so.
 3. A Ping that the server's machine has not even received means a lost machine or network. The node leaves.
 4. If the machine has it, the process is busy or stopped. The node sits out a stall, unless it is in a hurry.
+
+To leave is to call the others. If the server is heard before one of them has connected, the node stays.
 """
 
 from switchback.clock import SECOND_US
