@@ -61,6 +61,8 @@ class Hello(Message, frozen=True, tag=1):
 class Ping(Message, frozen=True, tag=2):
     sent_us: Count
     """The sender's monotonic clock. The Pong repeats it."""
+    can_wait: bool = False
+    """A batch follows, and the Pong may come with its Ack. If another Ping comes first, this gets no Pong."""
 
 
 class Send(Message, frozen=True, tag=3):
@@ -81,7 +83,8 @@ class Send(Message, frozen=True, tag=3):
 
 
 class Renew(Message, frozen=True, tag=4):
-    pass
+    can_wait: bool = False
+    """A batch follows, and the Grant may come with its Ack."""
 
 
 class Close(Message, frozen=True, tag=5):
@@ -104,6 +107,8 @@ class Pong(Message, frozen=True, tag=17):
     high_us: int
     behind_us: Count = 0
     """How long the server's answers are taking now. A node that is told so waits, and pings less often."""
+    held_us: Count = 0
+    """How long the server had the Ping before it took those bounds."""
 
 
 class LateAnswer(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -179,6 +184,8 @@ class Grant(Message, frozen=True, tag=19):
     """When a node on another machine last put control back by itself.
 
     Treatment that was applied before then must be applied again."""
+    redial_us: Count = 0
+    """How far apart the node's calls should be while no server takes them. It grows with the fleet."""
 
 
 class Closed(Message, frozen=True, tag=20):
