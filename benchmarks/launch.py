@@ -27,7 +27,7 @@ from switchback.schedule.experiment import Experiment, Metric
 
 NAME = "cheaper-queries"
 BLOCK_S, SETTLES_S, DAY_S, AUTOSCALE_S = 2, 72, 144, 18
-CONTROL, TREATMENT = {"query_cost": 1.0}, {"query_cost": 0.97}
+CONTROL, TREATMENT = {"query_cost": 1.0}, {"query_cost": 0.85}
 LEAD_S, SEAL_TIMEOUT_S = 4, 60
 
 

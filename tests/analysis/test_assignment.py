@@ -30,6 +30,12 @@ def test_golden_first_blocks() -> None:
         ({"coin": "mixed"}, "dd5cadc8123b06a7"),
         ({"coin": "mixed", "settles_within_us": 0}, "78737b8f1e74b6b5"),
         ({"coin": "mixed", "block_us": 60 * MINUTE_US, "blocks": 120}, "003a1362dbe81cc5"),
+        ({"coin": "staged"}, "a4603b8f01e9b6d6"),
+        ({"coin": "staged", "block_us": 60 * MINUTE_US, "blocks": 168}, "0c1e0d0581ac14a7"),
+        ({"coin": "staged", "settles_within_us": 0}, "e855738ccc7e42af"),
+        ({"coin": "staged", "settles_within_us": 120 * MINUTE_US}, "bf5100c8e513fc0e"),
+        ({"coin": "staged", "ramp_block": 100}, "6434d7a3f6f239ed"),
+        ({"coin": "staged", "blocks": 2400}, "2aefe2a8bdb2d7a6"),
         ({"coin": "fleet"}, "ad83931b40df9bb8"),
         ({"coin": "independent"}, "a906369924e6c1ea"),
         (
@@ -58,7 +64,9 @@ def test_golden_default_holds(matches: int, minutes: int, blocks: int, hold: int
 
 
 @given(
-    st.integers(0, 1007), st.integers(0, 200), st.sampled_from(["mixed", "matched", "fleet", "independent"])
+    st.integers(0, 1007),
+    st.integers(0, 200),
+    st.sampled_from(["staged", "mixed", "matched", "fleet", "independent"]),
 )
 def test_any_range_agrees_with_the_whole(first: int, count: int, coin: str) -> None:
     design, count = replace(FAREPATH, coin=coin), min(count, 1008 - first)
@@ -129,3 +137,18 @@ def test_a_copied_seed_gives_another_schedule() -> None:
 def test_an_unusable_hold_is_refused(changes: dict[str, object]) -> None:
     with pytest.raises(InputError, match="`hold`"):
         Schedule.of(replace(FAREPATH, **changes))
+
+
+@pytest.mark.parametrize("clusters", [2, 4, 40, 400])
+@pytest.mark.parametrize("ramp_block", [0, 100])
+def test_a_new_treatment_meets_a_tenth_of_the_traffic_and_then_about_half(clusters, ramp_block):
+    weights = np.array([1 / rank for rank in range(1, clusters + 1)])
+    design = replace(
+        FAREPATH, coin="staged", weights=dict(zip(map(str, range(clusters)), weights, strict=True))
+    )
+    grid = Schedule.of(replace(design, ramp_block=ramp_block)).arms[:, ramp_block:]
+    treated = weights @ grid / weights.sum()
+    assert (
+        min(0.08, weights[-1] / weights.sum()) <= treated[:2].sum() <= max(0.1, weights[-1] / weights.sum())
+    )
+    assert 0.3 < treated[2] < 0.7 and (np.ptp(grid[:, 4:], axis=0) == 0).all()

@@ -296,3 +296,11 @@ def test_impossible_plans_are_refused(
 ) -> None:
     result = run(HISTORY, *arguments)
     assert result.exit_code == 1 and message in result.stderr
+
+
+def test_running_totals_are_no_history(run: Callable[..., Result]) -> None:
+    hours = np.random.default_rng(0).integers(900, 1100, 200).cumsum()
+    hours[150:] -= hours[149]
+    rows = "".join(f"a,{block},{count},{20 * count}\n" for block, count in enumerate(hours))
+    result = run(f"cluster,block,count,sum\n{rows}", *PLAN)
+    assert result.exit_code == 1 and "running total" in result.stderr

@@ -16,6 +16,7 @@ from switchback.analysis.report import Results
 from switchback.analysis.results import pilot, results
 from switchback.errors import InputError
 from switchback.ledger.seal import Missing, Seal
+from switchback.schedule.changes import halt
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.versions import History
 from tests.analysis.worlds import HOUR_US, experiment, seals
@@ -204,3 +205,16 @@ def test_a_pilot_is_history_without_the_effect() -> None:
     assert np.std(np.divide(found.sums, found.counts)) < 0.4
     with pytest.raises(InputError, match="needs 6"):
         pilot(Panel(), BEGUN)
+
+
+def test_a_halt_that_waited_for_a_quorum_ends_the_run_where_treatment_ended() -> None:
+    history = halt(replace(BEGUN, horizon=40), PLAN.start_of(30), "ann", asked_us=PLAN.start_of(20) + 1)
+    assert (history.halted_us, answer(SEALS, history).pairs) == (PLAN.start_of(30), 10)
+
+
+def test_a_finished_run_can_be_told_how_soon_the_change_settles() -> None:
+    history = History.begin(replace(PLAN, settles_within_us=None))
+    sealed = Panel.of(seals(history.experiment))
+    assert results(sealed, history).verdict == "undecided"
+    found = results(sealed, history, settles_within_us=0)
+    assert found.verdict == "better" and "after the numbers could be seen" in found.notes[0]

@@ -47,6 +47,8 @@ def test_results_and_a_plan_come_from_sealed_blocks(
 
     assert (found["effect"], found["look"], found["seals"]["count"]) == (pytest.approx(-2), "final", 24)
     assert found["seals"]["digest"] in cli("results", "eviction").stdout
+    assert cli("results", "eviction", "--settles-within", "0s").stdout.startswith("Ship it.")
+    assert cli("results", "eviction").stdout.startswith("Do not ship on this evidence.")
     assert 'block = "500ms"' in cli("plan", "--from", "eviction", "--effect", "1%").stdout
     assert "nothing" in cli("results", "nothing", check=False).stderr
 

@@ -23,10 +23,12 @@ QUICK = [
     (power.case(4, (60, 30), 0.25, settles_within_us=0, coin="matched"), 15),
     (power.case(4, (60, 30), 1), 12),
     *(
-        (launch.misleading(name, clusters=4), 40)
+        (launch.misleading(name, clusters=4, days=7), 40)
         for name in ("shared-database", "autoscaler-3%", "costly-flip")
     ),
     (launch.misleading("hourly-job", clusters=4, lengths=(60, 30)), 40),
+    (launch.misleading("slight-shared-autoscaler", clusters=4, lengths=(60, 30), days=7), 40),
+    (launch.leak("steady", clusters=4), 40),
     (peak.case(40), 40),
     *((loss.case(clusters, 0.05, 1.0), 40) for clusters in (1, 4, 40)),
     *((loss.case(clusters, 0.01, 1.0), 100) for clusters in (1, 4)),

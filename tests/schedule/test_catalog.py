@@ -469,3 +469,16 @@ async def test_an_experiment_that_would_seal_too_much_each_second_is_refused(wor
     stored = wide(200, name="old", control={}, treatment={})
     world.store.apply({}, {"experiments/old": History.begin(stored).encode()})
     assert (await world.server().edit(wide(200, name="old", control={}, treatment={}, seed=2))).changed
+
+
+async def test_a_new_treatment_ramps_up_again_and_other_edits_leave_the_ramp_alone(world, catalog):
+    def ramp_block():
+        return catalog.histories["eviction"].experiment.ramp_block
+
+    await move(world, catalog, T0 + 105 * S)
+    sieve = experiment(treatment={"policy": "sieve"})
+    change = await catalog.edit(sieve)
+    assert ramp_block() == change.first_block > 0 and not (await catalog.edit(sieve)).changed
+    await move(world, catalog, T0 + 305 * S)
+    await catalog.edit(msgspec.structs.replace(sieve, blocks=120))
+    assert ramp_block() == change.first_block

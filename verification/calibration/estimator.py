@@ -38,6 +38,18 @@ def after_every_pair(run: Run, step: int = 1) -> Iterator[Results]:
     return (analyze(table.first(pairs)) for pairs in range(step, table.pairs + 1, step))
 
 
+def in_buckets(run: Run, edges: Floats, counts: Ints, step: int) -> Iterator[Results]:
+    """Every `step` pairs. `counts` are of latency by cluster, block and the bucket between two edges."""
+    table = _table(run)
+    low, middle, high = (
+        merge_blocks(values.view(np.int64) >> 47, counts.astype(np.float64), table.schedule)
+        for values in (edges[:-1], (edges[:-1] + edges[1:]) / 2, edges[1:])
+    )
+    series = replace(table.series["latency_ms"], histograms=middle, edges=(low, high))
+    table = replace(table, series={"latency_ms": series})
+    return (analyze(table.first(pairs)) for pairs in range(step, table.pairs + 1, step))
+
+
 def as_file(run: Run) -> Results:
     """From what a file holds: no block length, no exclusions, and only the arms to tell the schedule by."""
     table = _table(run)

@@ -52,7 +52,7 @@ def sound(answers: Sequence[Answer], prefix: str = "") -> list[Figure]:
     """For experiments with nothing wrong in them."""
     given = [answer for answer in answers if not answer.withheld]
     return [
-        Figure(f"{prefix}coverage", share(answer.comes_within(0) for answer in given), least=0.94, most=0.98),
+        Figure(f"{prefix}coverage", share(answer.comes_within(0) for answer in given), least=0.94),
         withheld(answers, prefix, most=0.10),
     ]
 

@@ -114,7 +114,7 @@ class World:
         means["latency_ms"] = layout.slice_means(off * (1 + served), experiment)
         if errors:
             more = errors(by_minute, shares[None] @ by_minute, self.random).served
-            means["error"] *= 1 + layout.slice_means(more, experiment)
+            means["error"] = (means["error"] * (1 + layout.slice_means(more, experiment))).clip(max=1)
         truth = self.average(layout.slice_means(off * launched, experiment))
         return self.observe(arms, means, {("latency_ms", "mean"): truth})
 

@@ -8,7 +8,7 @@ So a schedule that can see nothing proves nothing.
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, reduce
 
 from switchback.analysis.checks.biases import Biases
@@ -19,13 +19,13 @@ from switchback.analysis.settling import Settled
 
 CHOSEN_SHARE = 0.1
 """Of the error, for an answer that a test chose. A test that fails by chance picks one that is far off."""
+HELD_SHARE = 4
+"""Of the primary metric's error at early looks, once holds bound a launch. A false verdict needs both."""
 BEYOND_CHANCE = 2e-4
 """A bias that is clear even at this level was not picked by chance."""
 OBJECTION_ERROR = 0.05
 SIGN_REACH = 3
 """A sign of carry-over is measured with one lag, so slower carry-over may be this many times as large."""
-WATCHED_HORIZONS = 28
-"""Early looks at a run that lasts more times the time to settle share their error among more of them."""
 
 
 @dataclass(frozen=True)
@@ -42,7 +42,7 @@ class Answer:
 
     @cached_property
     def interval(self) -> Interval:
-        return hull(self.likeliest, [self.launch])
+        return hull(self.likeliest, self.launch)
 
     @cached_property
     def likeliest(self) -> Interval:
@@ -55,6 +55,8 @@ class Answer:
             effect = effect.pooled_with(settled.held)
         chosen = any(abs(each.value) < each.half_width(BEYOND_CHANCE) for each in found)
         look = self.look.with_share(CHOSEN_SHARE) if chosen else self.look
+        if settled and not (chosen or look.final) and look.share == 1:
+            look = look.with_share(HELD_SHARE)
         return look.interval(self._plus(effect, [biases.minutes]))
 
     @property
@@ -68,9 +70,23 @@ class Answer:
         look, launch = self.look, self.biases.launch
         if not (look.share and self.allowed):
             return Interval()
-        watched = min(WATCHED_HORIZONS * launch.horizon / (2 * self.biases.table.pairs), 1.0)
-        bounds = [look.bound(each, self.control, watched) for each in self.allowed]
-        return hull(bounds[0], bounds[1:])
+        if not self.settled:
+            return hull(*(look.bound(each, self.control) for each in self.allowed))
+        length, (model, *others) = 2 * self.biases.table.pairs / launch.horizon, self.allowed
+        bounds = [look.bound(each, self.control, length) for each in self.allowed]
+        for each in others:
+            shift = replace(
+                each, value=each.value - model.value, se=math.sqrt(max(each.se**2 - model.se**2, 0))
+            )
+            if abs(shift.value) > shift.half_width(OBJECTION_ERROR):
+                # The data leans towards this shape, so its answer has to stand on its own.
+                bounds.append(Look(final=True).interval(each))
+            if not look.final:
+                # Early on, luck in the holds can outweigh a small effect. It counts half.
+                bounds.append(
+                    look.bound(replace(each, value=each.value - shift.value / 2), self.control, length)
+                )
+        return hull(*bounds)
 
     @cached_property
     def allowed(self) -> list[Estimate]:
@@ -96,7 +112,7 @@ class Answer:
         return total.at_least(min(self.biases.least_error * self.scale, self.short.se))
 
 
-def hull(first: Interval, others: Iterable[Interval]) -> Interval:
+def hull(first: Interval, *others: Interval) -> Interval:
     """With the first one's effect. Others that have no ends are left out."""
     low, high = first.low, first.high
     for each in others:

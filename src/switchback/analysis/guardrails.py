@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from switchback.analysis.checks.data_loss import FLEET_CHECKS
 from switchback.analysis.headline import amount, cause_of, change_of, worst_case_of
 from switchback.analysis.report import Conclusion, MetricResult, Verdict
-from switchback.analysis.rule import guard_of, harm, harm_margin_of
+from switchback.analysis.rule import guard_of, harm, harm_margin_of, tail_harm
 
 SHIPPABLE = ("better", "no_difference")
 
@@ -14,10 +14,12 @@ def as_guardrail(row: MetricResult, primary: MetricResult, final: bool) -> Metri
     """Harm stands whatever a check doubts, unless the doubt is about the primary metric's own values."""
     guard, margin = guard_of(row, final), harm_margin_of(row)
     row = replace(row, guard=guard, margin=margin if row.control is not None else row.margin)
-    if guard == "harmed" and (row.verdict == "worse" or row.metric != primary.metric):
+    # If the primary metric is worse in the short run, so is its own tail, and that waits for the same holds.
+    in_tail = tail_harm(row) and primary.verdict != "withheld" and harm(primary.short_blocks, primary)[0] <= 0
+    if guard == "harmed" and (row.verdict == "worse" or in_tail or row.metric != primary.metric):
         reason = f"It is surely worse by more than the margin of {amount(margin, row.unit)}."
-        doubts = [check.finding for check in row.checks if check.status == "failed" or check.name == "tail"]
-        if harm(row.interval, row)[0] <= margin and row.resolution is None:
+        doubts = [check.finding for check in row.checks if check.status == "failed"]
+        if harm(row.interval, row)[0] <= margin and not tail_harm(row):
             row = row.showing(row.likeliest if harm(row.likeliest, row)[0] > margin else row.short_blocks)
         return replace(row, verdict="harmful", reasons=(reason, *doubts), next_steps=())
     failed = [check for check in primary.checks if check.name in FLEET_CHECKS and check.status == "failed"]
@@ -32,11 +34,11 @@ def conclude(primary: MetricResult, guardrails: list[MetricResult], running: boo
     # That the other statistics of a worse metric are worse too is no second finding.
     guardrails = [row for row in guardrails if row.metric != primary.metric or primary.verdict != "worse"]
     if harmed := [row for row in guardrails if row.verdict == "harmful"]:
-        reasons = [f"Treatment {change_of(row)}. {' '.join(row.reasons)}" for row in harmed]
+        reasons = [f"Treatment {_harm_of(row)}. {' '.join(row.reasons)}" for row in harmed]
         if primary.verdict in ("better", "worse"):
             reasons.append(f"On the primary metric it is {primary.verdict}: it {change_of(primary)}.")
         step = "Find out how the change does this harm, and fix that before you test it again."
-        return Conclusion("harmful", f"it {change_of(harmed[0])}", tuple(reasons), (step,))
+        return Conclusion("harmful", f"it {_harm_of(harmed[0])}", tuple(reasons), (step,))
 
     first = Conclusion(primary.verdict, cause_of(primary), primary.reasons, primary.next_steps)
     doubts = [doubt for row in guardrails if (doubt := _doubt(row, primary, running))]
@@ -47,6 +49,10 @@ def conclude(primary: MetricResult, guardrails: list[MetricResult], running: boo
     reasons += [f"Guardrail: treatment {change_of(row)}." for row in guardrails if row.verdict == "worse"]
     steps = [step for each in (first, *doubts) for step in each.next_steps]
     return replace(first, reasons=tuple(reasons), next_steps=tuple(steps))
+
+
+def _harm_of(row: MetricResult) -> str:
+    return tail_harm(row).removeprefix("It ").removesuffix(".") or change_of(row)
 
 
 def _doubt(row: MetricResult, primary: MetricResult, running: bool) -> Conclusion | None:

@@ -21,10 +21,13 @@ MIXTURE_PAIRS = 6
 """Within 7% of the best boundary from 20 pairs to 1,000, so no edit of the duration has to move it."""
 SLIGHT = 0.005
 """Of control."""
-FINAL_BOUND, INTERIM_BOUND = (0.2, 0.06), (0.06, 0.015)
+FINAL_BOUND, INTERIM_BOUND = (0.25, 0.075), (0.08, 0.02)
 """The chance that a launch's effect lies beyond one end of its bound, and that it lies more than SLIGHT
 beyond. A fleet's noise over days is about as large as the effects that people look for, so a bound that was
 strict about the slightest loss would hardly ever be met."""
+FULL_RUN, EARLY_RUN = 28, 10
+"""In times to settle. The end of a shorter run than the first gets less error, since it rests on fewer holds.
+Early looks at a longer run than the second get less, since there have been more of them."""
 
 
 @dataclass(frozen=True)
@@ -91,10 +94,14 @@ class Look:
             half = estimate.sequence_half_width(INTERIM_ERROR * self.share)
         return Interval(estimate.value, estimate.value - half, estimate.value + half)
 
-    def bound(self, estimate: Estimate, control: float, watched: float = 1.0) -> Interval:
-        """For a launch. It shares no error with other metrics, since a verdict needs all their bounds."""
-        errors = FINAL_BOUND if self.final else [watched * each for each in INTERIM_BOUND]
-        any_size, beyond_slight = (estimate.half_width(2 * each) for each in errors)
+    def bound(self, estimate: Estimate, control: float, length: float | None = None) -> Interval:
+        """For a launch. It shares no error with other metrics, since a verdict needs all their bounds.
+
+        `length` is the run's so far, in times to settle, if the estimate comes from holds.
+        """
+        errors = FINAL_BOUND if self.final else INTERIM_BOUND
+        share = 1.0 if not length else math.sqrt(length / FULL_RUN) if self.final else EARLY_RUN / length
+        any_size, beyond_slight = (estimate.half_width(2 * each * min(share, 1)) for each in errors)
         half = max(any_size, beyond_slight - SLIGHT * abs(control))
         return Interval(estimate.value, estimate.value - half, estimate.value + half)
 

@@ -19,6 +19,7 @@ import numpy as np
 
 from switchback.analysis.decision import analyze
 from switchback.analysis.edits import despite_edits, edit_notes
+from switchback.analysis.from_series import from_series
 from switchback.analysis.halting.verdicts import despite_suspicion, touched
 from switchback.analysis.headline import announced
 from switchback.analysis.intervals import MIN_PAIRS
@@ -36,19 +37,26 @@ from switchback.schedule.versions import History, Trip, Version
 from switchback.wire.stamp import Arm
 
 
-def results(panel: Panel, history: History) -> Results:
-    return with_set_asides(history, partial(_judged, panel, history))
+def results(panel: Panel, history: History, settles_within_us: int | None = None) -> Results:
+    """With `settles_within_us`, the run is judged as if its file had said that."""
+    return with_set_asides(history, partial(_judged, panel, history, settles_within_us))
 
 
-def _judged(panel: Panel, history: History, aside: Collection[int]) -> tuple[Results, Table]:
+def _judged(
+    panel: Panel, history: History, declared_us: int | None, aside: Collection[int]
+) -> tuple[Results, Table]:
     table, seals, notes = read_run(panel, history, aside)
+    if declared_us is not None:
+        table = replace(table, settles_within_us=declared_us)
+        notes.append("`settles_within` was given for this look alone, after the numbers could be seen.")
     seen = _seen_versions(history, table.first_block, table.first_block + 2 * table.pairs)
 
     def verdict_under(experiment: Experiment) -> Verdict:
         series = _series(panel, history, experiment, table, aside)
         # A guardrail that was never recorded, as when it was misspelt, showed nobody any numbers.
         series = {name: each for name, each in series.items() if name == table.primary or each.counts.any()}
-        return analyze(replace(table, series=series, settles_within_us=experiment.settles_within_us)).verdict
+        settles_us = experiment.settles_within_us if declared_us is None else declared_us
+        return analyze(replace(table, series=series, settles_within_us=settles_us)).verdict
 
     found = despite_edits(analyze(table), seen, verdict_under)
     first = history.version_at(table.first_block).experiment
@@ -152,7 +160,8 @@ def read_run(
             f"The duration was changed from {planned} after numbers could be seen. "
             "Only a look at that first end gets the narrower final interval."
         )
-    return replace(table, series=_series(panel, history, current, table, aside)), seals, notes
+    table = replace(table, series=_series(panel, history, current, table, aside))
+    return from_series(table, panel, current), seals, notes
 
 
 def kept_blocks(blocks: range, aside: Collection[int]) -> Flags:
@@ -193,7 +202,8 @@ def _last_block(history: History) -> int:
     """Where the run will end once everything is sealed."""
     if history.halted_us is None:
         return history.blocks
-    return max(min(history.blocks, history.experiment.block_at(history.halted_us)), 0) // 2 * 2
+    ended_us = min(history.halted_us, history.stopped_us or history.halted_us)
+    return max(min(history.blocks, history.experiment.block_at(ended_us)), 0) // 2 * 2
 
 
 def sealed_everywhere(history: History, first_unsealed: Callable[[str, range], int]) -> int:

@@ -12,6 +12,7 @@ from switchback.analysis.checks import biases
 from switchback.analysis.checks.biases import Biases
 from switchback.analysis.checks.data_loss import DataLoss
 from switchback.analysis.checks.evidence import explain
+from switchback.analysis.checks.tail import check_tail
 from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
@@ -24,10 +25,6 @@ from switchback.analysis.quantiles import (
 )
 from switchback.analysis.report import Check, Interval, MetricResult
 from switchback.analysis.rule import decide, is_large_regression, tolerated, verdict_of
-from switchback.analysis.table import Series
-
-BUCKETED_SHARE = 0.999
-"""Of a metric's values. If fewer came in buckets, it has no quantiles."""
 
 
 @dataclass(frozen=True)
@@ -101,7 +98,7 @@ def concluded(row: MetricResult, checks: Sequence[Check]) -> MetricResult:
 def short_quantile(measure: Measure, q: float, look: Look) -> QuantileEffect | None:
     """From the short blocks. None without histograms from enough pairs."""
     series = measure.series
-    if not (histograms := series.histograms) or _lacks_buckets(series):
+    if not (histograms := series.histograms):
         return None
     compared = np.asarray(measure.table.schedule.compared.any(axis=0))
     step, kept_bits = value_step(series.sums[:, :100]), series.metric.kept_bits
@@ -115,7 +112,7 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     found = short_quantile(measure, q, look) if trust.biases else None
     if not (found and trust.biases and measure.series.histograms):
         reason = f"A quantile needs histograms from {MIN_PAIRS} pairs of blocks."
-        if trust.biases and _lacks_buckets(measure.series):
+        if trust.biases and measure.series.metric.series and not measure.series.histograms:
             reason = f"A quantile needs buckets, and a source of {row.metric} has none, as a summary has not."
             row = replace(row, next_steps=(f"Export {row.metric} as a histogram, or drop its `quantiles`.",))
         return concluded(replace(row, reasons=(reason,)), trust.checks)
@@ -125,15 +122,10 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     answer = Answer(trust.biases, found.estimate, settled, found.control * found.clear_of_zero, look, scale)
     row = replace(row, control=found.control, relative=found.interval if found.clear_of_zero else Interval())
     row = answered(measure, row, answer, found.interval)
-    if found.hidden:
+    tail = None
+    if found.hidden and (edges := measure.series.edges):
         row = replace(row, resolution=found.hidden[row.better == "lower"])
-    row = replace(row, checks=tuple(filter(None, [explain(answer, row)])))
+        compared = measure.table.schedule.compared.any(axis=0)
+        tail = check_tail(edges[0].keys, edges[0].short[compared], q, row, look)
+    row = replace(row, checks=tuple(filter(None, [explain(answer, row), tail])))
     return concluded(row, (*trust.checks, *row.checks))
-
-
-def _lacks_buckets(series: Series) -> bool:
-    """Some of its values come from a source that gives only their mean."""
-    if not (series.metric.edge_names("") and series.histograms):
-        return False
-    bucketed = series.edges[0].short.sum() if series.edges else 0.0
-    return bool(bucketed < BUCKETED_SHARE * series.histograms.short.sum())

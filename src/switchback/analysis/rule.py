@@ -12,11 +12,13 @@ from switchback.analysis.table import DEFAULT_HARM_SHARE
 
 LARGE_REGRESSION = 0.1
 """Of control. A change that is surely this bad in the short run is not worth waiting for."""
-TOLERATED_SHARE = 0.2
+TOLERATED_SHARE = 0.25
 """Of control. With no stated margin, a guardrail must rule out this much harm. An error rate moves by as
 much from day to day, so few fleets could rule out less. The first line names whatever harm is left open."""
 RARE_RATE, RARE_EVENTS = 0.01, 5
 """Events may be too few for that. Then it is this many times their counting noise, up to this rate."""
+TAIL = "tail"
+"""The check that finds harm beyond the edge of a coarse bucket."""
 LEANING = 1 / 6
 """Of the width of an early look's interval. That is a little over one standard error, and more at first."""
 
@@ -62,7 +64,7 @@ def guard_of(row: MetricResult, final: bool) -> Guard:
     margin, limit = harm_margin_of(row), row.tolerated or 0.0
     if harm(row.likeliest, row)[0] > margin or is_large_regression(row):
         return "harmed"
-    if row.basis == "short_blocks" and harm(row.short_blocks, row)[0] > margin:
+    if row.basis == "short_blocks" and (harm(row.short_blocks, row)[0] > margin or tail_harm(row)):
         return "harmed"
     if row.low is None:
         return "blind"
@@ -74,6 +76,10 @@ def guard_of(row: MetricResult, final: bool) -> Guard:
     if leans or (most := harm(row.launch, row)[1]) > limit:
         return "unproven"
     return "safe" if most <= margin else "bounded"
+
+
+def tail_harm(row: MetricResult) -> str:
+    return next((check.finding for check in row.checks if check.name == TAIL), "")
 
 
 def harm(interval: Interval, row: MetricResult) -> tuple[float, float]:

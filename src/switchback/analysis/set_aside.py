@@ -64,6 +64,8 @@ def _unconfirmed(without: Results, mirrored: Results) -> Results:
     )
     step = "Let the experiment run." if without.running else "Run a new experiment."
     cause = "that rests on which hours were set aside"
+    primary, *guardrails = without.metrics
+    without = replace(without, metrics=(replace(primary, verdict="undecided"), *guardrails))
     return announced(without, Conclusion("undecided", cause, (reason,), (step,)))
 
 

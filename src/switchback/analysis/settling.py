@@ -33,14 +33,16 @@ SHORTEST_LAG = 0.3
 """In blocks."""
 SHAPE_ERROR = 0.004
 """That one shape joins the model by chance."""
-LATE_ERROR = 0.02
+LATE_ERROR = 0.01
 """The same for a late shape. It can only ever count against the treatment."""
+LOAD_ERROR, LOAD_SHIFT = 0.02, 0.01
+"""Treatment moves the fleet's traffic if that is clear at this error, and by more than this share."""
 MAX_SHAPES = 4
 HARMONICS = 3
 MIN_DAYS, MIN_GUESSED_DAYS = 2, 4
 """In a shorter run, a daily cycle cannot be told from the holds. It then counts as noise."""
 
-_ARM, _SHORT = 0, 1
+_ARM, _SHORT, _SLOWEST = range(3)
 
 
 @dataclass(frozen=True)
@@ -82,7 +84,7 @@ class Settling:
 
         If the user `declared` the horizon, late shapes only test that, and do not enter the answer.
         """
-        self.horizon, self._day, self._load, self._declared = horizon, day, load, declared
+        self.horizon, self._day, self._requests, self._declared = horizon, day, load, declared
         self._totals = counts.sum(axis=0)
         self._weights = ratio(counts, self._totals)
         self._treated, self._short = treated, short
@@ -118,9 +120,9 @@ class Settling:
         if not np.ptp(shapes[_ARM].term):
             return None
         terms, nuisances = [shape.term for shape in shapes], self._nuisances(values)
-        fit = SeriesFit(values, terms, nuisances, (_ARM, _SHORT, 2))
+        fit = SeriesFit(values, terms, nuisances, (_ARM, _SHORT, _SLOWEST))
         if len(model := self._model(fit, worse)) > 1:
-            fit = SeriesFit(values, terms, nuisances, sorted({_SHORT, 2, *model}))
+            fit = SeriesFit(values, terms, nuisances, sorted({_SHORT, _SLOWEST, *model}))
         lates = [each for each in model if shapes[each].late]
         late = fit.sum_of_slopes(model, lates) if lates else None
         summed = [_ARM] if self._declared else [_ARM, *lates]
@@ -181,14 +183,24 @@ class Settling:
         return shapes
 
     def _nuisances(self, values: Floats) -> list[Floats]:
-        """An effect may follow the load, and is wanted where the average request meets it."""
-        load, share = self._bridged(self._load), self._shapes[_ARM].term
-        load = load / np.average(load, weights=self._totals) - 1
-        left = values - np.polyval(np.polyfit(share, values, 1), share)
-        waves = daily_waves(left, self._day, MIN_DAYS)
-        centred = [wave - np.average(wave, weights=self._totals) for wave in waves[:2]]
+        """An effect may follow the load and the hour, and is wanted where the average request meets it."""
+        share, waves = self._shapes[_ARM].term, self._waves(values)
         short = self._bridged(self.of_fleet(self._short * 1.0))
-        return [short, load, *waves, *((share - 0.5) * each for each in (load, *centred))]
+        centred = [each - np.average(each, weights=self._totals) for each in (*self._load, *waves[:2])]
+        return [short, *self._load, *waves, *((share - 0.5) * each for each in centred)]
+
+    @cached_property
+    def _load(self) -> list[Floats]:
+        """It explains weekends and other slow noise. If treatment moves it, it explains the effect too."""
+        load = self._bridged(self._requests)
+        load, model = load / load.mean(), (_ARM, _SLOWEST)
+        fit = SeriesFit(load, [self._shapes[each].term for each in model], self._waves(load), (0, 1))
+        shift = fit.sum_of_slopes((0, 1), (0,))
+        return [] if shift and abs(shift.value) > max(shift.half_width(LOAD_ERROR), LOAD_SHIFT) else [load]
+
+    def _waves(self, series: Floats) -> list[Floats]:
+        share = self._shapes[_ARM].term
+        return daily_waves(series - np.polyval(np.polyfit(share, series, 1), share), self._day, MIN_DAYS)
 
     def _bridged(self, series: Floats) -> Floats:
         """A block with no requests lies on the line between its neighbours, in every series alike."""

@@ -21,6 +21,7 @@ ASSUMED_BLOCK_US = 20 * MINUTE_US
 """For a file with no stated block length. The shorter the block, the more evidence a verdict needs."""
 MOST_PAIRS = 0.6
 """Of the short pairs. `staged` and `mixed` run two thirds or more of them with the whole fleet together."""
+HOLD_PARTS = 4
 MAX_EXCLUDED_SHARE = 0.25
 """A block with more of its measurements excluded did not run its arm, and counts as lost."""
 DEFAULT_HARM_SHARE = 0.01
@@ -92,11 +93,18 @@ class Schedule:
 
     @cached_property
     def tosses(self) -> Integers:
-        """By cluster and block: a small number for the toss that decided its arm."""
+        """By cluster and block: a small number for the toss that decided its arm.
+
+        A run has too few of the fleet's rounds to count mishaps by. So each has several numbers, one for
+        each part of a hold together with the same part of the other hold.
+        """
         blocks = self.arms.shape[1]
         first = np.tile(np.arange(blocks) // 2 * 2 if self.paired else np.arange(blocks), (len(self.arms), 1))
         for each in self.rounds:
-            first[:, each.blocks][~self.short.repeat(2, axis=1)[:, each.blocks]] = max(each.start, 0)
+            held = ~self.short.repeat(2, axis=1)[:, each.blocks]
+            parts = np.arange(held.shape[1]) % each.hold * HOLD_PARTS // each.hold
+            parts = parts * (not self.matches[:, each.blocks].any())
+            first[:, each.blocks] = np.where(held, max(each.start, 0) + parts, first[:, each.blocks])
         return np.asarray(self.matches * blocks + first, np.int64)
 
 

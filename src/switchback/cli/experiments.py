@@ -244,9 +244,12 @@ def _submit(path: str, read: ExperimentFile, file: BinaryIO, force: bool) -> Cha
 
 
 def _describe(experiment: Experiment) -> str:
-    clusters, hold_blocks = len(experiment.weights), experiment.design.hold_blocks
+    clusters, hold_blocks = (
+        len(experiment.weights),
+        max((r.hold for r in experiment.design.rounds()), default=0),
+    )
     holds = (
-        f"long holds of {format_duration(hold_blocks * experiment.block_us)}"
+        f"long holds of up to {format_duration(hold_blocks * experiment.block_us)}"
         if hold_blocks
         else "no long holds"
     )

@@ -10,8 +10,9 @@ import msgspec
 
 from switchback.analysis.report import Breakdown, LabelEffect, MetricResult, Results, Verdict
 from switchback.api.status import Standing
+from switchback.cli.options import read_duration_us
 from switchback.cli.output import clean, json_option, note, print_json, print_table, say
-from switchback.errors import NotFoundError
+from switchback.errors import InputError, NotFoundError
 from switchback.wording import concerns, labels, verdicts
 from switchback.wording.format import number, percent, signed
 
@@ -37,6 +38,13 @@ exit_code_option = click.option(
 @click.command("results")
 @click.argument("name")
 @click.option("--by", metavar="LABEL", help="Show the effect for each value of this label.")
+@click.option(
+    "--settles-within",
+    "settles_within_us",
+    metavar="TIME",
+    callback=read_duration_us,
+    help="Judge the run as if its file had said how soon the change settles.",
+)
 @detail_option
 @click.option(
     "--html", type=click.Path(dir_okay=False, path_type=Path), help="Also write the report, as one web page."
@@ -44,7 +52,13 @@ exit_code_option = click.option(
 @exit_code_option
 @json_option
 def results_command(
-    name: str, by: str | None, detail: bool, html: Path | None, exit_code: bool, as_json: bool
+    name: str,
+    by: str | None,
+    settles_within_us: int | None,
+    detail: bool,
+    html: Path | None,
+    exit_code: bool,
+    as_json: bool,
 ) -> None:
     """Show an experiment's effect and verdict, from its sealed blocks.
 
@@ -53,10 +67,14 @@ def results_command(
     # Imported here so that `analyze`, which shares this module's words, does not load TLS.
     from switchback.cli.client import Client, segment
 
-    standing = None
+    standing, query = None, "" if settles_within_us is None else f"?settles_within_us={settles_within_us}"
+    if html and query:
+        raise InputError(
+            "A report shows the experiment as it is stored. Leave out --html or --settles-within."
+        )
     if html is None:
         client, root = Client(), f"/v1/experiments/{segment(name)}"
-        results = client.get(f"{root}/results", type=Results)
+        results = client.get(f"{root}/results{query}", type=Results)
         with contextlib.suppress(NotFoundError):  # A server that is still to be upgraded.
             standing = None if as_json else client.get(f"{root}/standing", type=Standing)
     else:

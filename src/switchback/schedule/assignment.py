@@ -36,7 +36,9 @@ ROTATION = 4
 MATCHED_PAIR_EVERY = 4
 """Under the mixed coin. The first pair is one of them, so a treatment first meets only half of the fleet."""
 MIN_STRETCH_BLOCKS = 24
-"""The short pairs before the first round, and under `mixed` before each, last half a hold, or this long."""
+"""Under the mixed coin, a stretch of short pairs comes before each round. It is half a hold, or this long."""
+MIN_OPENING_BLOCKS = 18
+"""The same before the staged coin's first round. It is enough to prove a large regression."""
 DEFAULT_HOLD_US = 12 * 3600 * 1_000_000
 SHORTEST_HOLD_BLOCKS = 4
 MIN_HOLD_BLOCKS = 8
@@ -74,6 +76,8 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     washout_us: int = 0
     settles_within_us: int | None = None
     """How long the user says that the change takes to settle."""
+    ramp_block: int = 0
+    """Under the staged coin, the even block at which the fleet first meets this treatment."""
 
     @cached_property
     def matches(self) -> tuple[tuple[str, ...], ...]:
@@ -140,8 +144,8 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         stretch = max(hold // 8 * 2, SHORTEST_HOLD_BLOCKS)
         holds = [*[hold] * (LONG_ROUND_EVERY - 1), self.longest_hold_blocks]
         period = sum(2 * each + stretch for each in holds)
-        skipped = max(first_block - self._opening, 0) // period
-        start = self._opening + skipped * period
+        skipped = max(first_block - self.ramp_block - self._opening, 0) // period
+        start = self.ramp_block + self._opening + skipped * period
         for number in range(skipped * LONG_ROUND_EVERY, self.blocks):
             wanted = holds[number % LONG_ROUND_EVERY]
             fitted = min(wanted, (self.blocks - start) // 4 * 2)
@@ -158,13 +162,13 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         if self.coin not in ("staged", "mixed"):
             return range(0, end, 2 * hold)
         if self.settles_in_washout:
-            return range(6 * hold, end, 8 * hold)  # These holds only check what the user said.
+            return range(self.ramp_block + 6 * hold, end, 8 * hold)  # They only check what the user said.
         return range(self._opening, end, 2 * hold + self._opening)
 
     @property
     def _opening(self) -> int:
         """The blocks before the first round."""
-        return max(self.hold_blocks // 4 * 2, MIN_STRETCH_BLOCKS)
+        return max(self.hold_blocks // 4 * 2, MIN_OPENING_BLOCKS if self._holds_fleet else MIN_STRETCH_BLOCKS)
 
     @property
     def _holds_fleet(self) -> bool:
@@ -195,7 +199,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
 
     @property
     def _fits_a_round(self) -> bool:
-        return self.blocks >= max(self.settles_blocks, MIN_STRETCH_BLOCKS) + 2 * self.settles_blocks
+        return self.blocks >= max(self.settles_blocks, MIN_OPENING_BLOCKS) + 2 * self.settles_blocks
 
     def _mixed_hold_blocks(self) -> int:
         """Twice the time to settle if eight such holds fit, else that time. A brief experiment has none."""
@@ -252,12 +256,13 @@ def _mixed_arms(design: Design, cluster: str, first_block: int, end_block: int) 
     first_pair, pairs = first_block // 2, (end_block + 1) // 2 - first_block // 2
     orders = bytearray(_draw(design, "pair/", first_pair, pairs).translate(_LOW_BIT[0]))
     own = _draw(design, f"pair/{leader}", first_pair, pairs).translate(as_match)
-    for at in _matched_pairs(design.coin, first_pair, first_pair + pairs):
+    for at in _matched_pairs(design, first_pair, first_pair + pairs):
         orders[at - first_pair] = own[at - first_pair]
     result = bytearray(2 * pairs)
     result[0::2], result[1::2] = orders, orders.translate(_LOW_BIT[1])
-    if design.coin == "staged" and not first_pair and cluster not in design.first_treated:
-        result[:2] = bytes(2)
+    ramp = design.ramp_block - 2 * first_pair
+    if design.coin == "staged" and 0 <= ramp < len(result) and cluster not in design.first_treated:
+        result[ramp : ramp + 2] = bytes(2)
     result = result[first_block % 2 :][: end_block - first_block]
 
     for number, start, hold in design.rounds(first_block, end_block):
@@ -271,7 +276,7 @@ def on_fleet_toss(design: Design, first_block: int, end_block: int) -> list[bool
     """For each block, whether one toss decided every cluster's arm."""
     if design.coin not in ("staged", "mixed"):
         return [design.coin == "fleet"] * (end_block - first_block)
-    matched = set(_matched_pairs(design.coin, first_block // 2, (end_block + 1) // 2))
+    matched = set(_matched_pairs(design, first_block // 2, (end_block + 1) // 2))
     flags = [block // 2 not in matched for block in range(first_block, end_block)]
     for number, start, hold in design.rounds(first_block, end_block):
         low, high = max(start - first_block, 0), min(start - first_block + 2 * hold, len(flags))
@@ -279,12 +284,19 @@ def on_fleet_toss(design: Design, first_block: int, end_block: int) -> list[bool
     return flags
 
 
+def _matched_pairs(design: Design, first_pair: int, end_pair: int) -> tuple[int, ...]:
+    if design.coin == "mixed":
+        return _rotating_pairs(first_pair, end_pair)
+    second = design.ramp_block // 2 + 1
+    return (second,) * (first_pair <= second < end_pair)
+
+
 @lru_cache(maxsize=16)
-def _matched_pairs(coin: Coin, first_pair: int, end_pair: int) -> tuple[int, ...]:
-    """Under `mixed`, one of every few. Its place rotates and now and then skips, so it keeps to no hour."""
+def _rotating_pairs(first_pair: int, end_pair: int) -> tuple[int, ...]:
+    """One of every few. Its place rotates, and now and then skips, so that it keeps to no hour of the day."""
     every = MATCHED_PAIR_EVERY
     groups = range(first_pair // every, -(-end_pair // every))
-    pairs = (1,) if coin == "staged" else (every * group + (group + group // 12) % every for group in groups)
+    pairs = (every * group + (group + group // 12) % every for group in groups)
     return tuple(pair for pair in pairs if first_pair <= pair < end_pair)
 
 

@@ -75,11 +75,11 @@ class SetAsideChange(msgspec.Struct, frozen=True):
 def create(
     histories: Mapping[str, History], experiment: Experiment, now_us: int, author: str, request: str
 ) -> tuple[History, Change]:
-    experiment = _with_usable_arms(experiment, histories.get(experiment.name))
+    experiment = _with_ramp_at(_with_usable_arms(experiment, histories.get(experiment.name)), 0)
     if history := histories.get(experiment.name):
         if retried := _retried(history, experiment, request):
             return history, retried
-        if history.halted_us is None and history.experiment.canonical() == experiment.canonical():
+        if history.halted_us is None and _say_the_same(history.experiment, experiment):
             return history, Change.of(history.versions[-1], changed=False)
         state = history.state(now_us)
         fix = "Use `switchback edit` to change it, or choose" if state in ("waiting", "running") else "Choose"
@@ -100,7 +100,7 @@ def edit(
         return stored, retried
     if stored.halted_us is not None:
         raise InputError(f"{stored.name} was halted, which is final. Create an experiment with a new name.")
-    if stored.experiment.canonical() == experiment.canonical():
+    if _say_the_same(stored.experiment, experiment):
         return stored, Change.of(stored.versions[-1], changed=False)
     check_sealing_rate(experiment, stored.experiment)
     # After an outage the horizon may lie in the past. It catches up first, in the same write.
@@ -109,6 +109,9 @@ def edit(
         _check_start(experiment, now_us)
     else:
         _check_frozen_part(history, experiment, now_us)
+    before = stored.experiment
+    same = _arms(before) == _arms(experiment) and before.coin == experiment.coin
+    experiment = _with_ramp_at(experiment, before.ramp_block if same else history.horizon)
     return _admitted(histories, history.extended(experiment, now_us, author, request), now_us)
 
 
@@ -122,7 +125,10 @@ def halt(
         raise InputError(
             f"{history.name} finished at {format_instant(history.end_us)}, so there is nothing to halt."
         )
-    return msgspec.structs.replace(history, halted_us=now_us, halted_by=author, trip=trip)
+    stopped_us = asked_us if asked_us and asked_us < now_us - SECOND_US else None
+    return msgspec.structs.replace(
+        history, halted_us=now_us, halted_by=author, stopped_us=stopped_us, trip=trip
+    )
 
 
 def suspend(history: History, read: Sequence[Suspension], new: Sequence[Suspension]) -> History:
@@ -199,22 +205,27 @@ def end_by_restore(history: History, first_unsealed: Mapping[str, int], now_us: 
 
 def _with_usable_arms(experiment: Experiment, stored: History | None) -> Experiment:
     """Arms that are already stored stay as they are."""
-
-    def arms(of: Experiment) -> bytes:
-        return msgspec.json.encode((of.control, of.treatment), order="sorted")
-
     return (
-        experiment if stored and arms(stored.experiment) == arms(experiment) else with_like_arms(experiment)
+        experiment if stored and _arms(stored.experiment) == _arms(experiment) else with_like_arms(experiment)
     )
+
+
+def _arms(experiment: Experiment) -> bytes:
+    return msgspec.json.encode((experiment.control, experiment.treatment), order="sorted")
+
+
+def _with_ramp_at(experiment: Experiment, block: int) -> Experiment:
+    return msgspec.structs.replace(experiment, ramp_block=block if experiment.coin == "staged" else 0)
+
+
+def _say_the_same(stored: Experiment, given: Experiment) -> bool:
+    """Where the ramp begins is the servers' to say."""
+    return stored.canonical() == _with_ramp_at(given, stored.ramp_block).canonical()
 
 
 def _retried(history: History, experiment: Experiment, request: str) -> Change | None:
     for version in history.versions:
-        if (
-            request
-            and version.request == request
-            and version.experiment.canonical() == experiment.canonical()
-        ):
+        if request and version.request == request and _say_the_same(version.experiment, experiment):
             return Change.of(version, changed=True)
     return None
 

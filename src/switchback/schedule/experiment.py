@@ -113,6 +113,8 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """For how long its raw measurements are kept. None leaves that to the install's retention."""
     labels: dict[str, tuple[str, ...]] = {}
     """The labels to break the effect down by, each with the values that get a row of their own."""
+    ramp_block: int = 0
+    """Where the staged coin's schedule begins. The servers move it to any edit of the arms or the coin."""
 
     @property
     def primary_metric(self) -> str:
@@ -182,6 +184,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             hold_us=self.hold_us,
             washout_us=self.washout_us,
             settles_within_us=self.settles_within_us,
+            ramp_block=self.ramp_block,
         )
 
     @property

@@ -137,6 +137,8 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     """The first block that is not frozen. Even."""
     halted_us: int | None = None
     halted_by: str = ""
+    stopped_us: int | None = None
+    """If the halt had to wait for a quorum: when it was asked for, and nodes began to run control."""
     loss: Loss | None = None
     """With this, the halt is dated no later than the start of the first lost block."""
     trip: Trip | None = None

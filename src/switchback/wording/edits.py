@@ -59,6 +59,7 @@ def changes(old: Experiment, new: Experiment) -> Iterator[str]:
 
 def _fields(experiment: Experiment, other: Experiment) -> Iterator[tuple[str, str]]:
     fields = msgspec.structs.asdict(experiment)
+    del fields["ramp_block"]  # No file has it.
     yield "start", instant(fields.pop("start_us"))
     fields["duration_us"] = fields.pop("blocks") * experiment.block_us
     fields["clusters"] = {

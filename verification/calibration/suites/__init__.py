@@ -1,6 +1,7 @@
 """Every case, one module for each promise."""
 
 from verification.calibration.suites import (
+    buckets,
     caches,
     coverage,
     halting,
@@ -26,6 +27,7 @@ SUITES = (
     looks,
     power,
     peak,
+    buckets,
     caches,
     loss,
     rare_loss,

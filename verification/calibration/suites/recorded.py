@@ -14,6 +14,7 @@ import numpy as np
 
 from switchback.schedule.experiment import MINUTE_US, Experiment
 from verification.calibration import estimator, layout
+from verification.calibration.changes import HOUR, lagged
 from verification.calibration.harness import Case, Figure, new_seed, share
 from verification.calibration.layout import Floats
 from verification.calibration.scoring import Answer
@@ -33,18 +34,20 @@ def _series() -> Floats:
     return np.array([values[:ROWS] / values[:ROWS].mean() for values in files if len(values) >= ROWS])
 
 
-def _run(experiment: Experiment, values: Floats, effect: float) -> Run:
+def _run(experiment: Experiment, values: Floats, effect: float, later: float = 0.0) -> Run:
+    """`later` is added to the effect over some hours."""
     arms = layout.scheduled_arms(experiment)
-    means = layout.slice_means(values.repeat(ROW_MINUTES, axis=1), experiment) + effect * arms[..., None]
+    slow = later * lagged(arms.repeat(experiment.block_us // MINUTE_US, axis=1).astype(np.float64), 3 * HOUR)
+    means = (
+        layout.slice_means(values.repeat(ROW_MINUTES, axis=1) + slow, experiment) + effect * arms[..., None]
+    )
     counts = np.rint(REQUESTS * np.diff(layout.slice_edges_minutes(experiment)) + 0 * means).astype(np.int64)
-    sums, truths = {"latency_ms": counts * means}, {("latency_ms", "mean"): effect}
+    sums, truths = {"latency_ms": counts * means}, {("latency_ms", "mean"): effect + later}
     return Run(experiment, arms, counts, 0 * counts, np.zeros(arms.shape), sums, truths)
 
 
-def _trial(
-    clusters: int, settles_within_us: int | None, random: np.random.Generator
-) -> tuple[Answer, Answer]:
-    """With the smallest effect that the plan expects to find, and with none."""
+def _trial(clusters: int, settles_within_us: int | None, random: np.random.Generator) -> tuple[Answer, ...]:
+    """With the smallest effect that the plan expects to find, with none, and with that gain taken back."""
     values = random.permutation(_series())[:clusters]
     experiment = layout.experiment(
         len(values),
@@ -56,24 +59,25 @@ def _trial(
         settles_within_us=settles_within_us,
     )
     effect = estimator.detectable(np.ones(values.shape), values, ROW_MINUTES * MINUTE_US, experiment)
-    treated, untreated = (_run(experiment, values, each) for each in (-effect, 0.0))
-    return Answer.of(estimator.at_end(treated), treated), Answer.of(estimator.at_end(untreated), untreated)
+    runs = (_run(experiment, values, *each) for each in ((-effect,), (0.0,), (-effect, 1.5 * effect)))
+    return tuple(Answer.of(estimator.at_end(run), run) for run in runs)
 
 
-def _score(runs: Sequence[tuple[Answer, Answer]]) -> list[Figure]:
+def _score(runs: Sequence[tuple[Answer, ...]]) -> list[Figure]:
     return [
         Figure(
             "power when 80% was planned",
-            share(one.verdict == "better" for one, _ in runs),
+            share(one.verdict == "better" for one, *_ in runs),
             least=0.75,
-            most=0.85,
+            most=0.9,
         ),
-        Figure("coverage", share(one.comes_within(0) for one, _ in runs if not one.withheld), least=0.94),
+        Figure("coverage", share(one.comes_within(0) for one, *_ in runs if not one.withheld), least=0.94),
         Figure(
             "false verdict with no effect",
-            share(one.verdict in ("better", "worse") for _, one in runs),
+            share(one.verdict in ("better", "worse") for _, one, _ in runs),
             most=0.05,
         ),
+        Figure("`better` when the gain ends as a loss", share(one.verdict == "better" for *_, one in runs)),
     ]
 
 

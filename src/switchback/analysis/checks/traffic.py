@@ -44,6 +44,8 @@ def check_traffic(measure: Measure) -> Check:
 
 def check_recorded(measure: Measure) -> Check | None:
     """None if every request records the metric."""
+    if measure.series.metric.gauge:
+        return None  # Its rows are instants, not requests.
     schedule, requests = measure.table.schedule, measure.confirmed
     shares = ratio(measure.recorded + measure.invalid, requests)
     if np.allclose(shares, requests > 0, rtol=1e-12):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import re
 from collections.abc import Awaitable
+from functools import partial
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
@@ -17,7 +18,7 @@ from switchback.api.blocks import BlockPage, Story, Waits
 from switchback.api.scans import Event, Failed
 from switchback.errors import InputError, NotFoundError, UnavailableError
 from switchback.log.chain import Head
-from switchback.schedule.rules import suggestion
+from switchback.schedule.rules import SETTLES_WITHIN_RANGE_US, check_range, suggestion
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
@@ -42,6 +43,11 @@ _Events = Annotated[web.StreamResponse, _LINES]
 
 class _Clusters(msgspec.Struct, frozen=True):
     cluster: list[str] = []
+
+
+class _Declared(msgspec.Struct, frozen=True):
+    settles_within_us: int | None = None
+    """Judge the run as if its file had said this."""
 
 
 class _Span(msgspec.Struct, frozen=True):
@@ -91,10 +97,13 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
         cluster, block = request.match_info["cluster"], int(request.match_info["block"])
         return await story_of(catalog, reader, owners, history_of(request), cluster, block)
 
-    async def verdict(request: web.Request) -> Results:
+    async def verdict(request: web.Request, query: _Declared) -> Results:
         """The verdict, with effects, intervals and checks."""
         history = history_of(request)
-        found = await patiently(reader.analyze(history, results))
+        check_range("settles_within", query.settles_within_us or 0, SETTLES_WITHIN_RANGE_US)
+        stored = query.settles_within_us is None
+        analysis = results if stored else partial(results, settles_within_us=query.settles_within_us)
+        found = await patiently(reader.analyze(history, analysis, keep=stored))
         phase = phase_of(Summary.of(history, catalog.known_now().middle_us), not found.running)
         return msgspec.structs.replace(found, headline=headline_in(phase, found.headline))
 

@@ -155,12 +155,14 @@ class Reader:
             stored = cached.stored = await self._load_stored(recent.index, stored)
         return Seals(self, heads, recent, stored)
 
-    async def analyze(self, history: History, analysis: Callable[[Panel, History], T]) -> T:
-        """The work outlives a caller that gives up, so a retry finds it done."""
+    async def analyze(
+        self, history: History, analysis: Callable[[Panel, History], T], keep: bool = True
+    ) -> T:
+        """The work outlives a caller that gives up, so a retry finds it done, unless it is not to `keep`."""
         seals = await self.seals(history.name, history.clusters())
         if (known := self._known_answer(history, analysis, seals)) is not None:
             return known
-        return await outliving(self._analyze(history, analysis, seals.recent.sealed_until))
+        return await outliving(self._analyze(history, analysis, seals.recent.sealed_until, keep))
 
     async def lines_at(self, refs: list[Ref]) -> AsyncIterator[Lines]:
         """In no order."""
@@ -210,7 +212,11 @@ class Reader:
         return known[1] if known and known[0] == _input_of(history, seals) else None
 
     async def _analyze(
-        self, history: History, analysis: Callable[[Panel, History], T], sealed_until: Mapping[str, int]
+        self,
+        history: History,
+        analysis: Callable[[Panel, History], T],
+        sealed_until: Mapping[str, int],
+        keep: bool,
     ) -> T:
         cached, clusters = self._cache_of(history.name), history.clusters()
         count = len(clusters) * max(sealed_until.values(), default=0)
@@ -232,7 +238,8 @@ class Reader:
                     panel.remove(recent)
 
             answer = await lane.run(with_recent)
-            cached.answers[analysis] = _input_of(history, seals), answer
+            if keep:
+                cached.answers[analysis] = _input_of(history, seals), answer
             return answer
 
     async def _panel(self, history: History, cached: _Cached, seals: Seals, lane: _Lane) -> Panel:
