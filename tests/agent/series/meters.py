@@ -89,6 +89,7 @@ class Bench:
         for probe in range(9):
             text += "" if started_s is None else f"\nprocess_start_time_seconds {T + started_s}"
             page = parse_exposition(text.encode(), self.rules)
+            page.keep_timely(us(at_s))
             self.meter.see(Reading(page, us(at_s), us(at_s) + 1, (0, 0), True), self.rules, 30 * S)
             if not (probe or self.meter.increases.surprised) or (text := probes()) is None:
                 break

@@ -32,8 +32,15 @@ def test_a_block_has_only_its_own_samples(how):
     ]
 
 
+def test_a_series_that_replaces_another_leaves_no_dip():
+    bench = Bench(MEMORY)
+    for at_s in range(0, 110, 10):
+        bench.scrape(at_s, f'memory_bytes{{pool="a"}} 1\nmemory_bytes{{pool="{at_s // 30}"}} 2')
+    assert bench.included("memory") == (100, 300)
+
+
 def test_a_gauge_is_not_guessed_while_it_is_absent_or_unread():
     bench = Bench(MEMORY)
     for at_s in 0, 10, 20, 30, 40, 80, 90:
         bench.scrape(at_s, "memory_bytes 5" * (at_s != 20))
-    assert bench.included("memory") == (30, 150) and bench.named("memory") == [(40, 80)]
+    assert bench.included("memory") == (40, 200) and bench.named("memory") == [(40, 80)]

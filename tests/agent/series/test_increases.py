@@ -163,6 +163,13 @@ def test_a_scraped_sample_counts_at_its_own_time(lag_s):
     assert [bench.included("error", block) for block in range(8)] == [(100, 0), (100, 50)] * 4
 
 
+def test_a_sample_with_a_wrong_time_holds_up_no_block_and_counts_nothing_twice():
+    bench = Bench(ONE, ratio("old", "old", "old"))
+    for at_s, its_s in (10, 10), (20, 20), (30, 10), (40, 20), (50, 50):
+        bench.scrape(at_s, f"asked_total {its_s} {us(its_s) // 1000}\nold {at_s} {T + at_s}")
+    assert bench.stored == {"one": 40} and bench.watermark_us == us(50) and "an hour old" in bench.said("old")
+
+
 def test_an_export_in_several_requests_is_one_reading():
     bench = Bench(SPLIT, ratio("slow", "slow", "asked"))
     for at_s in range(5, 400, 10):

@@ -153,6 +153,12 @@ def test_a_bad_metric_costs_no_other(lines):
     assert bench.stored == {"error": 10} and not bench.named("error") and bench.said("bad")
 
 
+def test_a_selector_that_this_release_cannot_read_costs_no_other():
+    assert twice(Bench(ERROR, ratio("x", "rate(x[5m])", "y")), 'asked_total{code="500"} N').stored == {
+        "error": 10
+    }
+
+
 def test_a_bad_point_costs_no_other_series():
     def point(count, in_buckets, route):
         return counter("", (5, 10, 0, {"route": route}))["sum"]["dataPoints"][0] | {

@@ -7,7 +7,7 @@ name and labels are known. After that a line costs a look-up, and the reading of
 import math
 import re
 from functools import lru_cache
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -155,7 +155,7 @@ def _assemble(samples: _Samples, page: Page) -> None:
         try:
             buckets = _buckets(samples.buckets.get(series, {}), counts.pop(series, None))
             points[series] = Point(sums.pop(series, math.nan), buckets)
-        except (ValueError, OverflowError):
+        except (ValueError, OverflowError, TypeError):
             page.refused[series] = "has buckets or a count that are not cumulative counts"
     for series, time_us in samples.times_us.items():
         if series in points:
@@ -174,20 +174,22 @@ def _assemble(samples: _Samples, page: Page) -> None:
     page.points = [each for each in points.items() if each[0] not in page.refused]
 
 
-def _buckets(given: dict[float | Bucket, float], count: float | None) -> dict[Bucket, int]:
-    if ranges := {edge: int(value) for edge, value in given.items() if isinstance(edge, tuple)}:
-        buckets = ranges
-    else:
-        if count is not None:
-            given.setdefault(math.inf, count)
-        buckets, lower, before = {}, -math.inf, 0
-        for upper, below in sorted(given.items()):
-            assert not isinstance(upper, tuple)
-            buckets[lower, upper] = int(below) - before
-            lower, before = upper, int(below)
-    if any(count < 0 or count >= _MOST or not low <= high for (low, high), count in buckets.items()):
-        raise ValueError(buckets)
-    return {bucket: count for bucket, count in buckets.items() if count}
+def _buckets(given: dict[Any, float], count: float | None) -> dict[Bucket, int]:
+    buckets, lower, before = dict[Bucket, int](), -math.inf, 0
+    if isinstance(next(iter(given), None), tuple):
+        buckets = {(low, high): int(each) for (low, high), each in given.items() if each}
+        if not all(0 < each < _MOST and low <= high for (low, high), each in buckets.items()):
+            raise ValueError(given)
+        return buckets
+    if count is not None:
+        given.setdefault(math.inf, count)
+    for upper, below in sorted(given.items()):
+        if not (before <= (below := int(below)) < _MOST and lower <= upper):
+            raise ValueError(given)
+        if below > before:
+            buckets[lower, upper] = below - before
+        lower, before = upper, below
+    return buckets
 
 
 def _as_wanted(page: Page, types: dict[str, str], rules: Rules) -> None:

@@ -44,7 +44,6 @@ TURNS = (
     'use the multiprocess mode of its client. If it is a gauge, add gauge = "mean"'
 )
 TWICE = "has several series with the same labels. Keep the attribute that tells them apart"
-BACKWARDS = "has samples whose times go backwards"
 
 
 class Increase(NamedTuple):
@@ -110,6 +109,7 @@ class Increases:
         self._listed_us = listed_us
         self._tracks: dict[Series | tuple[Series, int], _Track] = {}
         """An export's by their start too, since processes that do not tell themselves apart share series."""
+        self._latest_starts_us: dict[Series, int] = {}
         self._fallen: set[Series | tuple[Series, int]] = set()
         self._deltas: dict[int, int] = {}
         """The ends of the latest, by a hash of all that they say."""
@@ -156,8 +156,14 @@ class Increases:
             if (track := tracks.get(key)) is None:
                 track = tracks[key] = _Track(series, point, self._unseen_from_us(point, reading))
                 self._begin(track, point, reading)
-            elif point.end_us and point.end_us <= track.end_us and not (whole and track.absent):
-                self._see_again(track, point, whole)
+                self._latest_starts_us[series] = max(self._latest_starts_us.get(series, 0), point.start_us)
+            elif (
+                not whole and point.end_us <= track.end_us
+            ):  # A retry, unless another writer shares its name.
+                if point.end_us == track.end_us and point.count != track.last.count:
+                    track.base, track.why, track.seen = None, TWICE, self._round
+                continue
+            elif point.end_us and point.end_us == track.end_us and not track.absent:
                 continue
             else:
                 self._follow(key, track, point, reading)
@@ -201,6 +207,8 @@ class Increases:
             if round_ - track.seen > MEMORY:
                 self.uncounted_from_us = max(self.uncounted_from_us, track.high_us)
                 self._fallen.discard(key)
+                if self._latest_starts_us.get(track.series, 0) <= track.newest_start_us:
+                    self._latest_starts_us.pop(track.series, None)
                 del self._tracks[key]
         self.read_us = max(self.read_us or 0, reading.low_us)
         self._round, self._reading, self._increases, self._doubts = round_ + 1, None, [], []
@@ -228,8 +236,7 @@ class Increases:
         if reading.high_us - track.heard_us < max(self._longest_us, min(3 * track.gap_us, MAX_WAIT_US)):
             self.complete_us = min(self.complete_us, track.low_us)
         elif not reading.whole:
-            heirs = (each for each in self._tracks.values() if each.series == track.series)
-            died = any(each.last.start_us > track.last.start_us for each in heirs)
+            died = self._latest_starts_us.get(track.series, 0) > track.last.start_us
             self._miss(track, track.high_us + (track.gap_us or self._longest_us), died)
 
     def _miss(self, track: _Track, to_us: int, died: bool = False) -> None:
@@ -292,7 +299,7 @@ class Increases:
                 return
         elif point.total == last.total and point.buckets == last.buckets:
             return
-        elif (step := point.minus(last)) is not None and not self._is_jump_back(track, point):
+        elif (step := point.minus(last)) is not None and not self._is_out_of_turn(track, point):
             if step:  # A sum that has grown before its buckets waits for them.
                 if track.base is not None:
                     track.grown = step if track.base is last else point.minus(track.base)
@@ -301,10 +308,11 @@ class Increases:
         self._fall(key, track, point.count, last.count)
         track.last = point
 
-    def _is_jump_back(self, track: _Track, point: Point) -> bool:
-        """To where it fell from, and most of the way at once: the process before may be answering again."""
+    def _is_out_of_turn(self, track: _Track, point: Point) -> bool:
+        """Its time has gone back, or it has jumped to where it fell from, as if another process answered."""
         low, high = track.fell_between
-        return bool(track.falls) and low < high <= point.count and 2 * track.last.count < low + high
+        jumped = bool(track.falls) and low < high <= point.count and 2 * track.last.count < low + high
+        return jumped or 0 < point.end_us < track.end_us
 
     def _fall(self, key: Series | tuple[Series, int], track: _Track, to: float, start: float) -> None:
         if track.falls < _FALLS and self._round - track.fell > _SOON:
@@ -313,15 +321,6 @@ class Increases:
         track.base, track.why, track.fell_between = None, FELL, (to, start)
         track.falls, track.fell = track.falls + 1, self._round
         self._fallen.add(key)
-
-    def _see_again(self, track: _Track, point: Point, whole: bool) -> None:
-        """A sample that is no newer than the last: a retry, or a page that has not been refreshed."""
-        differs = point.count != track.last.count
-        if whole and differs and point.end_us < track.end_us:
-            assert self._reading
-            self._doubts.append(Doubt(track.series, track.from_us, self._reading.high_us, BACKWARDS))
-        elif not whole and differs and point.end_us == track.end_us:
-            track.base, track.why, track.seen = None, TWICE, self._round
 
     def _taking_turns(self) -> set[object]:
         """The series that keep falling, and the names of which several do."""

@@ -38,6 +38,8 @@ class _Samples:
     values: list[float] = field(default_factory=list)
     heard_us: int = 0
     """When the last arrived."""
+    gap_us: int = 0
+    """Between the last two."""
     longest_us: int = 0
     """Between two samples, for the time between them to be counted."""
     ended: bool = False
@@ -58,13 +60,19 @@ class Levels:
                 present.add(series)
                 samples, time_us = self._samples.setdefault(series, _Samples()), reading.span_of(point)[0]
                 if not samples.times_us or time_us > samples.times_us[-1] + 1000:
+                    samples.gap_us = time_us - samples.times_us[-1] if samples.times_us else 0
                     samples.times_us.append(time_us)
                     samples.values.append(point.total)
-                    samples.heard_us = reading.low_us
+                    samples.heard_us, samples.ended = reading.low_us, False
                     samples.longest_us = STALE_US if point.end_us and reading.whole else longest_us
         for series, samples in self._samples.items():
             overdue = self._now_us - samples.heard_us > samples.longest_us
-            samples.ended = overdue or series in page.refused or (reading.whole and series not in present)
+            ended = overdue or series in page.refused or (reading.whole and series not in present)
+            if ended and not samples.ended:  # As in Prometheus, its last value stands until the next was due.
+                since_us = samples.gap_us if overdue else reading.low_us - samples.heard_us
+                samples.times_us.append(samples.times_us[-1] + since_us)
+                samples.values.append(samples.values[-1])
+            samples.ended = ended
 
     def settle(
         self,

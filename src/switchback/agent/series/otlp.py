@@ -19,14 +19,21 @@ from opentelemetry.proto.common.v1.common_pb2 import InstrumentationScope, KeyVa
 from opentelemetry.proto.metrics.v1 import metrics_pb2 as proto
 
 from switchback.agent.series.increases import TWICE
-from switchback.agent.series.points import NO_BUCKETS, UP, Bucket, Labels, Page, Point, Series
+from switchback.agent.series.points import (
+    NO_BUCKETS,
+    UNTIMELY,
+    UP,
+    Bucket,
+    Labels,
+    Page,
+    Point,
+    Series,
+    is_timely,
+)
 from switchback.agent.series.rules import Rules
-from switchback.agent.series.stamps import MAX_AGE_US
-from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.schedule.selectors import plain_name
 
-MAX_AHEAD_US = 60 * SECOND_US
 _INSTANCE_KEYS = "service_instance_id", "k8s_pod_name", "host_name"
 _DELTA, _CUMULATIVE = proto.AGGREGATION_TEMPORALITY_DELTA, proto.AGGREGATION_TEMPORALITY_CUMULATIVE
 _TIMES = "startTimeUnixNano", "timeUnixNano"
@@ -145,7 +152,7 @@ def _export(resource: proto.ResourceMetrics, rules: Rules, wall_us: int) -> Expo
             continue
         is_delta = getattr(getattr(metric, kind), "aggregation_temporality", 0) == _DELTA
         is_steady |= not is_delta
-        if _is_timely(at_us := points[0].time_unix_nano // 1000, wall_us):
+        if is_timely(at_us := points[0].time_unix_nano // 1000, wall_us):
             end_us = max(end_us, at_us)
             if is_delta and 0 < (from_us := points[0].start_time_unix_nano // 1000) < at_us:
                 start_us = min(start_us or from_us, from_us)
@@ -216,8 +223,8 @@ def _point(each: Any, kind: str, is_gauge: bool, temporality: int, wall_us: int)
         raise InputError("must say whether it is cumulative or a delta")
     if not (end_us > 0 and (is_gauge or start_us <= end_us)):
         raise InputError("has a point that has no time, or ends before it starts")
-    if not _is_timely(end_us, wall_us):
-        raise InputError("has a point that is over an hour old, or over a minute ahead of the agent's clock")
+    if not is_timely(end_us, wall_us):
+        raise InputError(UNTIMELY)
     if is_gauge:
         if temporality == _DELTA:
             raise InputError("has changes but no level. Export it as cumulative")
@@ -232,10 +239,6 @@ def _point(each: Any, kind: str, is_gauge: bool, temporality: int, wall_us: int)
         if sum(buckets.values()) != each.count:
             raise InputError("has buckets that do not add up to its count")
     return Point(total, buckets, start_us, end_us, temporality == _DELTA)
-
-
-def _is_timely(time_us: int, wall_us: int) -> bool:
-    return -MAX_AGE_US <= time_us - wall_us <= MAX_AHEAD_US
 
 
 def _resource_labels(resource: proto.ResourceMetrics) -> Labels:

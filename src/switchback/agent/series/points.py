@@ -7,8 +7,12 @@ from typing import NamedTuple
 
 import msgspec
 
+from switchback.clock import SECOND_US
 from switchback.spans import Span
 
+MAX_AGE_US, MAX_AHEAD_US = 3600 * SECOND_US, 60 * SECOND_US
+"""How far a sample's own time may be from the agent's."""
+UNTIMELY = "has a sample that is over an hour old, or over a minute ahead of the agent's clock"
 MAX_SERIES = 100_000
 """Of one source, among those that some rule reads."""
 
@@ -17,6 +21,10 @@ Bucket = tuple[float, float]
 NO_BUCKETS: Bucket = float("-inf"), float("inf")
 """All that is known of a summary's observations."""
 Labels = frozenset[tuple[str, str]]
+
+
+def is_timely(time_us: int, wall_us: int) -> bool:
+    return -MAX_AGE_US <= time_us - wall_us <= MAX_AHEAD_US
 
 
 class Series(msgspec.Struct, frozen=True, cache_hash=True, gc=False):
@@ -92,6 +100,15 @@ class Page:
         while len(self.points) + len(self.levels) > MAX_SERIES:
             ((name, _),) = Counter(series.name for series, _ in self.points + self.levels).most_common(1)
             self.refuse_all(name, f"has too many series. A source may have {MAX_SERIES:,} in all")
+
+    def keep_timely(self, wall_us: int) -> None:
+        """`wall_us` is the time by the source's clock. Blocks would wait for ever for a much older sample."""
+        for each in self.points, self.levels:
+            if untimely := {
+                one for one, point in each if point.end_us and not is_timely(point.end_us, wall_us)
+            }:
+                self.refused |= dict.fromkeys(untimely, UNTIMELY)
+                each[:] = [pair for pair in each if pair[0] not in untimely]
 
     def refuse_all(self, name: str, why: str) -> None:
         named = (series for series, _ in self.points + self.levels if series.name == name)

@@ -16,7 +16,6 @@ from switchback.agent.series.otlp import Export, by_source, exports_of, parse_ex
 from switchback.agent.series.points import Page, Reading
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.source import MAX_SOURCES, NOT_OWNER, Source, Sources, warn_once
-from switchback.agent.series.stamps import granted_rules
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import InputError, UnavailableError
@@ -124,7 +123,7 @@ class Receiver:
     async def _take_all(self, body: bytes, is_json: bool) -> ExportMetricsServiceResponse:
         if self._stopping.is_set() or not (self._stream.ready and (arrived := self._stream.now())):
             raise UnavailableError("The agent is stopping, or has not reached a Switchback server yet.")
-        wall_us, rules = self._clock.wall_us(), granted_rules(self._stream.grant_state)
+        wall_us, rules = self._clock.wall_us(), self._sources.past.wanted(self._stream.grant_state, 0)
         async with self._sources.turn():
             resources = by_source(parse_export(body, is_json, rules.names))
             exports = {name: exports_of(each, rules, wall_us) for name, each in resources.items()}

@@ -5,6 +5,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from switchback.agent.series.points import MAX_SERIES, Labels, Series
+from switchback.errors import InputError
 from switchback.schedule.selectors import Selector, matches, parse_selectors, plain_name
 from switchback.wire.series import SeriesRule
 
@@ -42,7 +43,7 @@ class Rules:
             Term(rule, is_per, selector)
             for rule in rules
             for is_per, text in ((False, rule.series), (True, rule.per))
-            for selector in (parse_selectors(text) if text else ())
+            for selector in (parse_selectors(text) if text and _is_readable(rule) else ())
         ]
         counted = [selector for rule, _, selector in self.terms if not rule.tick_us]
         self.counters = frozenset(name for each in counted for name in (each.name, each.family))
@@ -82,6 +83,14 @@ class Rules:
                 suffix = selector.name.removeprefix(series.name)
                 uses += [Use(rule, is_per, suffix, _listed(rule, labels)) for labels in matching]
         return tuple(uses)
+
+
+def _is_readable(rule: SeriesRule) -> bool:
+    """One that another release accepted reads nothing here, which `status` shows, and stops no other."""
+    try:
+        return bool(parse_selectors(rule.series) and parse_selectors(rule.per or rule.series))
+    except InputError:
+        return False
 
 
 def _listed(rule: SeriesRule, labels: Mapping[str, str]) -> Labels:

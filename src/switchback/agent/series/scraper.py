@@ -26,7 +26,7 @@ PROBES, PROBES_WITHIN_S = 8, 1.0
 """After a first or a surprising reading, more follow at once, to show processes that answer by turns."""
 UNLISTED_WITHIN_US = 5 * SECOND_US
 """A target that stops answering, and leaves the list within this of its next scrape, was scaled in."""
-SAMPLED = 8
+SAMPLED, SAMPLED_WITHIN_S = 8, 2.0
 
 
 @dataclass
@@ -70,8 +70,9 @@ class Scraper:
         """What some of the targets that answer now have for these rules, each under its own labels."""
 
         async def read(each: _Followed) -> list[tuple[Page, Rules]]:
-            with contextlib.suppress(SwitchbackError):
-                return [(_page(await _get(session, each), rules), rules.under(each.target.listings))]
+            with contextlib.suppress(SwitchbackError, TimeoutError):
+                answer = await asyncio.wait_for(_get(session, each), SAMPLED_WITHIN_S)
+                return [(_page(answer, rules), rules.under(each.target.listings))]
             return []
 
         followed = sorted(self._followed.values(), key=lambda each: each.url)
@@ -192,7 +193,8 @@ class Scraper:
             ended = source.now() or began
             shift_us = _shift_us(answer, began, ended, ended.middle_us - clock.wall_us())
             async with self._sources.turn():
-                reading = Reading(_page(answer, rules), began.low_us, ended.high_us, (shift_us,) * 2, True)
+                (page := _page(answer, rules)).keep_timely(ended.middle_us - shift_us)
+                reading = Reading(page, began.low_us, ended.high_us, (shift_us,) * 2, True)
                 self._twins.see(url, reading)
                 if not self._stands_aside(followed, source, reading):
                     source.see(reading, rules, longest_us)

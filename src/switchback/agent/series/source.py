@@ -17,7 +17,7 @@ from switchback.agent.cache.observer import Observations
 from switchback.agent.series.meter import Meter, Part
 from switchback.agent.series.points import Reading
 from switchback.agent.series.rules import UNLISTED, Rules
-from switchback.agent.series.stamps import Past, Stamps, blocks_at, granted_rules
+from switchback.agent.series.stamps import Past, Stamps, blocks_at
 from switchback.agent.stream import CLOSE_TIMEOUT_S, AgentStream, new_spool
 from switchback.clock import drift_us
 from switchback.errors import UnavailableError
@@ -72,7 +72,8 @@ class Source(AgentStream):
 
     @property
     def rules(self) -> Rules:
-        return granted_rules(self.grant_state).under(self.listings)
+        wanted = self._sources.past.wanted(self.grant_state, self._watermark_us or self._born_us)
+        return wanted.under(self.listings)
 
     @property
     def owns(self) -> bool:

@@ -5,22 +5,13 @@ from collections.abc import Iterator
 import msgspec
 
 from switchback.agent.series.levels import Period
+from switchback.agent.series.points import MAX_AGE_US
 from switchback.agent.series.rules import UNLISTED, Listings, Rules, rules_of
-from switchback.clock import SECOND_US
 from switchback.node.stamper import GrantState, due
 from switchback.spans import Span
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.series import SeriesRule
 from switchback.wire.stamp import Arm, Stamp, Status
-
-MAX_AGE_US = 3600 * SECOND_US
-"""Of a sample that can still be stamped."""
-
-
-def granted_rules(grant_state: GrantState) -> Rules:
-    """With those of coming blocks, so that their first interval has a beginning."""
-    runs = (run for grant in grant_state.experiments for run in grant.runs)
-    return rules_of(frozenset(rule for run in runs for rule in run.rules))
 
 
 def blocks_at(grant_state: GrantState, time_us: int) -> list[int]:
@@ -32,6 +23,14 @@ class Past:
 
     def __init__(self) -> None:
         self.grants: dict[str, ExperimentGrant] = {}
+
+    def wanted(self, grant_state: GrantState, since_us: int) -> Rules:
+        """The rules of blocks that end after this time, and of coming ones, which need a first reading."""
+        runs = [run for grant in grant_state.experiments for run in grant.runs]
+        for grant in self.grants.values():
+            first = (since_us - grant.start_us) // grant.block_us
+            runs += (run for run in grant.runs if run.first_block + len(run.arms) > first)
+        return rules_of(frozenset(rule for run in runs for rule in run.rules))
 
     def remember(self, grant_state: GrantState, now_us: int) -> None:
         """The grant has the last word on the blocks that it reaches."""

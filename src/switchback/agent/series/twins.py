@@ -53,7 +53,6 @@ class Twins:
 
 def _follows(later: Reading, earlier: Reading) -> bool:
     """Whether one process can have given both."""
-    now = dict(later.page.points)
-    return later.page.started_us == earlier.page.started_us and all(
-        series in now and now[series].count >= point.count for series, point in earlier.page.points
-    )
+    now, before = dict(later.page.points), earlier.page.points
+    grown = [now[series].count >= point.count for series, point in before if series in now]
+    return later.page.started_us == earlier.page.started_us and all(grown) and bool(grown or not before)
