@@ -115,11 +115,11 @@ async def test_short_blocks_under_a_long_lease_make_a_bounded_grant(world):
 async def test_the_horizon_moves_seldom_and_is_no_reason_to_push_grants(world, block_s, most):
     catalog = world.server()
     await catalog.create(experiment(block_us=block_s * S, washout_us=0, blocks=10_000, lease_us=900 * S))
-    revision, changes = world.store.revision, catalog.changes
+    revision, edition = world.store.revision, catalog.edition("a")
     for second in range(3600):
         await move(world, catalog, T0 + second * S)
         assert catalog.grants("a")[0].expires_us == world.now_us - 1000 + 900 * S
-    assert world.store.revision - revision <= most and catalog.changes == changes
+    assert world.store.revision - revision <= most and catalog.edition("a") == edition
 
 
 async def test_plans_follow_on_from_what_is_open(world, catalog):
@@ -136,10 +136,10 @@ async def test_plans_follow_on_from_what_is_open(world, catalog):
 
 
 async def test_an_edit_begins_at_the_horizon_even_after_an_outage(world, catalog):
-    world.now_us, changes = T0 + 305 * S, catalog.changes
+    world.now_us, edition = T0 + 305 * S, catalog.edition("a")
     change = await catalog.edit(experiment(seed=2, weights={"a": 1.0, "c": 1.0}), "bob")
     assert (change.version, change.first_block, change.effective_us) == (2, 34, T0 + 340 * S)
-    assert catalog.changes > changes and catalog.clusters() == {"a", "b", "c"}
+    assert catalog.edition("a") != edition and catalog.clusters() == {"a", "b", "c"}
     await move(world, catalog, T0 + 365 * S)
 
     def planned(cluster):
@@ -232,9 +232,9 @@ async def test_a_refused_retry_fences_off_the_first_try(world):
 
 async def test_a_halt_stops_the_horizon_and_plans_only_what_a_lease_could_reach(world, catalog):
     await move(world, catalog, T0 + 115 * S)
-    (before,), changes = catalog.grants("a"), catalog.changes
+    (before,), edition = catalog.grants("a"), catalog.edition("a")
     halted = await catalog.halt("eviction", "bob")
-    assert catalog.grants("a")[0].halted and catalog.changes > changes
+    assert catalog.grants("a")[0].halted and catalog.edition("a") != edition
     await move(world, catalog, T0 + 500 * S)
     assert await catalog.halt("eviction", "cy") == halted and halted.horizon == 16
     last = catalog.plans("a", {}, world.now_us)[-1]

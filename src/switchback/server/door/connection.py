@@ -79,6 +79,8 @@ class Connection(asyncio.Protocol):
         self._unanswered_bytes, self._credit_bytes = 0, BASE_BYTES
         self._waiting_us: int | None = None
         """Since when the node has been owed an answer, and has had none."""
+        self._ping: tuple[int, int] | None = None
+        """The `sent_us` of one that waits for an Ack, which saves two packets, and when it came."""
         self._requests, self._requests_since_us = 0, self.heard_us
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -117,9 +119,10 @@ class Connection(asyncio.Protocol):
                 feed.attach(self)
 
     def take(self, reply: Reply) -> None:
+        pong = self._pong()
         if reply.progress:
             self._note(reply.progress)
-        self._write(reply.frames)
+        self._write(pong + reply.frames)
         if isinstance(reply.last, AttachAgain):
             feed = self._feed
             self.use(None)
@@ -224,6 +227,17 @@ class Connection(asyncio.Protocol):
         elif isinstance(message, Renew):
             if self._feed:  # Or else the next owner sends a grant with its Welcome.
                 self._feed.forward(self, message)
-        elif now := self._door.now():
-            behind_us = self.heard_us - (self._waiting_us or self.heard_us) - COMMIT_TICK_US
-            self.send(Pong(message.sent_us, now.low_us, now.high_us, max(0, behind_us)))
+        else:
+            self._ping = message.sent_us, self.heard_us
+            if not message.can_wait:
+                self._write(self._pong())
+
+    def _pong(self) -> bytes:
+        """For the Ping that is unanswered, if there is one."""
+        if self._ping is None:
+            return b""
+        (sent_us, came_us), self._ping = self._ping, None
+        now_us, now = self._door.clock.monotonic_us(), self._door.now()
+        assert now is not None
+        behind_us = max(0, now_us - (self._waiting_us or now_us) - COMMIT_TICK_US)
+        return encode_frame(Pong(sent_us, now.low_us, now.high_us, behind_us, now_us - came_us))

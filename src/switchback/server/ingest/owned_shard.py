@@ -77,6 +77,9 @@ class Owner(Protocol):
     claims: asyncio.Semaphore
     replays: asyncio.Semaphore
 
+    @property
+    def redial_us(self) -> int: ...
+
     async def confirm(self, shard: str, after_us: int) -> None:
         """Return once a fresh heartbeat, sent after that time, has found the shard ours."""
 
@@ -218,7 +221,8 @@ class OwnedShard:
 
     def receive(self, line: Line, message: Send | Renew | Close) -> None:
         if isinstance(message, Renew):
-            return line.reply(self._grant(line.sender))
+            line.sender.wants_grant = message.can_wait
+            return None if message.can_wait else line.reply(self._grant(line.sender))
         self.senders.put(line.sender, message)
         if not (isinstance(message, Send) and message.can_wait):
             self._owner.pace.ask(self)
@@ -238,9 +242,10 @@ class OwnedShard:
             if line := self._lines.get(sender):
                 ack, last = answer.ack, answer.last
                 sender.welcomed |= answer.welcome
-                messages = (welcome, ack, self._grant(sender)) if answer.welcome else (ack,)
+                grant = self._grant(sender) if answer.welcome or sender.wants_grant else None
+                sender.wants_grant = False
                 progress = Progress(answer.batches, ack.next_seq, ack.credit_bytes) if ack else None
-                line.reply(*messages, progress=progress, last=last)
+                line.reply(welcome if answer.welcome else None, ack, grant, progress=progress, last=last)
         for (_, done), marked in zip(self._marks, ready.marks, strict=False):
             if not done.done():
                 done.set_result(marked)
@@ -294,7 +299,7 @@ class OwnedShard:
         self.load_bytes_per_s += cost_bytes * SECOND_US / _LOAD_MEMORY_US - weight * self.load_bytes_per_s
 
     def _grant(self, sender: Sender) -> Grant | None:
-        return self.held.grant(sender, self._question) if self.held else None
+        return self.held.grant(sender, self._question, self._owner.redial_us) if self.held else None
 
     def _send_grant(self, sender: Sender) -> None:
         self._lines[sender].reply(self._grant(sender))

@@ -77,9 +77,13 @@ class OwnedShards:
     def may_commit(self) -> bool:
         return self._health.own() > Health.DOUBTED and self._time.now() is not None
 
+    @property
+    def redial_us(self) -> int:
+        return self._membership.assignment.redial_us
+
     def welcome(self) -> Welcome:
-        servers = sorted(self._membership.servers.values(), key=lambda server: not server.live)
-        return Welcome(tuple(server.ingest_address for server in servers), BATCH_INTERVAL_US)
+        servers = self._membership.servers.values()
+        return Welcome(tuple(server.ingest_address for server in servers if server.live), BATCH_INTERVAL_US)
 
     def route(self, line: Line) -> None:
         line.host, self._lobby.lines[line] = self._lobby, None

@@ -21,6 +21,8 @@ class Sender:
         """When each of the first messages in the inbox was first passed over, in worked time."""
         self.queued_bytes = 0
         self.welcomed = False
+        self.wants_grant = False
+        """With its next answer."""
         self.meter = Meter()
         self.groups: tuple[Group, ...] = ()
         """Of its latest batch."""

@@ -110,7 +110,7 @@ class Shard:
             self._left_us[stream] = state.worked_us
         self._archiver.forget(stream, sender)
 
-    def grant(self, sender: Sender, question: CacheQuestion | None) -> Grant | None:
+    def grant(self, sender: Sender, question: CacheQuestion | None, redial_us: int) -> Grant | None:
         hello, grants, state = sender.hello, self._catalog.grants(self.cluster), self.ledger.state
         if sender.welcomed and not hello.courier and grants is not None and state.roster.active(hello.stream):
             cache, rounding = state.caches.state_of(hello.node), self._catalog.rounding(self.cluster)
@@ -122,6 +122,7 @@ class Shard:
                 rounding,
                 question if question and state.roster.streams[hello.stream].takes_questions else None,
                 uncounted_from_us(state, hello.node, hello.stream),
+                redial_us=redial_us,
                 restored_us=state.caches.restores.latest_us,
             )
         return None

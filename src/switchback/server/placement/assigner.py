@@ -24,7 +24,7 @@ from switchback.schedule.versions import History
 from switchback.server.placement.assignment import MAX_SHARDS, Assignment
 from switchback.server.placement.health import HEARTBEAT_US
 from switchback.server.placement.heartbeat import Heartbeat, Member, ShardLoad
-from switchback.server.placement.load import FULL_US, SHARD_US
+from switchback.server.placement.load import FULL_US, HANDSHAKE_US, SHARD_US
 from switchback.timing import seal_delay_us
 
 STARTUP_WAIT_US = 3 * SECOND_US
@@ -116,7 +116,12 @@ class Assigner:
         if in_place and self._relieving and not plan.has_moves and (calm or plan.excess_us() > FULL_US // 2):
             plan.relieve()
             self._relieving = plan.has_moves
-        return replace(new, owners={shard: plan.owners[shard].name for shard in sorted(plan.owners)})
+        owners = {shard: plan.owners[shard].name for shard in sorted(plan.owners)}
+        streams = sum(load.streams for load in self._loads.values())
+        redial_us = streams * HANDSHAKE_US // len(new.servers)
+        if abs(redial_us - last.redial_us) < SECOND_US // 2:  # Every process reads each new assignment.
+            redial_us = last.redial_us
+        return replace(new, owners=owners, redial_us=redial_us)
 
     def _is_starting(self, new: Assignment, own: Heartbeat, now_us: int) -> bool:
         if own.at_us:

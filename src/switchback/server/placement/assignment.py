@@ -27,6 +27,9 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     time_keeper: str = ""
     members: dict[str, Member] = {}
     owners: dict[str, str] = {}
+    redial_us: int = 0
+    """Nodes that no server takes call this far apart. So they call about as fast as the doors can shake
+    hands."""
 
     @cached_property
     def servers(self) -> dict[str, Member]:

@@ -1,7 +1,7 @@
 """How much work a shard is, in microseconds of one core each second.
 
 The costs are rough, and include what a shard costs to take over, since that must fit in a failover too. Real
-CPU time would be a worse guide: nodes that reconnect look like load, and moving them makes them reconnect.
+CPU time would be a worse guide: a backlog or a replay looks like load, and a move makes both.
 """
 
 from collections import deque
@@ -14,6 +14,8 @@ FULL_US = 500_000
 """What a process should carry at most. The rest of its core is for backlogs and a dead server's shards."""
 SHARD_US = FULL_US // 400
 STREAM_US = FULL_US // 12_500
+HANDSHAKE_US = 700
+"""A server can take a new connection this often."""
 _MEASUREMENTS_PER_US = 30
 _WINDOW_US = 3 * BATCH_INTERVAL_US
 UNUSED_AFTER_US = 600 * SECOND_US

@@ -1,0 +1,117 @@
+"""A node keeps its connection, whatever happens to its shard. All times here are virtual."""
+
+import asyncio
+
+import pytest
+
+from switchback.clock import SECOND_US
+from switchback.server.feed_messages import Introduce, Probe
+from switchback.server.placement.workers import Slot
+from switchback.wire.frames import encode_frame
+from switchback.wire.messages import Ack, Grant, Halted, Ping, Pong, Refuse, Renew, Send
+from tests.server.clients import CLUSTER, RawClient, started
+from verification.simulation import meta
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import Process, simulated
+
+
+async def through_another_door(**fields):
+    world = await started(3)
+    await world.users.write("create", world.experiment("alpha", [CLUSTER], block_us=600 * SECOND_US))
+    await asyncio.sleep(1)
+    owner = world.install.owner(CLUSTER)
+    door = next(machine for machine in world.install.machines.values() if machine is not owner)
+    client = await RawClient.connect(world, door.address)
+    client.hello(**fields)
+    assert await client.next(Grant)
+    return world, owner, door, client
+
+
+async def answered(client, next_seq, within_s):
+    async with asyncio.timeout(within_s):
+        while (await client.next(Ack)).next_seq < next_seq:
+            pass
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("whole_server", [True, False])
+@simulated
+async def test_batches_that_a_lost_owner_never_answered_reach_the_next(fault, whole_server):
+    _, owner, _, client = await through_another_door()
+    client.say(client.batch(0))
+    await answered(client, 1, 1)
+    process = owner.server.process if whole_server else owner.server.workers[Slot("owner", 1)].process
+    getattr(process, fault)()
+    client.say(client.batch(1), client.batch(2), Ping(7))
+    assert (await client.next(Pong, within_s=0.1)).sent_us == 7
+    await answered(client, 3, 4)
+
+
+@simulated
+async def test_a_halt_reaches_a_node_whose_owner_is_stopped():
+    _, owner, door, client = await through_another_door(hears_halts=True)
+    owner.server.process.pause()
+    await door.server.core.catalog.halt("alpha")
+    assert await client.next(within_s=0.1) == Halted(("alpha",))
+
+
+@simulated
+async def test_a_node_of_the_last_release_is_sent_no_message_that_it_cannot_read():
+    world, _, _, client = await through_another_door()
+    await world.users.halt("alpha")
+    assert (await client.next(within_s=1)).experiments[0].halted
+
+
+@simulated
+async def test_a_door_that_cannot_reach_a_working_owner_sends_only_its_nodes_away():
+    world, owner, door, client = await through_another_door()
+    assignment = door.server.core.membership.assignment
+    own = next(f"c{n}" for n in range(99) if assignment.default_owner(f"c{n}").server == door.name)
+    spared = await RawClient.connect(world, door.address)
+    spared.hello(cluster=own)
+    world.network.cut((door.name,), (owner.name,))
+    assert (await client.next(Refuse, within_s=6)).code == "unavailable"
+    spared.say(spared.batch(0))
+    await answered(spared, 1, 2)
+    assert world.install.owner(CLUSTER) is owner
+
+
+@simulated
+async def test_nodes_stay_connected_while_every_server_lacks_the_store():
+    world, _, _, client = await through_another_door()
+    heal = world.network.cut(("s",), (meta.PLACE,))
+    client.say(client.batch(0))
+    await asyncio.sleep(30)
+    heal()
+    await answered(client, 1, 5)
+
+
+@simulated
+async def test_an_edit_reaches_only_the_clusters_that_it_changes():
+    world, _, _, client = await through_another_door()
+    await world.users.write(
+        "create", world.experiment("beta", ["other"], start_us=true_us() + 60 * SECOND_US)
+    )
+    with pytest.raises(TimeoutError):
+        await client.next(within_s=3)
+    await world.users.write("create", world.experiment("gamma", [CLUSTER], start_us=true_us() + SECOND_US))
+    assert [each.name for each in (await client.next(Grant, within_s=1)).experiments] == ["alpha", "gamma"]
+
+
+@simulated
+async def test_a_pong_and_a_grant_that_can_wait_come_in_the_write_of_the_ack():
+    *_, client = await through_another_door()
+    asked_us = true_us()
+    client.say(Ping(7, can_wait=True), Renew(can_wait=True), Send(client.batch(0).batch, can_wait=True))
+    pong, heard_us = await client.next(), true_us()
+    assert [type(await client.next()) for _ in range(2)] == [Ack, Grant] and true_us() == heard_us
+    assert pong.sent_us == 7 and 0 < heard_us - asked_us - pong.held_us < 5000 < pong.held_us
+
+
+@pytest.mark.parametrize("first", [Introduce("guess", "s2"), Probe()])
+@simulated
+async def test_an_owner_takes_nothing_from_a_caller_that_is_no_server(first):
+    world = await started()
+    socket = await world.network.connect(Process("raw"), "s1:7405")
+    socket.write(encode_frame(first) + encode_frame(Probe()))
+    assert await socket.read() == b""
