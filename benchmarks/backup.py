@@ -5,6 +5,7 @@ python -m benchmarks.backup --servers 3 --megabytes 1000 [--s3 URL] [--retention
 
 import argparse
 import json
+import math
 import os
 import resource
 import subprocess
@@ -52,14 +53,22 @@ def measure(folder: Path, options: argparse.Namespace) -> None:
         run("retention", options.retention, "--force")
     seconds, name = options.megabytes / MEGABYTES_PER_MILLION * 1e6 / options.rate, "eviction"
     start_s = int(time.time()) + 4
-    load = bulk.Load(nodes=400, rate=options.rate, block=options.block, start=start_s, ramp=2)
+    load = bulk.Load(
+        clusters=options.clusters,
+        nodes=10 * options.clusters,
+        stall=math.inf,
+        rate=options.rate,
+        block=options.block,
+        start=start_s,
+        ramp=2,
+    )
     load = msgspec.structs.replace(load, seconds=seconds + 1.5 * options.block)
     bulk.create(load, start_s)
     with ThreadPoolExecutor() as pool:
         sending = pool.submit(bulk.send, load_config(), load, 2)
         time.sleep(start_s + seconds - time.time())
         timed("first backup, under load", "backup", folder / "backup")
-    assert not (problems := sending.result().problems()), problems
+    assert not (problems := sending.result().problems(load)), problems
     sealed = digests(name)
     timed("repeat", "backup", folder / "backup")
     timed("repeat at once", "backup", folder / "backup")
@@ -77,6 +86,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--megabytes", type=float, default=1000)
+    parser.add_argument("--clusters", type=int, default=40)
     parser.add_argument("--rate", type=float, default=4e6)
     parser.add_argument("--block", type=int, default=10, help="seconds")
     parser.add_argument("--s3", metavar="URL")

@@ -32,7 +32,6 @@ from switchback.config import ClientConfig
 from switchback.wire.stamp import Status
 
 HOT_EVERY, HOT_TIMES = 500, 30
-LONGEST_STALL_S = 1.0
 STALL_PROBE_S = 0.05
 PASSING_PATIENCE_S = 10.0
 """A passing stream that no server has heard of by then gives up."""
@@ -72,6 +71,8 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     """How often each random row is sent, by different nodes. More leaves more CPU to the servers."""
     drain: float = 120.0
     """How long to wait for the last answers."""
+    stall: float = 1.0
+    """A sender that stalls for this long fails the run. Raise it only if no timing will be used."""
 
     @property
     def end(self) -> float:
@@ -109,12 +110,12 @@ class Sent(msgspec.Struct):
         """The most that a sender's own timer was late, from the start of the load."""
         return self.record.lengths_s("own_timer")["worst"]
 
-    def problems(self) -> list[str]:
+    def problems(self, load: Load) -> list[str]:
         recorded, acknowledged = self.record.total("recorded"), self.record.total("acknowledged")
         problems = [f"{self.unfinished} streams did not finish"] if self.unfinished else []
         if not 0 < acknowledged == recorded:
             problems.append(f"{acknowledged:,} measurements were acknowledged, of {recorded:,}")
-        if self.stall_s >= LONGEST_STALL_S:
+        if self.stall_s >= load.stall:
             problems.append(f"a sender stalled for {self.stall_s:.1f} s, so give the senders more cores")
         return problems
 
@@ -291,7 +292,7 @@ def add(totals: dict[str, list[Any]], key: str, amounts: list[Any]) -> None:
 def _run_process(config: ClientConfig, load: Load, index: int, count: int) -> Sent:
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-    gc.set_threshold(50_000, 20, 100)
+    gc.set_threshold(5000, 5, 5)  # Failed calls leave cycles. Collected rarely, they take seconds.
     return asyncio.run(Process(config, load).run(index, count))
 
 

@@ -37,8 +37,8 @@ metrics.{name} = {{ better = "lower", halt_above = 0.05 }}
 """
 
 
-def measure(install: Install, spool: Path, calm_s: float) -> None:
-    for name in "limit", "killed", "paused":
+def measure(install: Install, spool: Path, cases: list[str]) -> None:
+    for name in dict.fromkeys(["limit", *cases]):
         start = (datetime.now(UTC) + timedelta(seconds=5)).isoformat()
         text = FILE.format(name=name, clusters=json.dumps(CLUSTERS), start=start)
         subprocess.run([COMMAND, "create", "-"], input=text, text=True, check=True, capture_output=True)
@@ -64,16 +64,19 @@ def measure(install: Install, spool: Path, calm_s: float) -> None:
         print(f"and `halt` exits with {halt.wait()}")
 
     try:
-        serve_until(everywhere("paused", Status.CONFIRMED))
-        calm_until_s = time.monotonic() + calm_s
-        serve_until(lambda: time.monotonic() > calm_until_s)
-        print(f"a limit: {serve_until(everywhere('limit', Status.HALTED), failing=True):.1f} s")
-        install.send(signal.SIGSTOP, "s1", "s2")
-        halt_alone("paused")
-        install.send(signal.SIGCONT, "s1", "s2")
-        serve_until(lambda: all(node.stats().connected for node in nodes))
-        install.kill("s1", "s2")
-        halt_alone("killed")
+        serve_until(everywhere(cases[-1], Status.CONFIRMED))
+        if "limit" in cases:
+            calm_until_s = time.monotonic() + 30
+            serve_until(lambda: time.monotonic() > calm_until_s)
+            print(f"a limit: {serve_until(everywhere('limit', Status.HALTED), failing=True):.1f} s")
+        if "paused" in cases:
+            install.send(signal.SIGSTOP, "s1", "s2")
+            halt_alone("paused")
+            install.send(signal.SIGCONT, "s1", "s2")
+            serve_until(lambda: all(node.stats().connected for node in nodes))
+        if "killed" in cases:
+            install.kill("s1", "s2")
+            halt_alone("killed")
     finally:
         for node in nodes:
             node.close(0)
@@ -81,14 +84,14 @@ def measure(install: Install, spool: Path, calm_s: float) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--calm", type=float, default=30, help="seconds before treatment fails")
-    calm_s = parser.parse_args().calm
+    parser.add_argument("cases", nargs="*", default=["limit", "paused", "killed"])
+    cases = parser.parse_args().cases
     with tempfile.TemporaryDirectory() as folder:
         install = Install(Path(folder) / "install")
         os.environ.update({CONFIG_VARIABLE: str(install.config_path), "SWITCHBACK_PROCESSES": "2"})
         install.up(3)
         try:
-            measure(install, Path(folder) / "spool", calm_s)
+            measure(install, Path(folder) / "spool", cases)
         finally:
             install.kill("s1", "s2", "s3")
 

@@ -52,7 +52,7 @@ def figures(folder: Path, fault_at: int | None, cut_off: str) -> dict[str, Any]:
         file.stem: msgspec.json.Decoder(Sample).decode_lines(file.read_bytes())
         for file in sorted(folder.rglob("*.meter"))
     }
-    load, record, problems = seen.load, sent.record, sent.problems()
+    load, record, problems = seen.load, sent.record, sent.problems(seen.load)
     doubted = None
     if file := next(folder.rglob("held"), None):
         holdings = msgspec.json.decode(file.read_bytes(), type=bulk_totals.Holdings)
@@ -61,7 +61,7 @@ def figures(folder: Path, fault_at: int | None, cut_off: str) -> dict[str, Any]:
     else:
         problems.append("the servers' totals were not collected")
     trouble_at = fault_at or (load.surge_at if load.surge_for else None)
-    steady = load.start + SETTLE_S, load.start + (trouble_at or load.seconds) - 1
+    steady = load.start + min(SETTLE_S, load.seconds / 2), load.start + (trouble_at or load.seconds) - 1
     downs = _declared_down(folder, meters, load, cut_off)
     found: dict[str, Any] = {
         "problems": problems[:5] + [f"{len(problems)} in all"] * (len(problems) > 5),

@@ -127,7 +127,7 @@ def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
     record = sent.record
     holdings = bulk_totals.collect(install, load, begun_s, sent.ended_s)
     reader.join(1)
-    problems = sent.problems() + bulk_totals.differences(sent, holdings)
+    problems = sent.problems(load) + bulk_totals.differences(sent, holdings)
     copies = [folder_bytes(install.data(server.name) / "server" / "segments") for server in install.servers()]
     audit_began_s = time.time()
     if options.audit and subprocess.run([*COMMAND, "audit", "eviction", "--cluster", BUSIEST]).returncode:

@@ -47,7 +47,7 @@ def measure(options: Namespace, folder: Path, seaweed: Seaweed | None) -> dict[s
     ended = threading.Event()
 
     def watch() -> None:
-        while seaweed and not ended.wait(2):
+        while seaweed and not ended.wait(options.seconds / 30):
             marks[time.time()] = used(seaweed)
 
     threading.Thread(target=watch, daemon=True).start()
@@ -84,9 +84,10 @@ def measure(options: Namespace, folder: Path, seaweed: Seaweed | None) -> dict[s
 def main() -> None:
     parser = scale.parser(__doc__)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--s3-only", action="store_true")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, running(Path(folder, "seaweed")) as seaweed:
-        for number, store in enumerate([None, seaweed] * options.rounds):
+        for number, store in enumerate(([seaweed] if options.s3_only else [None, seaweed]) * options.rounds):
             result = measure(options, Path(folder, str(number)), store)
             print(json.dumps(result), flush=True)
             if result["problems"]:
