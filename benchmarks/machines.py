@@ -41,6 +41,7 @@ def meter(options: argparse.Namespace) -> None:
     """Each second, a line with what one server has used in it."""
     bundle = Bundle(options.bundle.resolve())
     used_s: dict[psutil.Process, float] = {}
+    packets = _packets()
     while True:
         time.sleep(1 - time.time() % 1)
         cores: dict[str, float] = {}
@@ -48,10 +49,19 @@ def meter(options: argparse.Namespace) -> None:
         for process, role in processes.find([bundle])[bundle].items():
             with contextlib.suppress(psutil.Error):
                 before_s, used_s[process] = used_s.get(process, 0), sum(process.cpu_times()[:2])
-                cores[f"{role} {process.pid}"] = round(used_s[process] - before_s, 2)
+                name = " ".join(process.cmdline()[4:]) if role == "worker" else role
+                cores[f"{name} {process.pid}"] = round(used_s[process] - before_s, 2)
                 memory_bytes += process.memory_info().rss
-        sample = Sample(int(time.time()), cores, memory_bytes, psutil.cpu_percent() / 100)
+        machine, packets_before, packets = psutil.cpu_times_percent(), packets, _packets()
+        shares = round(1 - (machine.idle + machine.iowait) / 100, 2), round(machine.steal / 100, 2)
+        sample = Sample(int(time.time()), cores, memory_bytes, *shares, packets - packets_before)
         print(msgspec.json.encode(sample).decode(), flush=True)
+
+
+def _packets() -> int:
+    """In and out, on the network interface that has carried most, other than loopback."""
+    interfaces = psutil.net_io_counters(pernic=True)
+    return max((n.packets_sent + n.packets_recv for name, n in interfaces.items() if name != "lo"), default=0)
 
 
 def send(options: argparse.Namespace) -> None:

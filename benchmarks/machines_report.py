@@ -29,6 +29,9 @@ class Sample(msgspec.Struct, array_like=True):
     """By the role and id of each process."""
     memory_bytes: int
     machine_busy: float
+    machine_stolen: float = 0
+    """The share of its time that a virtual machine's host kept from it. It counts as busy."""
+    packets: int = 0
 
 
 class Halt(msgspec.Struct):
@@ -76,6 +79,7 @@ def figures(folder: Path, fault_at: int | None, cut_off: str) -> dict[str, Any]:
         from_s = load.start + trouble_at - 2
         found |= {
             "wait_in_recovery_s": record.lengths_s("answer", from_s, from_s + RECOVERY_S),
+            "recovery": _window(record, meters, from_s + 2, from_s + 2 + SETTLE_S),
             "connections_a_stream": record.total("reconnections", from_s) / load.nodes,
             "abandoned_calls_a_stream": record.total("abandoned_calls", from_s) / load.nodes,
         }
@@ -117,7 +121,10 @@ def _window(record: Record, meters: dict[str, list[Sample]], from_s: float, to_s
         "streams_joined_per_s": record.total("joined", from_s, to_s) / span_s,
         "cpu_s_per_million": sum(cpu_s.values()) / millions if millions else None,
         "cores": {name: used_s / span_s for name, used_s in cpu_s.items()},
-        "machines_busy": [sum(s.machine_busy for s in some) / max(1, len(some)) for some in inside.values()],
+        **{
+            kind: [sum(getattr(s, kind) for s in some) / max(1, len(some)) for some in inside.values()]
+            for kind in ("machine_busy", "machine_stolen", "packets")
+        },
         "wait_s": record.lengths_s("answer", from_s, to_s - STEP_S),
         "reconnections": record.total("reconnections", from_s, to_s),
     }
