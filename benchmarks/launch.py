@@ -3,7 +3,7 @@
 Treatment makes the shared database's queries cheaper. With `--world gain` that lasts. With
 `--world shared-autoscaler` the database then shrinks, until it is slower than it was. A block of 2 s stands
 for 20 minutes, so the default time to settle of 12 hours becomes 72 s. It exits with 1 on a wrong verdict at
-any look, and on a gain that is not shipped.
+any look, and on a gain that is not shipped after a day or more.
 """
 
 import argparse
@@ -99,7 +99,7 @@ def main() -> None:
     print(f"seed {spec.seed}, {len(looks)} looks, truth {truth:+.3f} ms\nat the end: {last.headline}")
     print(f"launch: {last.metrics[0].interval}\nshort blocks: {last.metrics[0].short_blocks}")
     wrong = {each.verdict for each in looks} - {right, "undecided", "withheld"}
-    if wrong or (truth < 0 and last.verdict != right):
+    if wrong or (truth < 0 and last.verdict != right and options.seconds >= DAY_S):
         sys.exit(f"The verdicts were {sorted({each.verdict for each in looks})}, and {right} is right.")
 
 

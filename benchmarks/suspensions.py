@@ -1,7 +1,7 @@
 """Harm and incidents on three local servers under the stand-in fleet, with default rules.
 
-    python benchmarks/suspensions.py meltdown [--kill] [--limit]
-    python benchmarks/suspensions.py incident [--limit]
+    python -m benchmarks.suspensions meltdown [--kill] [--limit]
+    python -m benchmarks.suspensions incident [--limit]
 
 Time is compressed: blocks last 10 s. In a meltdown, half of all requests fail once treatment has run for 75
 s, which only a hold allows. With --kill, the server that watches is killed as the first failures begin, and
@@ -12,6 +12,7 @@ hold.
 import argparse
 import contextlib
 import json
+import math
 import os
 import subprocess
 import sys
@@ -111,7 +112,8 @@ def watch(install: Install, options: argparse.Namespace) -> None:
         install.up(3)
 
     kills = 2 * options.kill
-    while time.time() < (start_s + DURATION_S if melts else harm_s + INCIDENT_S + 240):
+    end_s = start_s + DURATION_S if melts else harm_s + INCIDENT_S + 240
+    while time.time() < min(end_s, start_s + options.seconds):
         with contextlib.suppress(UnavailableError):
             history = next(each for each in read_histories(install.config) if each.name == "x")
         if history.halted_us:
@@ -147,6 +149,7 @@ def main() -> None:
     parser.add_argument("case", choices=["meltdown", "incident"])
     parser.add_argument("--kill", action="store_true")
     parser.add_argument("--limit", action="store_true", help="set halt_above = 0.05 on errors")
+    parser.add_argument("--seconds", type=float, default=math.inf, help="stop early, after this many")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         install = Install(Path(folder) / "install")
