@@ -1,6 +1,6 @@
 """The bulk sender against a local install: cost, memory and seal delay, with the sealed totals checked.
 
-    python -m benchmarks.scale --row farepath|workers|tenfold|fiftyfold|fiftyfold-kill|split|catch-up|overload
+    python -m benchmarks.scale --row farepath|workers|tenfold|fiftyfold|fiftyfold-kill|split|catch-up
     python -m benchmarks.scale [--servers 3] [--cores 2] [--down] [--grow 6,12] [--experiments 10] [--json]
 
 A row is a set of defaults, which other options override. Each field of `bulk.Load` is an option too.
@@ -40,7 +40,6 @@ _TENFOLD = {**_LARGE, "nodes": 30_000, "rate": 20e6, "ramp": 30, "servers": 5, "
 _FIFTYFOLD = {**_LARGE, "nodes": 100_000, "rate": 100e6, "ramp": 45, "servers": 8, "server_processes": 4}
 _FIFTYFOLD |= {"processes": 12, "reuse": 50, "seconds": 52, "boundary": 20}
 _SPLIT = {"clusters": 4, "busiest": 0.8, "rate": 20e6, "precision": "0.1%", "processes": 6, "reuse": 50}
-_OVERLOAD = {**_REAL, "cores": 1, "together": True, "rate": 40e6, "processes": 10, "reuse": 50}
 ROWS: dict[str, dict[str, Any]] = {
     "farepath": {**_REAL, "cores": 2},
     "workers": {**_REAL, "cores": 2, "nodes": 24_000, "ramp": 30, "processes": 4},
@@ -49,7 +48,6 @@ ROWS: dict[str, dict[str, Any]] = {
     "fiftyfold-kill": {**_FIFTYFOLD, "kill": 14, "boundary": 35, "seconds": 62},
     "split": {**_SPLIT, "seconds": 60, "kill": 30, "audit": True},
     "catch-up": {**_REAL, "cores": 2, "backlog": 600, "processes": 4, "boundary": 15, "seconds": 60},
-    "overload": {**_OVERLOAD, "seconds": 30, "settle": 10, "boundary": 15},
 }
 
 
@@ -209,34 +207,6 @@ def installed(options: argparse.Namespace) -> Iterator[Install]:
             install.down()
 
 
-def measure(options: argparse.Namespace, **changes: float) -> dict[str, Any]:
-    options = argparse.Namespace(**{**vars(options), **changes})
-    with installed(options) as install:
-        return run(options, install)
-
-
-def overload(options: argparse.Namespace) -> dict[str, Any]:
-    """Capacity is what the servers take when they are offered a little more than they can."""
-
-    def steady(figures: dict[str, Any]) -> dict[str, Any]:
-        return dict(figures[f"steady on {options.servers}"])
-
-    runs, offered = [measure(options)], [options.rate]
-    while steady(runs[-1])["million_per_s"] * 1e6 > 0.95 * offered[-1]:
-        offered.append(offered[-1] * 1.15 * options.cores / min(steady(runs[-1])["cores"], options.cores))
-        runs.append(measure(options, rate=offered[-1]))
-    capacity = max(steady(figures)["million_per_s"] for figures in runs)
-    offered.append(3e6 * capacity)
-    runs.append(measure(options, rate=offered[-1], drain=300))
-    return runs[-1] | {
-        "problems": [problem for figures in runs for problem in figures["problems"]],
-        "offered_and_taken": [
-            (r / 1e6, steady(f)["million_per_s"]) for r, f in zip(offered, runs, strict=True)
-        ],
-        "share_of_capacity": steady(runs[-1])["million_per_s"] / capacity,
-    }
-
-
 def show(figures: dict[str, Any], as_json: bool) -> None:
     if as_json:
         print(json.dumps(figures))
@@ -247,7 +217,8 @@ def show(figures: dict[str, Any], as_json: bool) -> None:
 
 def main() -> None:
     options = parser(__doc__).parse_args()
-    figures = overload(options) if options.row == "overload" else measure(options)
+    with installed(options) as install:
+        figures = run(options, install)
     show(figures, options.json)
     if figures["problems"]:
         sys.exit("The run failed.")
