@@ -19,8 +19,8 @@ from switchback.analysis.settling import Settled
 
 CHOSEN_SHARE = 0.1
 """Of the error, for an answer that a test chose. A test that fails by chance picks one that is far off."""
-HELD_SHARE = 4
-"""Of the primary metric's error at early looks, once holds bound a launch. A false verdict needs both."""
+HELD_FINAL_SHARE, HELD_INTERIM_SHARE = 0.75, 4
+"""Of the primary metric's error, once holds bound a launch. Few false verdicts then pass an early bound."""
 BEYOND_CHANCE = 2e-4
 """A bias that is clear even at this level was not picked by chance."""
 OBJECTION_ERROR = 0.05
@@ -55,8 +55,8 @@ class Answer:
             effect = effect.pooled_with(settled.held)
         chosen = any(abs(each.value) < each.half_width(BEYOND_CHANCE) for each in found)
         look = self.look.with_share(CHOSEN_SHARE) if chosen else self.look
-        if settled and not (chosen or look.final) and look.share == 1:
-            look = look.with_share(HELD_SHARE)
+        if settled and not chosen and look.share == 1:
+            look = look.with_share(HELD_FINAL_SHARE if look.final else HELD_INTERIM_SHARE)
         return look.interval(self._plus(effect, [biases.minutes]))
 
     @property

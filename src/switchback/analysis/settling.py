@@ -37,6 +37,8 @@ LATE_ERROR = 0.01
 """The same for a late shape. It can only ever count against the treatment."""
 LOAD_ERROR, LOAD_SHIFT = 0.02, 0.01
 """Treatment moves the fleet's traffic if that is clear at this error, and by more than this share."""
+LEANING_ERROR = 0.1
+"""Steady late harm that is this clear does not join the model, but is one more answer."""
 MAX_SHAPES = 4
 HARMONICS = 3
 MIN_DAYS, MIN_GUESSED_DAYS = 2, 4
@@ -120,15 +122,22 @@ class Settling:
         if not np.ptp(shapes[_ARM].term):
             return None
         terms, nuisances = [shape.term for shape in shapes], self._nuisances(values)
-        fit = SeriesFit(values, terms, nuisances, (_ARM, _SHORT, _SLOWEST))
-        if len(model := self._model(fit, worse)) > 1:
-            fit = SeriesFit(values, terms, nuisances, sorted({_SHORT, _SLOWEST, *model}))
+        # Late harm that was left in the residuals would pass for slow noise, and so hide itself.
+        growing = [each for each, shape in enumerate(shapes) if shape.late and not self._declared][:2]
+        signal, steady = {_ARM, _SHORT, _SLOWEST, *growing}, growing[:1]
+        fit = SeriesFit(values, terms, nuisances, sorted(signal))
+        if (kept := {_SHORT, _SLOWEST, *(model := self._model(fit, worse))}) != signal:
+            fit = SeriesFit(values, terms, nuisances, sorted(kept))
         lates = [each for each in model if shapes[each].late]
         late = fit.sum_of_slopes(model, lates) if lates else None
         summed = [_ARM] if self._declared else [_ARM, *lates]
         rest = [each for each, shape in enumerate(shapes) if each not in model and not shape.late]
         effect = fit.sum_of_slopes(model, summed)
         others = [fit.sum_of_slopes([*model, each], summed) for each in rest]
+        if steady and not (lates or self._declared):
+            slope = fit.sum_of_slopes([*model, *steady], steady)
+            if slope and worse * slope.value > slope.half_width(LEANING_ERROR):
+                others.append(fit.sum_of_slopes([*model, *steady], [_ARM, *steady]))
         if effect is None or None in others:
             return None
         early = [each for each in model[1:] if each not in lates][:1]
