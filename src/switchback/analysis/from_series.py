@@ -18,17 +18,26 @@ WITH_BUCKETS = 0.99
 
 
 def from_series(table: Table, panel: Panel, experiment: Experiment) -> Table:
+    gauges = [each for each in table.series.values() if each.metric.gauge]
+    table = replace(table, series=as_made(table.series, table, panel, experiment))
+    blocks = range(table.first_block, table.first_block + 2 * table.pairs)
+    return _without_ticks(table, gauges, _ticks(experiment, blocks)[:, KEPT].sum(axis=1)) if gauges else table
+
+
+def as_made(
+    sealed: dict[str, Series], table: Table, panel: Panel, experiment: Experiment
+) -> dict[str, Series]:
+    """`sealed` has the experiment's metrics as the seals have them, over the table's blocks."""
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
 
     def kept_counts(name: str) -> Floats:
         found = panel.series(name, experiment.metrics[experiment.primary_metric], table.clusters, blocks)
         return np.asarray(found.counts[..., KEPT].sum(axis=2))
 
-    series, gauges = dict(table.series), []
+    series = dict(sealed)
     for rule in experiment.series_rules:
         own, counts = series[rule.metric], kept_counts(rule.metric)
         if rule.tick_us:
-            gauges.append(own)
             series[rule.metric] = _over_time(own, _ticks(experiment, blocks))
         elif rule.unmatched and counts.any() and (kept_counts(rule.unmatched) >= counts).all():
             series[rule.metric] = Series(own.counts * 0, own.sums * 0, own.metric)
@@ -37,8 +46,7 @@ def from_series(table: Table, panel: Panel, experiment: Experiment) -> Table:
             since = int(np.argmax(in_buckets > 0)) if blocks else 0  # An edit may have added the quantiles.
             if in_buckets.sum() < WITH_BUCKETS * counts[:, since:].sum():
                 series[rule.metric] = replace(own, histograms=None, edges=None)
-    table = replace(table, series=series)
-    return _without_ticks(table, gauges, _ticks(experiment, blocks)[:, KEPT].sum(axis=1)) if gauges else table
+    return series
 
 
 def _ticks(experiment: Experiment, blocks: range) -> Floats:

@@ -1,7 +1,11 @@
 """A gauge is its mean over time in each block."""
 
+import numpy as np
 import pytest
 
+from switchback.analysis.from_series import _over_time
+from switchback.analysis.table import Series, Totals
+from switchback.schedule.experiment import Metric
 from tests.agent.series.meters import Bench, gauge, level, us
 
 MEMORY = gauge("memory", "memory_bytes")
@@ -44,3 +48,13 @@ def test_a_gauge_is_not_guessed_while_it_is_absent_or_unread():
     for at_s in 0, 10, 20, 30, 40, 80, 90:
         bench.scrape(at_s, "memory_bytes 5" * (at_s != 20))
     assert bench.included("memory") == (40, 200) and bench.named("memory") == [(40, 80)]
+
+
+@pytest.mark.parametrize(("how", "value"), [("sum", 30), ("mean", 10)])
+def test_excluded_ticks_do_not_lower_a_gauge(how, value):
+    """Three sources are at 10. A cache's doubts take half of the first slice, and two slices of block 1."""
+    ticks, counts = np.full((2, 12), 20.0), np.full((1, 2, 12), 60.0)
+    counts[0, :, 0], counts[0, 1, 7:9] = 30, [0, 15]
+    excluded = Totals(np.array([[0.0, 105.0]]), np.array([[0.0, 1050.0]]))
+    found = _over_time(Series(counts, 10 * counts, Metric("lower", gauge=how), excluded=excluded), ticks)
+    assert found.sums == pytest.approx(value * found.counts) and found.counts.sum() == 23 * 20

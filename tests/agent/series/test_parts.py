@@ -235,9 +235,10 @@ def test_two_names_for_one_address_are_one_source_unless_their_counts_differ(off
     twins = Twins()
     for name, port in ("a", 1), ("b", 1), ("c", 2):
         twins.add(name, [("127.0.0.1", port, "/metrics", "")])
-    for at, name in enumerate("ababab"):
-        count = (5000 if at < 3 else 2000) + 10 * at + offset * (name == "b")  # It restarts half way.
-        twins.see(name, Reading(parse_exposition(b"asked_total %d" % count, RULES), at, at, (0, 0), True))
+    for at, name in enumerate("ab" * 8):
+        count = 5000 + 10 * at + offset * (name == "b")
+        page = b'asked_total %d\nasked_total{bad="yes"} %d' % (count, at * 7 % 5)
+        twins.see(name, Reading(parse_exposition(page, RULES), at, at, (0, 0), True))
     assert twins.of("b") == others and not twins.of("c")
 
 

@@ -6,7 +6,7 @@ their pages show otherwise, as those of virtual hosts do. Only the first in orde
 
 from collections.abc import Iterable
 
-from switchback.agent.series.points import Reading
+from switchback.agent.series.points import Reading, Series
 
 Place = tuple[str, int, str, str]
 """An IP address, a port, a path and a query."""
@@ -17,6 +17,8 @@ class Twins:
         self._urls: dict[Place, set[str]] = {}
         self._places: dict[str, set[Place]] = {}
         self._last: dict[str, Reading] = {}
+        self._fallen: dict[str, set[Series]] = {}
+        """These are no evidence."""
         self._apart: set[frozenset[str]] = set()
 
     def add(self, url: str, places: Iterable[Place]) -> None:
@@ -30,6 +32,7 @@ class Twins:
             if not self._urls[place]:
                 del self._urls[place]
         self._last.pop(url, None)
+        self._fallen.pop(url, None)
         self._apart = {pair for pair in self._apart if url not in pair}
 
     def of(self, url: str) -> set[str]:
@@ -41,18 +44,21 @@ class Twins:
         if not (others := self.of(url)):
             return
         own, self._last[url] = self._last.get(url), reading
-        if own and _follows(reading, own):  # Or else it has restarted, and cannot be compared yet.
-            earlier = ((each, self._last.get(each)) for each in others)
-            self._apart |= {
-                frozenset((url, each))
-                for each, its in earlier
-                if its and own.high_us <= its.low_us and its.high_us <= reading.low_us
-                if not (_follows(its, own) and _follows(reading, its))
-            }
+        if not own or own.page.started_us != reading.page.started_us:
+            return
+        before, now, fallen = _counts(own), _counts(reading), self._fallen.setdefault(url, set())
+        fallen |= {series for series, count in before.items() if now.get(series, 0) < count}
+        for other in others:
+            if (its := self._last.get(other)) and own.high_us <= its.low_us and its.high_us <= reading.low_us:
+                # One process's counts would lie between those that it gave before and after.
+                between = _counts(its)
+                fit = [
+                    before.get(series, 0) <= between.get(series, 0) <= now.get(series, 0)
+                    for series in (now.keys() | between.keys()) - fallen
+                ]
+                if its.page.started_us != own.page.started_us or fit.count(False) > fit.count(True):
+                    self._apart.add(frozenset((url, other)))
 
 
-def _follows(later: Reading, earlier: Reading) -> bool:
-    """Whether one process can have given both."""
-    now, before = dict(later.page.points), earlier.page.points
-    grown = [now[series].count >= point.count for series, point in before if series in now]
-    return later.page.started_us == earlier.page.started_us and all(grown) and bool(grown or not before)
+def _counts(reading: Reading) -> dict[Series, float]:
+    return {series: point.count for series, point in reading.page.points if point}
