@@ -1,5 +1,6 @@
 """`up`, `down`, `bundle` and `server`, as a user runs them."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -13,11 +14,14 @@ from pathlib import Path
 import psutil
 import pytest
 
+from switchback.config import TLS_NAME
 from switchback.deploy.install import Install, local_servers
 from switchback.deploy.machines import make_bundles, parse_server
 from switchback.deploy.ports import free_ports
 from switchback.deploy.remote import fetch
 from switchback.errors import InputError, UnavailableError
+from switchback.server.feed_messages import Introduce, Probe
+from switchback.wire.frames import encode_frame
 from tests.waiting import until
 from verification.harness.etcd import read, write
 
@@ -94,9 +98,20 @@ def test_every_port_is_on_loopback_and_needs_credentials(three_servers: Install)
         for connection in psutil.Process(pid).net_connections()
         if connection.status == psutil.CONN_LISTEN
     }
-    assert listening == {("127.0.0.1", server.port + offset) for offset in range(5)}
+    (private,) = listening - {
+        ("127.0.0.1", server.port + offset) for offset in range(6)
+    }  # Its one owner's API.
+    assert len(listening) == 7 and private[0] == "127.0.0.1"
 
     client = install.config.tls()
+    with pytest.raises(UnavailableError, match="401"):
+        fetch(client, f"https://127.0.0.1:{private[1]}/peer/v1/status")
+    with client.wrap_socket(
+        socket.create_connection(("127.0.0.1", server.port + 5)), server_hostname=TLS_NAME
+    ) as feed:
+        feed.sendall(encode_frame(Introduce(install.config.admin_token, "s2")) + encode_frame(Probe()))
+        with contextlib.suppress(ConnectionError):
+            assert feed.recv(1) == b""
     for url in (
         f"{server.launcher_url}/state",
         f"{server.etcd_url}/metrics",

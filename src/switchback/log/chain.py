@@ -45,6 +45,9 @@ FORMAT: Literal[2] = 2
 CHAPTER_SEGMENTS = 64
 CHAPTER_BYTES = 12 << 20
 """A checkpoint is taken after either, which bounds what a new owner must replay."""
+_FEWEST_SEGMENTS, _STATE_TIMES = 16, 24
+"""Or after both: that many segments, with that many times the last state's bytes. So a busy shard is replayed
+in a quarter of the time, and stores 3% more."""
 STRETCH_SEGMENTS = 8
 _READ_AHEAD_SEGMENTS = 16
 _REPLAY_TURN_BYTES = 1 << 20
@@ -322,8 +325,15 @@ class LogWriter:
 
     @property
     def wants_checkpoint(self) -> bool:
+        segments, size_bytes = len(self._chapter), sum(ref.size for ref in self._chapter)
+        last = self.head.checkpoint
+        is_cheap = (
+            last is not None and not last.state_in_parts and size_bytes >= last.state.size * _STATE_TIMES
+        )
         return (
-            len(self._chapter) >= CHAPTER_SEGMENTS or sum(ref.size for ref in self._chapter) >= CHAPTER_BYTES
+            segments >= CHAPTER_SEGMENTS
+            or size_bytes >= CHAPTER_BYTES
+            or (is_cheap and segments >= _FEWEST_SEGMENTS)
         )
 
     def leaves_lane(self, lane: Lane) -> bool:
