@@ -6,11 +6,13 @@ clusters of its own, and the other shares all the busy clusters. They are read o
 """
 
 import argparse
-import contextlib
 import logging
 import multiprocessing
 import random
+import re
 import statistics
+import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -19,14 +21,13 @@ from itertools import cycle
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 import switchback
 from switchback.cli.client import Client
 from switchback.clock import SECOND_US
-from switchback.config import ClientConfig
 from switchback.deploy.install import Install
-from switchback.errors import UnavailableError
 from switchback.schedule.experiment import Experiment, Metric
 
 WIDE_METRICS, WIDE_CLUSTERS = 87, 22
@@ -54,8 +55,8 @@ def experiments(busy: list[str], own: list[str]) -> Iterator[Experiment]:
             seed=1,
             primary="m0",
             metrics={f"m{number}": Metric("lower") for number in range(metrics)},
-            control={name: 0},
-            treatment={name: 1},
+            control={},
+            treatment={},
         )
 
     yield experiment("apart", own, 4, 1)
@@ -65,13 +66,14 @@ def experiments(busy: list[str], own: list[str]) -> Iterator[Experiment]:
         yield experiment(f"wide-{number}", busy[:WIDE_CLUSTERS], 1, WIDE_METRICS)
 
 
-def read_s(config: ClientConfig, server: str, name: str, pairs: dict[str, int]) -> float | None:
-    """None if the server gave no answer. `pairs` shows that sealing kept up."""
-    client, began_s = Client(replace(config, api=(server,)), patience_s=0), time.monotonic()
-    with contextlib.suppress(UnavailableError):
-        pairs[name] = client.get(f"/v1/experiments/{name}/results")["pairs"]
-        return time.monotonic() - began_s
-    return None
+def read_s(config: Path, name: str, pairs: dict[str, int]) -> float | None:
+    """Of the whole command. None if it failed. `pairs` shows that sealing kept up."""
+    command, began_s = [sys.executable, "-m", "switchback", "--config", str(config)], time.monotonic()
+    done = subprocess.run([*command, "results", name], capture_output=True, text=True)
+    if not (found := re.search(r"^From (\d+)", done.stdout, re.MULTILINE)):
+        return None
+    pairs[name] = int(found[1])
+    return time.monotonic() - began_s
 
 
 def run(folder: Path, install: Install, clusters: int, duration_s: float) -> None:
@@ -83,10 +85,14 @@ def run(folder: Path, install: Install, clusters: int, duration_s: float) -> Non
     taken_s: dict[str, list[float | None]] = {}
     pairs: dict[str, int] = {}
 
+    files = [folder / f"only-{number}.toml" for number in range(len(config.api))]
+    for file, server in zip(files, config.api, strict=True):
+        file.write_bytes(msgspec.toml.encode(replace(config, api=(server,))))
+
     def keep_reading(name: str) -> None:
-        servers = cycle(config.api if name in QUIET else config.api[:1])
+        servers = cycle(files if name in QUIET else files[:1])
         while not stop.wait(1):
-            taken_s[name].append(read_s(config, next(servers), name, pairs))
+            taken_s[name].append(read_s(next(servers), name, pairs))
 
     try:
         for experiment in experiments(busy, own):

@@ -1,7 +1,6 @@
 """One look at the whole install. `status` and every page show what this finds, so they cannot disagree."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -9,7 +8,7 @@ from msgspec.structs import replace
 
 from switchback.api.status import JUMP_US, Concern, Jump, Status
 from switchback.clock import SECOND_US
-from switchback.errors import UnavailableError
+from switchback.errors import SwitchbackError
 from switchback.ledger.seal import Seal
 from switchback.schedule.durations import format_duration
 from switchback.schedule.versions import History
@@ -73,12 +72,13 @@ class Survey:
             replace(each, server=replace(each.server, etcd_problem=etcd_problems.get(each.server.name, "")))
             for each in reports
         ]
-        runs = [run for runs in runs_of_each for run in runs]
+        runs = [run for each in runs_of_each if not isinstance(each, Concern) for run in each]
         found = []
         if any(report.server.works for report in reports):
             found = [
                 *self._of_verdicts(judged, briefs),
                 *exclusions(runs),
+                *(each for each in runs_of_each if isinstance(each, Concern)),
                 *of_fleet_time(self._wanted_jump()),
             ]
         status = status_of(self._catalog, reports, self._forecaster.as_it_stands(reports), found)
@@ -91,11 +91,16 @@ class Survey:
             history.experiment.start_us <= now.middle_us < (history.halted_us or history.end_us) + RECENT_US
         )
 
-    async def _latest_seals(self, history: History) -> list[list[Seal]]:
-        with contextlib.suppress(UnavailableError, TimeoutError):
+    async def _latest_seals(self, history: History) -> list[list[Seal]] | Concern:
+        """What could not be looked at is never passed off as well."""
+        try:
             async with asyncio.timeout(PATIENCE_S):
                 return await latest_seals(self._reader, history)
-        return []
+        except TimeoutError:
+            text, urgent = f"The latest seals of {history.name} are still being read.", False
+        except SwitchbackError as error:
+            text, urgent = f"This server cannot read the results of {history.name}. {error}", True
+        return Concern("install", text, "", urgent, [history.name])
 
     def _of_verdicts(self, judged: Sequence[History], briefs: Mapping[str, Brief]) -> list[Concern]:
         """Those with the command to halt come first, since their harm goes on."""
