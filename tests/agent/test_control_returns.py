@@ -150,7 +150,7 @@ def test_a_killed_container_is_named_until_a_fresh_one_restores_control(rig, cac
     assert rig.cli("halt", "e", check=False).returncode == 1
     shutil.rmtree(rig.folder / "state")
     assert cache.policy() == LFU
-    assert "The cache v of" in (said := rig.cli("status").stdout) and "MAY BE LEFT ON TREATMENT" in said
+    assert "v, in the cluster" in (said := rig.cli("status").stdout) and "MAY BE LEFT ON TREATMENT" in said
     config = load_config()
     scrape = Api(config.api[0], config.admin_token, config.tls()).scrape()
     assert values(scrape, "cluster_cache_trouble", cache="v", trouble="left_on_treatment") == [1]

@@ -62,6 +62,8 @@ class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
     storage: Storage | None = None
     waits_for_quorum: bool = False
     """It was started while etcd had no quorum, and only takes halts until there is one."""
+    busy: bool = False
+    """It did not answer in time, but its heartbeats go on."""
     etcd_problem: str = ""
     """What keeps its etcd member from voting."""
 

@@ -1,8 +1,8 @@
 """`switchback results`, and the words for any verdict."""
 
-import contextlib
 import sys
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import click
@@ -73,10 +73,11 @@ def results_command(
             "A report shows the experiment as it is stored. Leave out --html or --settles-within."
         )
     if html is None:
-        client, root = Client(), f"/v1/experiments/{segment(name)}"
-        results = client.get(f"{root}/results{query}", type=Results)
-        with contextlib.suppress(NotFoundError):  # A server that is still to be upgraded.
-            standing = None if as_json else client.get(f"{root}/standing", type=Standing)
+        root = f"/v1/experiments/{segment(name)}"
+        with ThreadPoolExecutor(1) as beside:
+            asked = None if as_json else beside.submit(Client().get, f"{root}/standing")
+            results = Client().get(f"{root}/results", type=Results)
+            standing = msgspec.convert(asked.result(), Standing) if asked else None
     else:
         from switchback.cli.html import read_overview, write_report  # It loads the templates.
 

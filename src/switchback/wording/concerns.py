@@ -10,7 +10,7 @@ from switchback.api.status import Concern, Phase, ServerStatus
 from switchback.schedule.views import Summary
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wording.format import NAMED, count, listed, size, span
-from switchback.wording.states import suspensions
+from switchback.wording.states import server_state, suspensions
 
 ALL_WELL = "Nothing needs attention."
 LABELS = {
@@ -36,13 +36,17 @@ def labelled(concern: Concern) -> str:
 
 
 def of_servers(servers: Sequence[ServerStatus]) -> Iterator[Concern]:
-    down = [server for server in servers if not (server.up or server.waits_for_quorum)]
+    down = [server for server in servers if server_state(server) == "down"]
     stopped = not any(server.works for server in servers)
     if down:
         yield _of_down(down, stopped)
     if waiting := [server.name for server in servers if server.waits_for_quorum]:
         text = f"{_servers(waiting)} started, and can only take halts until etcd has a quorum."
         yield Concern("server", text, urgent=not down)
+    if busy := [server.name for server in servers if server_state(server) == "busy"]:
+        yield Concern(
+            "server", f"{_servers(busy)} alive, but did not answer in time, so this may not be all."
+        )
     if without_etcd := [server for server in servers if server.up and server.etcd_problem]:
         yield from _of_etcd(without_etcd, stopped, others_down=bool(down or waiting))
     for server in servers:

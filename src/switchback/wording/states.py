@@ -24,7 +24,7 @@ LIVE: tuple[Phase, ...] = "running", "suspended"
 
 def server_state(server: ServerStatus) -> str:
     if not server.up:
-        return "waiting" if server.waits_for_quorum else "down"
+        return "waiting" if server.waits_for_quorum else "busy" if server.busy else "down"
     if server.problem:
         return "cannot work"
     if server.storage and server.storage.full:

@@ -161,6 +161,10 @@ class Follower:
     async def _publish_if_due(self) -> bool:
         (_, followed, heads), _ = await self._catch_up(lambda _: True)
         due = followed.reports >= max(PUBLISH_REPORTS, PUBLISH_REPORTS_PER_SHARD * len(heads))
+        if due:  # What comes while it publishes is taken in twice, so the slow part goes first.
+            for tail in list(followed.tails.values()):
+                await tail.up_to(tail.mark())
+            (_, followed, heads), _ = await self._catch_up(lambda _: True)
         # A forgotten shard may start a new log, which would not lead back to its stored cursor.
         if due or followed.directory.cursors.keys() - heads.keys():
             await self._publish(followed)

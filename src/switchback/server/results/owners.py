@@ -24,6 +24,7 @@ from switchback.api.checks import CheckRequest, ClusterCheck
 from switchback.api.status import ServerStatus, Storage
 from switchback.clock import boot_id
 from switchback.errors import NotFoundError, UnavailableError
+from switchback.http_client import NotSentError
 from switchback.http_client.pooled import HttpClient
 from switchback.ledger.caches import CacheTrouble
 from switchback.ledger.shards import END, cluster_of, shard_name
@@ -56,6 +57,8 @@ T = TypeVar("T")
 ASK_TIMEOUT_S = 1.5
 WORKER_TIMEOUT_S = 1.0
 MARK_TIMEOUT_S = 8
+_STRETCH_STREAMS = 2000
+"""Reported on between two turns of the event loop. A busy owner's turns are long, so it takes few."""
 
 
 class SelfReport(msgspec.Struct, frozen=True):
@@ -104,6 +107,7 @@ class LocalShards:
         shards, waiting, streams, load = [], list[WaitingBlock](), 0, 0.0
         traffic, sights, reaches = list[Traffic](), list[Sight](), list[Reach]()
         rosters, caches, next_shards = list[RosterSummary](), list[CacheTrouble](), list[str]()
+        stretch = 0
         for name, shard in sorted(self._core.placement.shards.items()):
             with contextlib.suppress(UnavailableError):
                 view = shard.view()
@@ -119,7 +123,10 @@ class LocalShards:
                 )
                 streams += sum(stream.connected for stream in view.streams)
                 load += shard.load_bytes_per_s
-            await asyncio.sleep(0)
+                stretch += len(view.streams)
+            if stretch > _STRETCH_STREAMS:
+                stretch = 0
+                await asyncio.sleep(0)
         folder, pids = self.identity.data_dir, [self.identity.pid]
         if not self.identity.worker_of:
             folder, pids = await asyncio.to_thread(_footprint, folder)
@@ -236,7 +243,10 @@ class Owners:
                 return await self.own_report()
             try:
                 return await self._call(member, "status", SelfReport)
-            except UnavailableError:
+            except UnavailableError as error:
+                beats = self._core.healthy and member.name in (
+                    each.name for each in self._core.membership.live()
+                )
                 return SelfReport(
                     ServerStatus(
                         name=member.name,
@@ -245,6 +255,7 @@ class Owners:
                         pids=[],
                         api=member.api_url,
                         problem="it gives no answer",
+                        busy=beats and not isinstance(error, NotSentError),
                     )
                 )
 

@@ -106,7 +106,8 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
         yield Concern("install", f"{key} cannot be used: {why}", urgent=True)
     if not catalog.restoration.done:
         yield Concern("install", UNFINISHED, urgent=True)
-    if of_working_servers(reports) and (unserved := catalog.clusters() - served):
+    all_known = of_working_servers(reports) and not any(report.server.busy for report in reports)
+    if all_known and (unserved := catalog.clusters() - served):
         text = f"No working owner answered for {listed(unserved)}, so their nodes and blocks are not shown."
         yield Concern("install", text, urgent=True)
     for report in reports:
@@ -121,12 +122,12 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
 
 
 def _of_cache(each: CacheTrouble) -> Concern:
-    sentences = [f"The cache {each.cache} of {each.cluster} {_CACHE_WORDS[each.trouble]}.", each.detail]
+    sentences = [f"{each.cache}, in the cluster {each.cluster}, {_CACHE_WORDS[each.trouble]}.", each.detail]
     if not each.has_agent:
         retire = shlex.join(
             ["switchback", "agent", "--cluster", each.cluster, "--name", each.cache, "--retire"]
         )
         effect = ", which restores control" if each.trouble == "left_on_treatment" else ""
         sentences.append(f"No agent is connected. Start one with that name{effect}.")
-        sentences.append(f"If the cache is gone for good, run `{retire}`.")
+        sentences.append(f"If it is gone for good, run `{retire}`.")
     return Concern("cache", " ".join(filter(None, sentences)), urgent=each.trouble not in _HARMLESS_NOW)
