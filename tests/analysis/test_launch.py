@@ -101,6 +101,11 @@ def test_a_schedule_that_cannot_see_a_bias_gives_the_short_run_effect_and_no_ver
     )
 
 
+def test_holds_that_never_take_the_whole_fleet_promise_nothing():
+    found = analyze(World().table(plan(coin="matched")).first(30))
+    assert found.headline.endswith("or the default schedule's long holds, would settle it.")
+
+
 def test_holds_that_are_too_noisy_confirm_nothing():
     table = World(effect=-0.1, noise=0.05).table(plan(4))
     drifts = np.random.default_rng(0).normal(0, 0.05, (10, 4, 12 * 1008)).cumsum(axis=2)

@@ -154,10 +154,9 @@ def _remedy(table: Table, row: MetricResult, needed: int | None) -> str:
     if row.effect is None or row.verdict != "undecided":
         return ""
     if row.launch.low is None and row.low is not None and not table.settles_in_washout:
-        holds = running and table.schedule.rounds
-        return (
-            "The long holds will settle it." if holds else "Long holds or `settles_within` would settle it."
-        )
+        if table.holds_to_come:
+            return "The long holds will settle it."
+        return "`settles_within`, or the default schedule's long holds, would settle it."
     if not needed:
         return ""
     pairs = needed if running else table.pairs + needed

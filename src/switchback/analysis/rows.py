@@ -115,7 +115,7 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
         if trust.biases and measure.series.metric.series and not measure.series.histograms:
             reason = f"A quantile needs buckets, and a source of {row.metric} has none, as a summary has not."
             row = replace(row, next_steps=(f"Export {row.metric} as a histogram, or drop its `quantiles`.",))
-        return concluded(replace(row, reasons=(reason,)), trust.checks)
+        return concluded(replace(row, reasons=(reason,), margin=measure.series.metric.margin), trust.checks)
     scale = abs(found.control / measure.control) if found.clear_of_zero and measure.relative else 1.0
     by_block = quantile_by_block(measure.series.histograms, q)
     settled = None if by_block is None else trust.biases.launch.settled(by_block)

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from switchback.analysis.report import MIN_PAIRS
-from switchback.schedule.assignment import Design, arms, on_fleet_toss
+from switchback.schedule.assignment import DEFAULT_HOLD_US, Design, arms, on_fleet_toss
 from switchback.schedule.experiment import MINUTE_US, Metric
 
 Floats = NDArray[np.floating[Any]]
@@ -218,6 +218,16 @@ class Table:
         """By the user's word. Without a block length, any time up to a block is taken to mean that."""
         washout_us = ASSUMED_BLOCK_US if self.washout_us is None else self.washout_us
         return self.settles_within_us is not None and self.settles_within_us <= washout_us
+
+    @property
+    def holds_to_come(self) -> bool:
+        """A round may yet hold the whole fleet for the time to settle."""
+        if self.stage != "running" or self.halted or self.settles_in_washout:
+            return False
+        schedule, horizon_us = self.schedule, self.settles_within_us or DEFAULT_HOLD_US
+        holds = (each.hold for each in schedule.rounds if each not in schedule.ended_rounds)
+        long_enough = max(holds, default=0) * (self.block_us or ASSUMED_BLOCK_US) >= horizon_us
+        return long_enough and bool(schedule.together.any())
 
     def first(self, pairs: int) -> "Table":
         """As it stood when this many pairs were sealed."""

@@ -40,15 +40,9 @@ class Biases:
         (shared, self.shared), (minutes, self.minutes) = self._shared(), self._minutes()
         if self.settled:
             quick = [_allowed_for(check) for check in quick]
-        elif self.holds_to_come:
+        elif self.table.holds_to_come:
             quick = [_until_the_holds(check) for check in quick]
         self.checks = [*quick, shared, minutes, self._slow()]
-
-    @property
-    def holds_to_come(self) -> bool:
-        """They may yet show what a launch would do."""
-        table = self.table
-        return table.stage == "running" and bool(table.schedule.rounds) and not table.settles_in_washout
 
     @property
     def horizon_us(self) -> int:

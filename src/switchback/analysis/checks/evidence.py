@@ -42,6 +42,6 @@ def _blind_spot(biases: Biases) -> tuple[str, str]:
         return why, "Run a new experiment with the default `coin`."
     horizon = format_duration(biases.horizon_us)
     why = f"The whole fleet has not stayed on treatment long enough to show its effect after {horizon}."
-    if biases.holds_to_come:
+    if biases.table.holds_to_come:
         return why, "Let the experiment run into its long holds."
     return why, f"{_SETTLES} Otherwise run for some days with the default `coin` and `hold`."
