@@ -76,6 +76,7 @@ class Platform:
         self.refuse_seq: int | None = None
         self.lose_answers = False
         self.refuses = False
+        self.redial_us = 0
         self.has_owner: Callable[[], bool] = lambda: True
         """Without one, Pings are answered and all else waits."""
         self.tells_behind = True
@@ -103,7 +104,7 @@ class Platform:
         experiment = wire.ExperimentGrant(
             "eviction", self.start_us, self.block_us, self.lease_us, expires_us, self.halted, runs
         )
-        return wire.Grant(stream, self.revision, (experiment,))
+        return wire.Grant(stream, self.revision, (experiment,), redial_us=self.redial_us)
 
     def announce(self) -> None:
         self.revision += 1
@@ -149,6 +150,8 @@ class Session:
         self._ended = False
         self._answers: list[bytes] = []
         self._answered = 0
+        self._held_ping: tuple[wire.Ping, int] | None = None
+        self._owes_grant = False
 
     def send(self, message: wire.ServerMessage) -> None:
         self._write(encode_frame(message))
@@ -163,8 +166,16 @@ class Session:
         if not self._platform.has_owner():
             asyncio.get_running_loop().call_later(0.1, self._answer, count)
         elif count > self._answered:
-            self._write(b"".join(self._answers[self._answered : count]))
-            self._answered = count
+            grant = encode_frame(self._platform.grant(self.stream.hello.stream)) if self._owes_grant else b""
+            self._write(self._pong() + grant + b"".join(self._answers[self._answered : count]))
+            self._answered, self._owes_grant = count, False
+
+    def _pong(self) -> bytes:
+        platform, held, self._held_ping = self._platform, self._held_ping, None
+        if held is None:
+            return b""
+        now_us, behind_us = platform.now_us(), round(platform.commit_s * SECOND_US) * platform.tells_behind
+        return encode_frame(wire.Pong(held[0].sent_us, now_us, now_us, behind_us, now_us - held[1]))
 
     def _ack(self, from_seq: int) -> wire.Ack:
         late = tuple(answer for answer in self.stream.late if answer.seq >= from_seq)
@@ -189,9 +200,11 @@ class Session:
                 welcome = wire.Welcome(platform.servers, platform.interval_us)
                 self._commit(welcome, self._ack(self._answered_seq), platform.grant(message.stream))
             case wire.Ping():
-                now_us, behind_us = platform.now_us(), round(platform.commit_s * SECOND_US)
-                behind_us *= platform.tells_behind
-                self.send(wire.Pong(message.sent_us, now_us, now_us, behind_us))
+                self._held_ping = message, platform.now_us()
+                if not message.can_wait:
+                    self._write(self._pong())
+            case wire.Renew() if message.can_wait:
+                self._owes_grant = True
             case wire.Renew() if platform.has_owner():
                 self.send(platform.grant(self.stream.hello.stream))
             case wire.Send() if decode_batch(message.batch).seq == platform.refuse_seq:

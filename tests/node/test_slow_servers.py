@@ -29,7 +29,7 @@ def any_server_will_do(world):
     world.owner, world.platform.servers = None, ADDRESSES
 
 
-@pytest.mark.parametrize(("tells_behind", "most_pings"), [(True, 1.05), (False, 4)])
+@pytest.mark.parametrize(("tells_behind", "most_pings"), [(True, 1.1), (False, 4)])
 @pytest.mark.parametrize("commit_s", [3, 10, 30])
 @simulated
 async def test_a_server_that_answers_slowly_gets_no_more_calls_or_batches(commit_s, tells_behind, most_pings):
@@ -96,6 +96,61 @@ async def test_a_lost_server_s_nodes_soon_scatter_evenly_with_one_handshake_each
         assert all(node.stream.stats().acknowledged == 2 for node in nodes)
         moved = Counter(world.handshakes()[len(nodes) :])
         assert moved.total() == len(nodes) and max(moved.values()) < 0.6 * len(nodes)
+
+
+@simulated
+async def test_a_batch_draws_one_write_from_its_server_and_the_clock_stays_as_exact():
+    with World() as world:
+        (node,) = await settled(world, 1)
+        await node.serve(20)
+        answers, widths_us = world.answers, []
+        for _ in range(200):
+            await node.serve(1)
+            low_us, high_us = node.stream.now()
+            assert low_us <= world.platform.now_us() <= high_us
+            widths_us.append(high_us - low_us)
+        assert world.answers - answers == 20 and world.heard(wire.Renew)
+        assert max(widths_us) < 14_000
+
+
+@pytest.mark.parametrize(("fault", "within_s"), [("cut", 2), ("paused", 6)])
+@simulated
+async def test_a_large_fleet_waits_for_a_new_owner_without_a_word_and_still_leaves_a_lost_server(
+    fault, within_s
+):
+    with World() as world:
+        world.configured, world.platform.servers, world.platform.redial_us = ("b:1",), ADDRESSES, 5_000_000
+        nodes = await settled(world, 50)
+        world.set("dead", world.owner)
+        await serve(nodes, 3)
+        world.owner = "c:1"
+        await serve(nodes, 2)
+        assert all(ping.can_wait for ping in world.heard(wire.Ping))
+        await asyncio.sleep(2)
+        world.set("up", "a:1")
+        world.set(fault, "b:1")
+        for node in nodes:
+            node.stream.cut(heartbeat=True)
+        await asyncio.sleep(within_s)
+        assert all(node.stream.stats().acknowledged == 5 for node in nodes)
+
+
+@simulated
+async def test_a_large_fleet_calls_dead_servers_rarely_unless_somebody_is_waiting():
+    with World() as world:
+        world.platform.redial_us = 5_000_000
+        nodes = await settled(world, 50)
+        calls = world.calls
+        world.set("dead")
+        await serve(nodes, 30)
+        assert world.calls - calls <= 12 * len(nodes)
+        world.set("up")
+        newborn = world.node()
+        assert await nodes[0].stream.flush(1) and await newborn.stream.wait_ready(
+            0.1 + world.platform.commit_s
+        )
+        await asyncio.sleep(5.2)
+        assert all(node.stream.stats().connected for node in nodes)
 
 
 @simulated

@@ -43,6 +43,7 @@ class Pipe:
         loop.call_at(max(loop.time() + self._world.delay_s, self._world.stalled_until_s), arrive)
 
     def _answer(self, data: bytes) -> None:
+        self._world.answers += 1
         self._carry(self._down, data, self._inbox.put_nowait)
 
     def write(self, data: bytes) -> None:
@@ -123,7 +124,7 @@ class World:
         self.queue_s = dict.fromkeys(ADDRESSES, 0.0)
         """How long a call waits for its handshake."""
         self.read_token = None
-        self.calls = 0
+        self.calls = self.answers = 0
         self._pipes: list[Pipe] = []
 
     def __enter__(self) -> "World":

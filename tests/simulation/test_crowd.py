@@ -11,7 +11,7 @@ LIMITS = {
     "isolation": (8, 0.45),
     "all_lose_power": (20, 1.05),
     "slow": (5, 0),
-    "swamped": (45, 2),
+    "swamped": (45, 1.3),
 }
 """The worst wait, and handshakes a stream. A third of the streams were connected to the server that is
 lost."""

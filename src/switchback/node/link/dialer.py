@@ -4,6 +4,9 @@ A dead server refuses at once, but a paused or cut-off one says nothing, and so 
 of callers. So a slow call is never given up for another: a second starts beside it, and the first to connect
 is used. The others are hung up at once, before they cost a handshake. There is at most one call to each
 address.
+
+Even a refused call costs a server's machine two packets, and a large fleet's calls can keep it from starting.
+So its servers name a longer time between calls, which holds once a few have failed.
 """
 
 import asyncio
@@ -18,11 +21,15 @@ from switchback.timing import NEWBORN_WAIT_US
 
 FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 0.7
-"""Also how long a call has before another starts beside it."""
+"""Unless the servers have named a longer time. It is also how long a call has before another starts."""
+LONGEST_REDIAL_S = 20.0
+QUICK_CALLS = 3
+"""So many failures in a row are followed by a short backoff, since the next server probably works."""
 MOST_CALLS = 3
 """At once. A call that waits in a busy server's queue still takes a place there."""
 SCATTER_S = 1.5
-"""A server that hangs up without a word has done so on all its nodes. They call again within this time."""
+"""A server that hangs up without a word has done so on all its nodes. They call again within this time,
+or that which the servers have named."""
 
 # After a heal, a node may wait, call a server that is still silent, and then shake hands.
 assert 2 * MAX_BACKOFF_S * SECOND_US < NEWBORN_WAIT_US / 2
@@ -66,13 +73,26 @@ class Dialer:
         self._open_connection = open_connection
         self._random = random
         self._connected = ""
-        self._pause_s, self._backoff_s = 0.0, FIRST_BACKOFF_S
+        self._pause_s: float | None = 0.0
+        """Before the next call. None after a Welcome."""
+        self._tries = 0
+        self._redial_s = MAX_BACKOFF_S
+        self._timer: asyncio.Task[None] | None = None
+
+    def set_redial(self, redial_s: float) -> None:
+        """A node that gets into a hurry calls now."""
+        was_s, self._redial_s = self._redial_s, min(max(redial_s, MAX_BACKOFF_S), LONGEST_REDIAL_S)
+        if self._redial_s == MAX_BACKOFF_S < was_s:
+            self._pause_s = self._pause_s and min(self._pause_s, MAX_BACKOFF_S)
+            if self._timer:
+                self._timer.cancel()
 
     async def connect(self, *, at_once: bool = False) -> Connection:
         """Return a new connection, however long that takes."""
         now_s = asyncio.get_running_loop().time
         calls: dict[str, asyncio.Task[Connection]] = {}
-        next_call_s = now_s() + (0 if at_once else self._pause_s)
+        scatter_s = self._random.uniform(0, max(SCATTER_S, self._redial_s))
+        next_call_s = now_s() + (0 if at_once else scatter_s if self._pause_s is None else self._pause_s)
         try:
             while True:
                 for address in [address for address, call in calls.items() if call.done()]:
@@ -84,8 +104,8 @@ class Dialer:
                     next_call_s = min(next_call_s, now_s() + self._back_off())
                 if now_s() >= next_call_s:
                     self._call_next(calls)
-                    next_call_s = now_s() + MAX_BACKOFF_S * self._random.uniform(0.5, 1)
-                timer = asyncio.create_task(asyncio.sleep(next_call_s - now_s()))
+                    next_call_s = now_s() + self._redial_s * self._random.uniform(0.5, 1)
+                timer = self._timer = asyncio.create_task(asyncio.sleep(next_call_s - now_s()))
                 try:
                     await asyncio.wait([timer, *calls.values()], return_when=asyncio.FIRST_COMPLETED)
                 finally:
@@ -105,11 +125,11 @@ class Dialer:
         else:
             self._turns = deque(sorted(dict.fromkeys([*others, *configured]), key=self._connected.__eq__))
         self.problem = ""
-        self._pause_s, self._backoff_s = self._random.uniform(0, SCATTER_S), FIRST_BACKOFF_S
+        self._pause_s, self._tries = None, 0
 
     def call_soon(self) -> None:
         """The server has refused the node, so a batch is probably waiting."""
-        self._pause_s = min(self._pause_s, self._backoff_s)
+        self._pause_s = FIRST_BACKOFF_S if self._pause_s is None else self._pause_s
 
     def _call_next(self, calls: dict[str, asyncio.Task[Connection]]) -> None:
         for _ in range(len(self._turns) if len(calls) < MOST_CALLS else 0):
@@ -120,5 +140,6 @@ class Dialer:
                 return
 
     def _back_off(self) -> float:
-        wait_s, self._backoff_s = self._backoff_s, min(2 * self._backoff_s, MAX_BACKOFF_S)
+        wait_s = FIRST_BACKOFF_S * 2**self._tries if self._tries < QUICK_CALLS else self._redial_s
+        self._tries += 1
         return wait_s * self._random.uniform(0.5, 1)

@@ -55,7 +55,8 @@ class Link(LinkState):
     def poke(self, *, hurry: bool = False) -> None:
         """Send what has been cut. `hurry` asks the server not to wait for its commit tick."""
         if hurry:
-            self.hurried_seq = self.spool.progress.next_seq
+            self.hurried_seq = self.awaited_seq = self.spool.progress.next_seq
+        self.dialer.set_redial(self.redial_us / SECOND_US)
         if self._open and not self._replacement:
             session, connection = self._open
             if messages := session.to_send(self._clock.monotonic_us()):
@@ -78,14 +79,15 @@ class Link(LinkState):
         self._timer = None
 
     def _ring(self, session: Session, connection: Connection) -> None:
-        self._timer, patience = None, session.patience
-        if patience.asking and self._clock.monotonic_us() >= session.wake_us:
+        self._timer, patience, now_us = None, session.patience, self._clock.monotonic_us()
+        silent = now_us >= session.silent_us
+        if silent or (patience.delivery_due_us and now_us >= patience.delivery_due_us):
             if connection.has_unread():  # The stall was our own.
-                patience.hear(self._clock.monotonic_us())
+                patience.hear(now_us)
             elif patience.delivered or connection.has_undelivered():
                 return self._replace(connection)
             else:
-                patience.delivered = True
+                patience.delivered, patience.delivery_due_us = silent, None
         self.poke()
 
     def _replace(self, connection: Connection) -> None:
@@ -174,7 +176,8 @@ class Link(LinkState):
         self.spool.restart(stream, now_us if self.same_clock else old.born_us)
         if self.same_clock:
             self.born_us = self.spool.origin.born_us
-        self.acked_seq, self.checked_seq = None, 0
+        self.acked_seq, self.checked_seq, self.awaited_seq = None, 0, 0
+        self.dialer.set_redial(0)
 
     async def _refused(self, refusal: wire.Refuse) -> None:
         self.take_halts(refusal.halted, self._clock.monotonic_us())

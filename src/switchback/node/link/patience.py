@@ -2,10 +2,11 @@
 
 Leaving costs another server a handshake, which is the work of ten batches, so slowness must not cause it.
 
-1. An overdue answer draws a Ping. The longer it has been owed, and the slower the server, the rarer those.
+1. An overdue answer draws a Ping. Those are rarer the longer it has been owed, the slower the server is, and
+   the larger the fleet, since a whole fleet asks at once when an owner is lost.
 2. A server that answers Pings is never left. If it cannot serve a node, it says so.
-3. A Ping that the server's machine has not even received means a lost machine or network. The node leaves.
-4. If the machine has it, the process is busy or stopped. The node sits out a stall, unless it is in a hurry.
+3. A write that the server's machine has not even received means a lost machine or network. The node leaves.
+4. If it has the Ping, the process is busy or stopped. The node sits out a stall, unless it is in a hurry.
 
 To leave is to call the others. If the server is heard before one of them has connected, the node stays.
 """
@@ -17,6 +18,8 @@ from switchback.timing import COMMIT_TICK_US, OVERDUE_US, PING_TIMEOUT_US, STALL
 LONGEST_DELIVERY_US = 4 * SECOND_US
 SLOWEST_US = 5 * SECOND_US
 """A server that is slower than this earns no more patience."""
+LATEST_FIRST_PING_US = 4 * SECOND_US
+"""As far as the size of the fleet goes."""
 _HEALTHY_US = OVERDUE_US - COMMIT_TICK_US
 
 
@@ -30,6 +33,8 @@ class Patience:
         """The server's machine has received the Ping that is unanswered."""
         self._heard_us = self._quiet_us = now_us
         self._asked_us = FOREVER_US
+        self.delivery_due_us: int | None = None
+        """When the server's machine must have a write that asked for no prompt answer."""
 
     @property
     def asking(self) -> bool:
@@ -38,6 +43,18 @@ class Patience:
 
     def hear(self, now_us: int) -> None:
         self._heard_us, self._asked_us, self.delivered = now_us, FOREVER_US, False
+        self.delivery_due_us = None
+
+    def wrote(self, left_us: int) -> None:
+        """Given when the bytes will have left."""
+        if self.delivery_due_us:  # The kernel can only say whether all has arrived, this write included.
+            self.delivery_due_us = max(self.delivery_due_us, left_us + _HEALTHY_US)
+        elif not self.asking:
+            self.delivery_due_us = left_us + self._delivery_us
+
+    @property
+    def _delivery_us(self) -> int:
+        return min(PING_TIMEOUT_US + 2 * self.slow_us, LONGEST_DELIVERY_US)
 
     def measure(self, behind_us: int, trip_us: int) -> None:
         self.slow_us = min(max(0, max(behind_us, 2 * trip_us) - _HEALTHY_US), SLOWEST_US)
@@ -51,10 +68,12 @@ class Patience:
     def answer_within_us(self) -> int:
         return OVERDUE_US + 2 * self.slow_us
 
-    @property
-    def overdue_us(self) -> int:
+    def overdue_us(self, redial_us: int) -> int:
+        """The servers' time between calls stands for the size of the fleet."""
         waited_us = self._heard_us - self.owed_us
-        return max(self.owed_us, self._heard_us) + max(self.answer_within_us, waited_us)
+        first_us = max(self.answer_within_us, min(redial_us, LATEST_FIRST_PING_US))
+        wait_us = first_us if waited_us < first_us else max(waited_us, 2 * redial_us)
+        return max(max(self.owed_us, self._heard_us) + wait_us, self.delivery_due_us or 0)
 
     @property
     def stall_us(self) -> int:
@@ -64,6 +83,6 @@ class Patience:
     def silent_us(self, hurried: bool) -> int:
         """When to leave the server, unless it is heard first."""
         if not self.delivered:
-            return self._asked_us + min(PING_TIMEOUT_US + 2 * self.slow_us, LONGEST_DELIVERY_US)
+            return self._asked_us + self._delivery_us
         soonest_us = self._asked_us + PING_TIMEOUT_US + 4 * self.slow_us
         return soonest_us if hurried else max(soonest_us, self._quiet_us + self.stall_us)

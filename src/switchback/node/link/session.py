@@ -1,14 +1,15 @@
 """The rules of one connection: messages and the time in, messages out. No socket, timer or clock.
 
 1. Batches go in order, within credit, and only once their clock has been checked (dating.py).
-2. A Ping or a Renew that would fall due before the next batch rides with this one.
-3. Nothing follows a Ping until the server is heard. patience.py says how long it may take.
+2. A Ping or a Renew that would fall due before the next batch rides with this one. Its answer may ride
+   with the Ack, since a packet can cost a server more than all else.
+3. Nothing follows any other Ping until the server is heard. patience.py says how long it may take.
 """
 
 import logging
 from collections import deque
 
-from switchback.clock import SECOND_US, Fix, Interval
+from switchback.clock import SECOND_US, Fix, Interval, drift_us
 from switchback.errors import FormatError
 from switchback.node.dating import is_exact
 from switchback.node.link.patience import Patience
@@ -39,7 +40,7 @@ class Session:
         """Hello has been sent."""
         self.next_seq: int | None = None
         """The next batch to send, once that is known."""
-        self.acked = self._gap = self._closing = False
+        self.acked = self._gap = self._closing = self._lease_is_long = False
         self.patience = Patience(now_us)
         self._link = link
         self._flying: deque[tuple[int, int]] = deque()
@@ -105,9 +106,10 @@ class Session:
         link = self._link
         if pong.sent_us > now_us or not 0 <= pong.low_us <= pong.high_us < FOREVER_US // 2:
             raise FormatError("a Pong has impossible times")
-        fix = link.fix_keeper.observe(pong.sent_us, Interval(pong.low_us, pong.high_us), now_us)
+        sent_us = min(pong.sent_us + max(0, pong.held_us - drift_us(pong.held_us)), now_us)
+        fix = link.fix_keeper.observe(sent_us, Interval(pong.low_us, pong.high_us), now_us)
         link.spool.see_fix(fix)
-        trip_us = now_us - pong.sent_us
+        trip_us = now_us - sent_us
         self.patience.measure(pong.behind_us, trip_us)
         if pong.sent_us == self._pinged_us and self._pinged_seq is not None:
             self._vague_pongs = 0 if is_exact(trip_us, fix) else self._vague_pongs + 1
@@ -129,6 +131,7 @@ class Session:
                     continue
                 left_us = experiment.expires_us - link.fix.at(now_us).high_us if link.fix else 0
                 wait_us = min(wait_us, experiment.lease_us // 3, left_us // 2 if left_us > 0 else SECOND_US)
+            self._lease_is_long = wait_us >= BATCH_INTERVAL_US
             self.renew_within(max(wait_us, 50_000), now_us)
 
     def renew_within(self, wait_us: int, now_us: int) -> None:
@@ -142,12 +145,18 @@ class Session:
 
     @property
     def wake_us(self) -> int:
-        """When `to_send` next has something to say, or else when to leave a server that has been pinged."""
-        link, patience = self._link, self.patience
-        if patience.asking:
-            hurried = link.hurried_seq > link.spool.unanswered_seq or link.spool.progress.ended
-            return patience.silent_us(hurried)
-        return min(self._ping_us, patience.overdue_us, self._renew_us)
+        """When `to_send` next has something to say, or a silence must be judged."""
+        patience = self.patience
+        wake_us = self.silent_us if patience.asking else min(self._next_ping_us, self._renew_us)
+        return min(wake_us, patience.delivery_due_us or FOREVER_US)
+
+    @property
+    def silent_us(self) -> int:
+        return self.patience.silent_us(self._link.awaited)
+
+    @property
+    def _next_ping_us(self) -> int:
+        return min(self._ping_us, self.patience.overdue_us(self._link.redial_us))
 
     def to_send(self, now_us: int) -> list[wire.Message]:
         link, patience, messages = self._link, self.patience, list[wire.Message]()
@@ -160,21 +169,33 @@ class Session:
             self._add_batches(messages, now_us)
         except OSError as error:
             _log.warning("Cannot read the spool just now: %s", error)
+        # In short blocks most batches are near an edge, and must wait for a Pong anyway.
+        can_wait = link.interval_us == BATCH_INTERVAL_US and patience.owed_us == FOREVER_US
+        can_wait &= bool(messages) and all(isinstance(each, wire.Send) and each.can_wait for each in messages)
         if messages:
             patience.owed_us = min(patience.owed_us, now_us)
         if now_us >= (self._ride_renew_us if messages else self._renew_us):
-            messages.insert(0, wire.Renew())
-            self._renew_wait_us = min(
-                max(patience.answer_within_us, 2 * self._renew_wait_us), BATCH_INTERVAL_US
-            )
-            self.renew_within(self._renew_wait_us, now_us)
+            messages.insert(0, self._renew(now_us, can_wait))
         rides = messages and now_us + link.interval_us >= self._ping_us
-        if rides or now_us >= min(self._ping_us, patience.overdue_us):
-            messages.insert(0, wire.Ping(now_us))
-            self._pinged_us, self._pinged_seq = now_us, link.spool.progress.next_seq
+        if rides or now_us >= self._next_ping_us:
+            messages.insert(0, wire.Ping(now_us, can_wait))
+            self._pinged_us, self._pinged_seq = now_us, None if can_wait else link.spool.progress.next_seq
             self._plan_ping()
-            patience.ask(now_us, max(0, upload_us))
+            if not can_wait:
+                patience.ask(now_us, max(0, upload_us))
+        if messages:
+            patience.wrote(now_us + self._flying_bytes * UPLOAD_US_PER_BYTE)
         return messages
+
+    def _renew(self, now_us: int, can_wait: bool) -> wire.Renew:
+        """It also plans the next, in case this one has no answer."""
+        if can_wait and self._lease_is_long:
+            self._renew_us = self._ride_renew_us = max(self._renew_us, now_us + BATCH_INTERVAL_US // 2)
+            return wire.Renew(can_wait=True)
+        wait_us = max(self.patience.answer_within_us, 2 * self._renew_wait_us)
+        self._renew_wait_us = min(wait_us, BATCH_INTERVAL_US)
+        self.renew_within(self._renew_wait_us, now_us)
+        return wire.Renew()
 
     def _plan_ping(self) -> None:
         """Just after the next batch is due, so that it rides with that. A slow server gets fewer."""

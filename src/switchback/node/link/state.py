@@ -53,12 +53,26 @@ class LinkState:
     """Batches before this one were cut before the round trip of the present fix began."""
     hurried_seq: int = 0
     """Somebody is waiting for the answer to the batches before this one."""
+    awaited_seq: int = 0
+    """The same, but not counting a new connection's own wish to catch up."""
     acked_seq: int | None = None
     """What the last Ack said comes next. None if a server has refused a message since."""
 
     @property
     def fix(self) -> Fix | None:
         return self.fix_keeper.fix
+
+    @property
+    def awaited(self) -> bool:
+        """Whether a `flush` or a `close` is waiting for an answer."""
+        return self.awaited_seq > self.spool.unanswered_seq or self.spool.progress.ended
+
+    @property
+    def redial_us(self) -> int:
+        """Seals wait for a stream that is on the roster, so only such a one may take its time."""
+        grant = self.grant
+        on_roster = grant is not None and grant.stream == self.spool.origin.stream
+        return grant.redial_us if grant and on_roster and not self.awaited else 0
 
     @property
     def interval_us(self) -> int:
