@@ -20,7 +20,9 @@ import sys, time, switchback
 node = switchback.connect(sys.argv[1], name=sys.argv[2], spool_dir=sys.argv[3])
 print(node.wait_ready(60), flush=True)
 while True:
-    node.begin().record(latency_ms=10)
+    request = node.begin()
+    request.stamps
+    request.record(latency_ms=10)
     time.sleep(0.01)
 """
 ALL_WELL = "Nothing needs attention."
@@ -69,6 +71,8 @@ def test_an_experiment_that_cannot_give_a_verdict_or_halted_itself_needs_attenti
     def serve():
         while not stop.wait(0.002):
             request = node.begin()
+            for name in ("healthy", "misspelt"):
+                request.arm(name)
             sometimes = {"spotty": 1.0} if request.arm("withheld") == "control" else {"spotty": float("nan")}
             request.record(latency_ms=10, error=request.arm("tripped") == "treatment", **sometimes)
 

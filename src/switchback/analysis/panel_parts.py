@@ -41,7 +41,10 @@ _COUNT_UNITS = 1024
 """Scaled counts are rounded to whole 1,024ths, so that their sums are exact in any order."""
 _NO_BUCKETS = np.zeros((0, 0))
 
-_Buckets = tuple[Integers, Floats]
+_BATCH_BUCKETS = 4096
+
+_Buckets = tuple[Sequence[int], Sequence[int]]
+"""A histogram's buckets, and their counts."""
 
 
 class Tallies(NamedTuple):
@@ -99,34 +102,54 @@ class PairHistograms:
         self._rows = 4 if by_block else 2
         self._columns: dict[int, int] = {}
         self._pairs: dict[int, Floats] = {}
+        self._batch = array("q"), array("q"), array("d")
+        """Not merged yet: each block's pair, arm and number of buckets, then the buckets and their counts."""
 
-    def columns(self, buckets: Sequence[int]) -> Integers:
+    def add(self, pair: int, blocks: list[tuple[Arm, _Buckets | None]]) -> None:
+        """The blocks are in order. A call to numpy costs as much as a histogram, so they go in batches."""
+        places, buckets, counts = self._batch
+        for arm, histogram in blocks:
+            places.extend((pair, arm, len(histogram[0]) if histogram else 0))
+            if histogram:
+                buckets.extend(histogram[0])
+                counts.extend(histogram[1])
+        if len(places) + len(buckets) > _BATCH_BUCKETS:
+            self._merge_batch()
+
+    def _merge_batch(self) -> None:
+        places, buckets, counts = map(np.asarray, self._batch)
+        self._batch = array("q"), array("q"), array("d")
+        if not len(buckets):
+            return
+        pairs, arms, lengths = places.reshape(-1, 3).T
+        block = np.repeat(np.arange(len(lengths)), lengths)
+        sizes = np.bincount(block, counts, len(lengths)).astype(float).reshape(-1, 2)
+        scales = (pair_scales(sizes) * (arms[::2] != arms[1::2])[:, None]).ravel()
+        keys, key_of = np.unique(buckets, return_inverse=True)
+        distinct, pair_of = np.unique(pairs, return_inverse=True)
+        cells = pair_of[block], self._columns_of(keys.tolist())[key_of]
+        added = np.zeros((self._rows, len(distinct), len(self._columns)))
+        np.add.at(added, (arms[block], *cells), np.rint(scales[block] * _COUNT_UNITS * counts) / _COUNT_UNITS)
+        if self._rows > 2:
+            np.add.at(added, (2 + block % 2, *cells), counts)
+        for row in np.flatnonzero(added.any(axis=(0, 2))):
+            self._of(int(distinct[row]))[:] += added[:, row]
+
+    def _columns_of(self, buckets: Sequence[int]) -> Integers:
         columns = self._columns
         try:
             return np.fromiter(map(columns.__getitem__, buckets), np.int64, len(buckets))
         except KeyError:
             return np.array([columns.setdefault(key, len(columns)) for key in buckets], np.int64)
 
-    def add(self, pair: int, blocks: list[tuple[Arm, _Buckets | None]]) -> None:
-        """The blocks are in order."""
-        for row, (_, buckets) in zip(range(2, self._rows), blocks, strict=False):
-            if buckets:
-                self._of(pair)[row][buckets[0]] += buckets[1]
-        if blocks[0][0] == blocks[1][0]:
-            return
-        merged = self._of(pair)
-        sizes = np.array([buckets[1].sum() if buckets else 0.0 for _, buckets in blocks])
-        for (arm, buckets), scale in zip(blocks, pair_scales(sizes), strict=True):
-            if buckets:
-                merged[arm][buckets[0]] += np.rint(scale * _COUNT_UNITS * buckets[1]) / _COUNT_UNITS
-
     def merge(self, part: MetricPart, sign: int) -> None:
-        columns = self.columns(part.buckets)
+        columns = self._columns_of(part.buckets)
         for pair, data in part.pairs.items():
             counts = np.frombuffer(data, "<f8").reshape(self._rows, -1)
             self._of(pair)[:, columns[: counts.shape[1]]] += sign * counts
 
     def as_part(self, rows: Rows) -> MetricPart:
+        self._merge_batch()
         pairs = {pair: counts.astype("<f8").tobytes() for pair, counts in self._pairs.items()}
         return MetricPart(rows, list(self._columns), pairs)
 
@@ -200,8 +223,8 @@ class PartBuilder:
         pair, buckets = seal.plan.block // 2, dict[str, _Buckets]()
         if ran_its_arm(sum(seal.confirmed[KEPT]), excluded):
             for name, summary in (seal.metrics | seal.by_label).items():
-                counts = np.fromiter(summary.bucket_counts, np.float64, len(summary.bucket_counts))
-                buckets[name] = self._metric(name, name in seal.by_label)[1].columns(summary.buckets), counts
+                self._metric(name, name in seal.by_label)
+                buckets[name] = summary.buckets, summary.bucket_counts
         if other := self._unpaired.pop((seal.cluster, pair), None):
             for name in {*buckets, *other[1]}:
                 both = [(seal.plan.arm, buckets.get(name)), (other[0], other[1].get(name))]

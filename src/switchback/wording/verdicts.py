@@ -57,6 +57,8 @@ def _of_guardrail(results: Results, row: MetricResult) -> Standing:
     if row.guard == "bounded":
         worst = row.launch.high if row.better == "lower" else -(row.launch.low or 0)
         return Standing("undecided", f"At most {_amount(row, worst or 0)} worse")
+    if row.launch.low is None:
+        return Standing("undecided", "Short run only")
     return Standing("undecided", "Too coarse to tell" if row.guard == "coarse" else "Harm not ruled out")
 
 
