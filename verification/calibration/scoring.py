@@ -52,7 +52,9 @@ def sound(answers: Sequence[Answer], prefix: str = "") -> list[Figure]:
     """For experiments with nothing wrong in them."""
     given = [answer for answer in answers if not answer.withheld]
     return [
-        Figure(f"{prefix}coverage", share(answer.comes_within(0) for answer in given), least=0.94),
+        Figure(
+            f"{prefix}coverage", share(answer.comes_within(0) for answer in given), least=0.94, most=0.995
+        ),
         withheld(answers, prefix, most=0.10),
     ]
 

@@ -55,6 +55,10 @@ def _series(
         return panel.label_series(label_key(part, label, value), metric, table.clusters, blocks).only_in(used)
 
     metric = table.series[name].metric
+    # A gauge has no labels, and a blind metric has no values.
+    if metric.gauge or not table.series[name].counts.any():
+        used = np.zeros_like(used)
+
     if metric.ratio is None:
         edges = [recorded(edge, metric).histograms for edge in metric.edge_names(name) or ()]
         low, high = edges or (None, None)

@@ -19,7 +19,7 @@ import numpy as np
 
 from switchback.analysis.decision import analyze
 from switchback.analysis.edits import despite_edits, edit_notes
-from switchback.analysis.from_series import from_series
+from switchback.analysis.from_series import as_made, from_series
 from switchback.analysis.halting.verdicts import despite_suspicion, touched
 from switchback.analysis.headline import announced
 from switchback.analysis.intervals import MIN_PAIRS
@@ -52,7 +52,7 @@ def _judged(
     seen = _seen_versions(history, table.first_block, table.first_block + 2 * table.pairs)
 
     def verdict_under(experiment: Experiment) -> Verdict:
-        series = _series(panel, history, experiment, table, aside)
+        series = as_made(_series(panel, history, experiment, table, aside), table, panel, experiment)
         # A guardrail that was never recorded, as when it was misspelt, showed nobody any numbers.
         series = {name: each for name, each in series.items() if name == table.primary or each.counts.any()}
         settles_us = experiment.settles_within_us if declared_us is None else declared_us
