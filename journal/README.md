@@ -96,6 +96,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Old dedupe marks](old-dedupe-marks.md)
 - [When a vanished node leaves the roster](leaving-the-roster.md)
 - [Splitting a cluster over shards](splitting-a-cluster.md)
+- [What races a split, and lists that are too short](racing-a-split.md)
 - [Where the servers' CPU goes](server-cost.md)
 
 ### Placement, failover and etcd
@@ -137,6 +138,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 ### Testing and measuring
 
 - [The seeded simulation, and what it found](simulation.md)
+- [Checks that had been loosened, and what they hid](restored-checks.md)
 - [Fault scenarios on real processes](scenarios.md)
 - [Faults that the scenarios found](scenario-faults.md)
 - [One harness, two judges](one-harness.md)

@@ -53,4 +53,56 @@ how long that was, and each heartbeat stores a reading of it. After a reboot onl
 |---|---|
 | Resume where time left off | After every honest outage the nodes' backlogs are in the future, and are excluded. |
 | Wait for an operator | An unattended server stays down, and the command needs a server that is up. |
-| Believe a clock that holds, up to a day; past that, resume where time left off | Chosen. A clock that stays some hours ahead across a reboot costs those hours' blocks. |
+| Believe a clock that holds, up to a day; past that, resume where time left off | Chosen at first. A clock that came back three hours ahead for 30 s sealed 1,079 future blocks empty. |
+
+## Asking the nodes
+
+All three rules above guess, because no server can tell a long outage from a wrong clock. But the guess matters only if some node ran through
+the outage, and such a node knows the answer: its monotonic clock has carried fleet time across. So a Hello now says what time its node thinks it is.
+
+| Option | Outcome |
+|---|---|
+| Ask the kernel whether NTP has set the clock | Containers and virtual machines often cannot say, and a clock can be set wrongly. |
+| Start from where time left off, and jump when batches from the future arrive | The first Pong has contradicted every node by then, and their backlogs are excluded. |
+| The median of up to 15 admitted nodes, who wait at the door meanwhile | Chosen. Nodes that agree with the wall clocks outrank the others, so one frozen machine moves nothing. |
+
+With no such node there is no backlog to protect. A lone clock is then believed for 15 minutes, which is the default lease, and a majority for a day.
+That costs 3 s after a reboot, and only when no node calls. A node can move the start forward by a day at most.
+I first trusted one node at once if it was within a second of the wall clock. One seed in 500 had a slewed node there, 178 ms off. If fewer than three
+nodes differ from the wall clock by under 250 ms, time now starts wide enough for both.
+
+In the simulator, wall clocks that came back 0.4 s, a minute or three hours off had excluded rows or sealed future blocks in 10 of 10 cases. Now none does,
+and time is within 20 ms. My first run still lost 128 rows: time jumped to the wrong clock the moment that the experiment ended, before its last
+batches had been checked. It now waits 30 s more.
+
+## A new keeper must not choose
+
+A keeper that took over picked the middle of its interval. That is a step of up to half a round trip, and near a block's edge a node forgives none. So
+a server's fault excluded rows from good clocks: 0.2% usually and 7.7% once. The promise check had been loosened to allow 5%.
+
+| Option | Outcome |
+|---|---|
+| Forgive 20 ms near edges too | It lets a real freeze put rows in the wrong block, and a busy server's round trips are longer than that. |
+| Tell nodes that the keeper has changed | They could not know which of their rows the step had misdated. |
+| Keep the whole interval, and move each end towards the middle at 250 ppm | Chosen. The old time is inside it, and is dragged no faster than nodes allow a clock to drift. |
+
+A bookmark keeps its error for the same reason, and time starts 25 ms wide after a reboot. The price is a wider interval for nodes that are born
+meanwhile: 10 ms closes in 20 s. With calls delayed by 0.2 s one way, 5 of 6 seeds lost rows before, and none does now.
+
+One loss remains. After a wait of minutes, an honest clock may have drifted by over 20 ms, and that looks like a freeze. A batch within that distance
+of a block's start is then excluded. Knowing the washout would spare most of them, but grants do not carry it.
+
+## Slow is not silent
+
+A call for the time was dropped after 0.5 s, and two such misses made a server call itself unable. Each change here was needed for its own case.
+
+| Change | What it mends |
+|---|---|
+| An overdue call stays open, and its answer counts | With round trips of a second, rebooted servers never got time at all. |
+| A slow peer is given twice its last round trip | With round trips of 2 s, servers flickered between able and unable. |
+| Patience is counted in turns of the caller's own loop | A server that stalled blamed its peers on waking. |
+| Each peer has its own loop | One slow peer delayed the readings of all. |
+| Any server carries on from its own bookmark | Time needed an election and a majority of wall clocks first. It is now back within 1.5 s of etcd, or 2.5 s after a reboot. |
+
+The separate loops broke a test that the shared one had passed by luck of timing. After 5 s without etcd a server said that it was alone, though its peers
+answered, and the first to reach etcd again declared it dead, in 8 of 79 seeds. It now says so only when no peer answers.

@@ -111,6 +111,17 @@ async def test_one_frozen_node_does_not_outvote_the_clocks_and_another_node():
     assert await worst_error_us(world, 3) < 20_000
 
 
+@simulated
+async def test_a_lone_node_that_is_a_little_off_does_not_rule_out_the_wall_clock():
+    world = await long_experiment(1)
+    await restart(world, 5, reboot=True)
+    machine = world.install.machines["s1"]
+    machine.server.core.time.witness("slewed", true_us() + 180_000 - machine.clock.monotonic_us())
+    await has_time(world)
+    now = machine.server.core.time.now()
+    assert now.low_us < true_us() < true_us() + 180_000 < now.high_us
+
+
 @pytest.mark.parametrize("reboot", [False, True])
 @pytest.mark.parametrize("seed", range(5))
 @simulated

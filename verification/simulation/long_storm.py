@@ -21,6 +21,7 @@ LASTS_S = 200
 SMALL_LIMITS: list[tuple[Any, str, float]] = [
     (pack, "MAX_SEGMENT_BYTES", 48 << 10),
     (chain, "CHAPTER_SEGMENTS", 20),
+    (chain, "PACK_REPORTS_FROM_BYTES", 1 << 40),  # A bound must hold for seals that do not compress.
     (limits, "BUDGET_BYTES", 128 << 10),
     (limits, "STEP_OPENS", 8),
     (limits, "STEP_SEAL_BYTES", 4 << 10),

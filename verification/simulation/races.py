@@ -35,6 +35,7 @@ SMALL_LIMITS: list[tuple[Any, str, float]] = [
     (limits, "SPLIT_STREAMS", 4),
     (limits, "ARCHIVE_MARKS", 2),
     (chain, "CHAPTER_SEGMENTS", 3),
+    (chain, "PACK_REPORTS_FROM_BYTES", 1 << 10),
     (writer, "PACK_BYTES", 2 << 10),
 ]
 _CLUSTER = "cache-01"

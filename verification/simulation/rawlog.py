@@ -169,6 +169,11 @@ class Stored:
         ref = heads[-1].head.reports
         while ref and (data := self._read(ref, log)):
             reports = msgspec.msgpack.decode(data, type=Reports)
+            if reports.packed:
+                unpacked = msgspec.msgpack.decode(
+                    zstandard.decompress(reports.packed), type=list[Seal | LateNote]
+                )
+                reports = msgspec.structs.replace(reports, reports=unpacked)
             log.seals[:0] = [report for report in reports.reports if isinstance(report, Seal)]
             log.late += [report for report in reports.reports if isinstance(report, LateNote)]
             ref = reports.previous

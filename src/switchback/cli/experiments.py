@@ -214,17 +214,18 @@ def _findings(experiment: Experiment, needs_caches: bool, offline: bool) -> Find
 
 
 def _show_check(experiment: Experiment, found: Findings, as_json: bool) -> None:
+    """The JSON is the experiment alone, since scripts pass it on to the API."""
     if as_json:
-        print_json(msgspec.to_builtins(experiment) | {"check": found})
+        print_json(experiment)
     else:
         say(f"{experiment.name} is valid: {_describe(experiment)}")
-        for title, lines in (
-            ("Its metrics read now:", [f"{each.name}: {each.text}" for each in found.metrics]),
-            ("Its settings:", [f"{each.name}: {each.text}" for each in found.settings]),
-            ("Not checked:", found.unchecked),
-        ):
-            if lines:
-                say("\n" + itemized(title, lines))
+    for title, lines in (
+        ("Its metrics read now:", [f"{each.name}: {each.text}" for each in found.metrics]),
+        ("Its settings:", [f"{each.name}: {each.text}" for each in found.settings]),
+        ("Not checked:", found.unchecked),
+    ):
+        if lines:
+            (note if as_json else say)("\n" + itemized(title, lines))
     if found.problems:
         raise SwitchbackError(itemized(f"{experiment.name} cannot run yet.", found.problems))
 

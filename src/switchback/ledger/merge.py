@@ -44,12 +44,9 @@ class SealPart(msgspec.Struct, frozen=True, array_like=True):
         """If it is too large to list every stream. So is its seal, then."""
         if self.tally.format == 1 or not (self.left_out or len(self.roster) > MAX_LISTED):
             return self
-        named, listed, left_out = {span.stream for span in self.missing}, [], Counter(self.left_out)
-        for member in self.roster:
-            if member.role == "agent" or member.stream in named:
-                listed.append(member)
-            else:
-                left_out[member.role] += 1
+        named, role = {span.stream for span in self.missing}, attrgetter("role")
+        listed = [member for member in self.roster if member.role == "agent" or member.stream in named]
+        left_out = Counter(self.left_out) + Counter(map(role, self.roster)) - Counter(map(role, listed))
         return msgspec.structs.replace(self, roster=listed, left_out=dict(left_out))
 
 

@@ -96,8 +96,16 @@ class Roster(msgspec.Struct, array_like=True):
                 spans[-2:] = [spans[-2].joined(spans[-1])]
 
     def roll_call(self, plan: BlockPlan) -> tuple[list[Member], list[Missing]]:
-        members, missing = [], []
-        for stream_id, stream in sorted(self.streams.items()):
+        """In no order. A roster can be long, so `lived_in` and `owes` are spelled out where all are asked."""
+        start_us, end_us, streams, missing = plan.start_us, plan.end_us, self.streams.items(), []
+        members = [
+            Member(key, each.node, each.role)
+            for key, each in streams
+            if each.born_us < end_us and (each.ended_us is None or each.ended_us >= start_us)
+        ]
+        for stream_id, stream in [
+            (key, each) for key, each in streams if each.gaps or each.watermark_us < end_us
+        ]:
             gaps = list(stream.gaps)
             if stream.owes(plan):
                 reason: MissingReason = "operator" if stream.marked else "silent"
@@ -113,8 +121,6 @@ class Roster(msgspec.Struct, array_like=True):
                 from_us, to_us = max(gap.from_us, plan.start_us), min(gap.to_us, plan.end_us)
                 if from_us < to_us:
                     missing.append(msgspec.structs.replace(gap, from_us=from_us, to_us=to_us))
-            if stream.lived_in(plan):
-                members.append(Member(stream_id, stream.node, stream.role))
         return members, missing
 
     def silent_since(self, worked_us: int) -> list[str]:
@@ -159,7 +165,10 @@ class Roster(msgspec.Struct, array_like=True):
 
     def forget_before(self, time_us: int) -> None:
         """No unsealed block starts before `time_us`."""
-        for stream_id, stream in list(self.streams.items()):
+        streams = self.streams.items()
+        for stream_id, stream in [
+            (key, each) for key, each in streams if each.gaps or each.ended_us is not None
+        ]:
             if stream.gaps:
                 stream.gaps = tuple(gap for gap in stream.gaps if gap.to_us > time_us)
             if stream.uncertain:

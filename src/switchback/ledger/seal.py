@@ -38,7 +38,7 @@ class ExcludedSummary(msgspec.Struct, frozen=True, array_like=True):
 SERVING_ROLES = ("app", "source")
 
 
-class Member(msgspec.Struct, frozen=True, array_like=True):
+class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stream: str
     node: str
     role: str

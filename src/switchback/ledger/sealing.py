@@ -51,6 +51,14 @@ def due(
     """
     stuck: set[str] = set()
     found: Counter[str] = Counter()
+    answers: dict[tuple[int, int, int], bool] = {}
+
+    def awaits_any(plan: BlockPlan) -> bool:
+        """Experiments whose blocks are alike share one look through the roster."""
+        if (key := (plan.start_us, plan.end_us, plan.missing_after_us)) not in answers:
+            answers[key] = any(awaited(state, plan, queued))
+        return answers[key]
+
     for tally in list(state.tallies):
         plan = tally.plan
         if (
@@ -59,7 +67,7 @@ def due(
             or state.at_us < plan.end_us + NEWBORN_WAIT_US
             or state.worked_us < tally.held_until_worked_us
             or unregistered_born_us < plan.end_us
-            or any(awaited(state, plan, queued))
+            or awaits_any(plan)
         ):
             stuck.add(plan.experiment)
         else:
@@ -69,9 +77,9 @@ def due(
 
 def awaited(state: State, plan: BlockPlan, queued: Container[str] = ()) -> Iterator[str]:
     """The streams that the block must still wait for. Silence is normal until a report is overdue."""
-    early = state.at_us < _reported_us(plan) + AWAY_US
+    early, end_us = state.at_us < _reported_us(plan) + AWAY_US, plan.end_us
     for stream_id, stream in state.roster.streams.items():
-        if stream.owes(plan):
+        if stream.watermark_us < end_us and stream.owes(plan):
             patience_us = AWAY_US if stream.marked else max(AWAY_US, plan.missing_after_us)
             if early or state.worked_us - stream.heard_worked_us < patience_us or stream_id in queued:
                 yield stream_id

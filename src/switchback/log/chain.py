@@ -22,6 +22,7 @@ from itertools import chain, pairwise
 from typing import Literal, NamedTuple
 
 import msgspec
+import zstandard
 
 from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.dedupe import DedupeMark
@@ -38,6 +39,7 @@ from switchback.segments.pack import kind_of, lane_of
 from switchback.segments.store import Lane, Ref, SegmentStore
 from switchback.wire.frames import decode
 
+PACK_REPORTS_FROM_BYTES = 8 << 10
 HEADS = "shards/"
 SPLITS = "splits/"
 """Each shard but a cluster's first has an empty key here, so that they can be listed without their heads."""
@@ -101,13 +103,15 @@ class Chapter(msgspec.Struct, frozen=True, array_like=True):
     """The latest of their steps. No measurement in them is later."""
 
 
-class Reports(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1, 2]
+class Reports(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    format: Literal[1, 2, 3]
     previous: Ref | None
     reports: list[Report]
     totals: Minutes = {}
     at_us: int = 0
     """Of its step. 0 in format 1."""
+    packed: bytes = b""
+    """In format 3, `reports` is empty, and this is that list, compressed."""
 
 
 class SealParts(msgspec.Struct, frozen=True, array_like=True):
@@ -125,6 +129,7 @@ _heads = msgspec.msgpack.Decoder(Head)
 _segments = msgspec.msgpack.Decoder(Segment)
 _chapters = msgspec.msgpack.Decoder(Chapter)
 _reports = msgspec.msgpack.Decoder(Reports)
+_report_lists = msgspec.msgpack.Decoder(list[Report])
 _seal_parts = msgspec.msgpack.Decoder(SealParts)
 _retired = msgspec.msgpack.Decoder(Retired)
 
@@ -150,7 +155,24 @@ async def read_segment(store: SegmentStore, ref: Ref) -> Segment:
 
 
 async def read_reports(store: SegmentStore, ref: Ref) -> Reports:
-    return decode(_reports, await get_whole(store, ref), "reports")
+    return decode_reports(await get_whole(store, ref))
+
+
+def encode_reports(link: Reports) -> bytes:
+    """Seals are kept for ever, and those of one step repeat one roster for each experiment."""
+    reports = msgspec.msgpack.encode(link.reports)
+    if len(reports) < PACK_REPORTS_FROM_BYTES:
+        return msgspec.msgpack.encode(link)
+    packed = zstandard.compress(reports, 1)
+    return msgspec.msgpack.encode(msgspec.structs.replace(link, format=3, reports=[], packed=packed))
+
+
+def decode_reports(data: bytes) -> Reports:
+    link = decode(_reports, data, "reports")
+    if link.format < 3:
+        return link
+    reports = decode(_report_lists, zstandard.decompress(link.packed), "reports")
+    return msgspec.structs.replace(link, reports=reports, packed=b"")
 
 
 async def read_seal_parts(store: SegmentStore, ref: Ref) -> list[SealPart]:
@@ -362,7 +384,7 @@ class LogWriter:
         if state_before is not None:
             raw += state_before, encode(Chapter(1, head.checkpoint, self._chapter, self._chapter_at_us))
         kept = (
-            [encode(Reports(FORMAT, head.reports, reports, totals or {}, step.at_us))]
+            [encode_reports(Reports(FORMAT, head.reports, reports, totals or {}, step.at_us))]
             if reports or totals
             else []
         )

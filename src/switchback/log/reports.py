@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
+import zstandard
 
 from switchback.ledger.seal import Report, Seal
 from switchback.log.chain import Reports
@@ -33,6 +34,7 @@ class _Start(msgspec.Struct, frozen=True, array_like=True):
 
 
 _links = msgspec.msgpack.Decoder(_Undecoded)
+_lists = msgspec.msgpack.Decoder(list[msgspec.Raw])
 _reports = msgspec.msgpack.Decoder(Report)
 _seals = msgspec.msgpack.Decoder(Seal)
 _starts = msgspec.msgpack.Decoder(_Start)
@@ -58,8 +60,10 @@ class Link:
         link = decode(_links, data, "reports")
         self.previous = link.previous
         self.totals, self.at_us = link.totals, link.at_us
-        self.size_bytes = len(data)
-        self._reports = link.reports
+        self.size_bytes, self._reports = len(data), link.reports
+        if link.format > 2:
+            unpacked = zstandard.decompress(link.packed)
+            self.size_bytes, self._reports = len(unpacked), decode(_lists, unpacked, "reports")
         self._seals: dict[tuple[str, int | None], Encoded] = {}
 
     def reports(self) -> list[Report]:

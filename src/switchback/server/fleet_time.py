@@ -208,13 +208,12 @@ class FleetTime:
             self._stepped_us = now_us
         self._wall_offset_us = wall_us - now_us
         every_wall = len(walls_us) >= max(len(self._membership.servers), 3)
+        agreed = spread_us is not None and (spread_us <= _START_AGREE_US or every_wall)
         if self.fix:
             self.fix = self._kept = Fix(now_us, self._steered(self.fix, now_us))
-        elif spread_us is not None and (spread_us <= _START_AGREE_US or every_wall):
-            time_us = self._starting_us(now_us, wall_us, alone=len(walls_us) == 1)
-            if time_us is not None:
-                error_us = _REBOOT_ERROR_US if self._may_have_nodes(wall_us) else 0
-                self.fix = self._kept = Fix(now_us, Interval(time_us - error_us, time_us + error_us))
+        elif agreed and (start := self._start(now_us, wall_us, alone=len(walls_us) == 1)):
+            error_us = _REBOOT_ERROR_US if self._may_have_nodes(wall_us) else 0
+            self.fix = self._kept = Fix(now_us, Interval(start.low_us - error_us, start.high_us + error_us))
 
     def _steered(self, fix: Fix, now_us: int) -> Interval:
         elapsed_us = now_us - fix.monotonic_us
@@ -224,24 +223,23 @@ class FleetTime:
             now = fix.at(now_us)
         most_us, jump = elapsed_us * _STEER_PPM // 1_000_000, self.wanted_jump()
         if jump and self._jumps(jump, now_us):
-            return Interval(jump.from_us + jump.by_us, jump.from_us + jump.by_us)
+            return _exactly(jump.from_us + jump.by_us)
         if now.low_us < now.high_us:
             return Interval(
                 min(now.low_us + most_us, now.middle_us), max(now.high_us - most_us, now.middle_us)
             )
-        time_us = now.low_us + (max(-most_us, min(most_us, jump.by_us)) if jump else 0)
-        return Interval(time_us, time_us)
+        return _exactly(now.low_us + (max(-most_us, min(most_us, jump.by_us)) if jump else 0))
 
     def _may_have_nodes(self, wall_us: int) -> bool:
         """Whether an experiment has run since the servers left off, so that stamps rest on their time."""
         by_us = max(wall_us - self._reached_us, JUMP_US)
         return self._reached_us > 0 and self._skips_blocks(Jump(self._reached_us, by_us))
 
-    def _starting_us(self, now_us: int, wall_us: int, alone: bool) -> int | None:
+    def _start(self, now_us: int, wall_us: int, alone: bool) -> Interval | None:
         """Where time resumes when no server has it. None to wait."""
         reached_us = self._reached_us
         if not reached_us:
-            return wall_us
+            return _exactly(wall_us)
         if not self._catalog.revision:
             return None
         self._waiting_since_us = min(self._waiting_since_us, now_us)
@@ -249,24 +247,33 @@ class FleetTime:
         matters = self._recalled is not None and self._may_have_nodes(wall_us)
         if matters:
             if witnessed_us := self._witnessed_us(now_us, wall_us):
-                sure = len(witnessed_us) >= _ENOUGH_WITNESSES or abs(witnessed_us[0] - wall_us) <= JUMP_US
-                return median_high(witnessed_us) if sure or waited_us >= ASK_EVERY_US else None
+                time_us = median_high(witnessed_us)
+                if len(witnessed_us) >= _ENOUGH_WITNESSES or abs(time_us - wall_us) <= _REBOOT_ERROR_US:
+                    return _exactly(time_us)
+                if waited_us < ASK_EVERY_US:
+                    return None
+                # So few nodes may be as wrong as the wall clocks. If it is by little, allow for either.
+                near = abs(time_us - wall_us) <= _AGREE_US
+                return Interval(*sorted((time_us, wall_us))) if near else _exactly(time_us)
             if waited_us < NEWBORN_WAIT_US:
                 return None
         if jump.by_us <= JUMP_US:
-            return max(wall_us, reached_us)
+            return _exactly(max(wall_us, reached_us))
         too_long = matters and jump.by_us > (LONGEST_LONE_OUTAGE_US if alone else LONGEST_OUTAGE_US)
         doubtful = too_long or (alone and (self._recalled is not None or self._skips_blocks(jump)))
         if doubtful and not self._has_held(jump, now_us):
             return None
-        return reached_us + int(waited_us) if too_long else wall_us
+        return _exactly(reached_us + int(waited_us) if too_long else wall_us)
 
     def _witnessed_us(self, now_us: int, wall_us: int) -> list[int]:
         """The nodes' times that could be right. If some agree with the wall clocks, only those."""
         latest_us = max(wall_us + JUMP_US, self._reached_us + LONGEST_OUTAGE_US)
         times_us = [now_us + offset_us for offset_us in self._witnesses.values()]
         times_us = [time_us for time_us in times_us if self._reached_us <= time_us <= latest_us]
-        return [time_us for time_us in times_us if abs(time_us - wall_us) <= JUMP_US] or times_us
+        for within_us in _REBOOT_ERROR_US, JUMP_US:
+            if agreeing_us := [time_us for time_us in times_us if abs(time_us - wall_us) <= within_us]:
+                return agreeing_us
+        return times_us
 
     def _jumps(self, jump: Jump, now_us: int) -> bool:
         if abs(jump.by_us) <= JUMP_US:
@@ -304,3 +311,7 @@ class FleetTime:
             each.experiment.start_us < jump.from_us + jump.by_us and jump.from_us < each.end_us
             for each in self._catalog.histories.values()
         )
+
+
+def _exactly(time_us: int) -> Interval:
+    return Interval(time_us, time_us)
