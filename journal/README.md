@@ -8,9 +8,9 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 ## The decisions that mattered most
 
-1. **[The schedule must be able to see a full launch.](mixed-coin.md)** The first release called a change better when it slowed a
-   shared database, and no check could have noticed. The default schedule now flips the whole fleet together, and holds each arm
-   for a day.
+1. **[The schedule must be able to see a full launch.](staged-coin.md)** The first release called a change better when it slowed a
+   shared database, and the next did when that took hours. The default schedule now holds the whole fleet on each arm for days, and
+   one interval allows for every way in which an effect could settle.
 2. **[Lost data is evidence.](real-loss.md)** A treatment that killed its nodes looked like a win, while two harmless deploys
    looked like the loss of half the data. The analysis now works out what was really lost, and under which arm.
 3. **[The interval rests on the coin tosses alone.](estimator.md)** A model of the noise was a little more precise, but its
@@ -37,7 +37,8 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 ### Statistics
 
 - [Research: carry-over, block length and power](01-research-carry-over.md)
-- [The mixed coin: a schedule that can see a full launch](mixed-coin.md)
+- [The staged coin, and one interval for a launch](staged-coin.md)
+- [The mixed coin: a schedule that can see a full launch](mixed-coin.md) (since replaced)
 - [The estimator: pairs, prediction, and why not GLS](estimator.md)
 - [Repeated looks, and checks that must not cry wolf](looks-and-checks.md)
 - [What was really lost, and under which arm](real-loss.md)

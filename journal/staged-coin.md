@@ -1,0 +1,113 @@
+# The staged coin, and one interval for a launch
+
+**Problem.** [The mixed coin](mixed-coin.md) shipped a loss in 57% of runs when a shared autoscaler turned a gain of 1% into a loss of 0.5%. Half of its holds
+were on the matches' tosses. Those are precise, because they cancel whatever the fleet does at once, and for the same reason they are blind to a shared effect. Pooled by precision, they
+outvoted the only holds that could see it. Three "second opinions" with tuned thresholds patched that, and only when the harm was large. Guardrails got no evidence about a launch at all, and
+we had published only the last look.
+
+## What has to be measured
+
+The rule must hold whether an effect is each cluster's own, shared, or in the busiest cluster. One series holds all three in their true proportion: the fleet's average request. Anything that cancels its
+noise would cancel a shared effect too. So matched holds add nothing in the case that decides, and the schedule should spend nearly all its time holding the whole fleet.
+
+## The race
+
+Each row is 500 runs of 14 days on 40 clusters at 20/5, over the four kinds of noise, judged by the bound at the end alone. The error is that of a lag of 4 hours, in percent of latency. Leaks
+are a gain of 2% that costs 8% after 30 to 48 hours, or 1.5% more each day. A share has a standard error of 2 points.
+
+| Holds, in hours | Error | Right on 1% | The same, with releases | Right on 2% | Wrong: shared lag | Sudden leak | Steady leak |
+|---|---|---|---|---|---|---|---|
+| 24, with a tenth held out on the other arm | 0.91 | 50% | 46% | 89% | 6% | 89% | 40% |
+| 12 | 0.80 | 63% | 61% | 94% | 8% | 94% | 81% |
+| 24 | 0.73 | 69% | 62% | 95% | 6% | 95% | 70% |
+| 48 | 0.78 | 66% | 54% | 93% | 7% | 2% | 8% |
+| **24, 24, 24, 78 (chosen)** | 0.77 | 60% | 50% | 92% | 6% | 0% | 5% |
+| 24, 48, 78 | 0.79 | 60% | 42% | 93% | 5% | 0% | 3% |
+| A week | 0.93 | 49% | 35% | 80% | 4% | 0% | 0% |
+
+- **The holdout loses.** A shared thing then feels only 80% of each flip, which costs a quarter more error. What it buys is a precise view of each cluster's own carry-over, which never decides. We modelled
+  it on the fleet's series, by that scaling, and did not build it. Its other use, a concurrent control for halts, is met by suspensions.
+- **Leaks cost 5 to 9 points of power.** Nothing under two days sees them. Holds of 48 hours do about as well at the end, but they have no room beyond a leak of 48 hours, and their first round ends on day 4.5, when ours
+  has had two. Putting the long round last also means that the fleet meets three days of treatment only after three single days.
+- **Week-long holds lose** to drift, and leave 3 degrees of freedom.
+- We did not try a few quiet clusters that cross over once. They would be cheap for a leak on 40 clusters, but a fleet of 4 has none to spare, and they see nothing shared.
+
+The ramp costs two short pairs. An untossed first pair, with a tenth first and the rest second, would have cost none, but would put a trend into six-pair verdicts.
+
+## Shapes, not one flexible fit
+
+The old fit had three time constants at once, and paid for their collinearity. Now each way of settling is tried alone, and the verdict must hold under every one. If the truth is among them, that is wrong no more
+often than the one right test. The price is the worst of several tests. These ablations are the share of right verdicts on 1%, from 1,600 runs, with the bound that we first had:
+
+| Change | Right |
+|---|---|
+| None | 58% |
+| Only the 4-hour lag | 66% |
+| No waits and no cold start | 62% |
+| No shape ever joins the model | 59% |
+| No traffic as a covariate | 47%, and 35% against 60% where latency follows a weekly load |
+| Stretches of 2 hours, and more time in holds | 58% |
+
+We kept the waits, since errors that start after hours are the usual way for a guardrail to fail. Traffic is a known trap for the short-run effect, whose error is so small that a shift of 0.2% matters. Beside the holds'
+error it does not. It is dropped when treatment clearly moves it.
+
+Weighting clusters by precision would cut the error by 9% to 20%, by our arithmetic. We did not build it. With a separate test for the busiest cluster, a loss that is one third there and two thirds shared would pass about 13% of the time.
+
+## The error of a few holds
+
+Fourteen days have four rounds, and five days have two. An error from the tosses alone then has 3 to 10 degrees of freedom, which no early verdict survives. So the noise's spectrum is fitted, and the slowest octaves
+lean on their neighbours.
+
+Our first prior was flat, and we took it to be neutral. It is not: noise with a memory rises towards slow frequencies, and the fit never sees those well. Errors were 10% to 25% too small, and a nominal 6% was 7% to 11%.
+A looser prior only cost freedom. A rise of 0.35 an octave, between white noise and a random walk, lies between the two that we measured: 0.3 gave 5% to 9%, and 0.5 gave 3% to 7%. This went unnoticed
+at the last look, and showed only as 14% wrong over daily looks.
+
+## How strict
+
+A plain one-sided 10% found a 1% gain in 53% of runs, while the error was still understated, and so would miss the target. A plain 20% is too loose for short runs, where a loss of 0.5% is as good as none beside the error.
+So the bound has two levels: loose about any error, and strict about one beyond 0.5% of control. That is a choice about what matters, and the manual states it. A fit that knew the lag would get about 81%, so 80% is out
+of reach for a rule that does not.
+
+Going from 20% and 6% to 25% and 9% gained 7 points of power. But the busiest of 4 clusters was then wrong in 8.7%, so we took 8%. Early looks after day 5 get less error, since they were half of the wrong verdicts on a
+misleading 3% gain and do nothing for its median day.
+
+That was not enough. Our first run on fresh seeds was wrong in 11% for a misleading 3% gain and 10.5% for the busiest of 40 clusters, so we stopped it, tuned on other seeds, and drew new ones. These are
+from 880 runs of the fleet's series each:
+
+| Change | Right on 1% | A 3% gain by day 5 | Wrong: 3% to a 0.5% loss | 1% to the same |
+|---|---|---|---|---|
+| None | 63.2% | 72% | 9.0% | 7.7% |
+| Early errors of 6% and 1.5%, for 8% and 2% | 63.2% | 68% | 8.4% | 7.0% |
+| Early luck counts half | 63.2% | 70% | 8.5% | 6.6% |
+| Early luck counts nothing | 63.2% | 63% | 8.2% | 6.2% |
+| A shape that is suggested at 20% gets the strict interval | 57.3% | 71% | 6.7% | 6.5% |
+| **The same at 5%, and luck counts half (chosen, with 7.5% for 8%)** | 62.5% | 70% | 6.4% | 6.5% |
+
+At the default lengths a short pair is hardly better than two hours of a hold, so the strict interval pools the two. With an opening of 18 blocks for 24, and four times the early error once holds bound the launch,
+the median day for a 3% gain there went from 6 to 5. We made those two changes together.
+
+## Guardrails with no margin
+
+Our error rates have a launch error of about 8% of control. Against the default margin of 1% nothing would ever ship, and to ship whenever no harm is proved is the fault that we set out to mend. With 20% to rule out, a busy fleet
+with two such guardrails shipped a 2% gain in 57% of runs. With 25%, about nine in ten of its runs pass the guardrails, and errors that rise by 30% still pass in only 7%. The first line says how much harm is left open.
+
+A quantile now has its own series, so the panel keeps each block's histogram. A coarse one can never be cleared, since values can move a long way inside one bucket. The share beyond a bucket's edge can only convict it.
+
+## What we got wrong
+
+- **A late shape in either direction.** One that joined by chance on the good side threw away the longest hold. Now only late harm joins.
+- **Late harm hid itself.** We measured the noise without the late shapes, so a leak passed for slow noise, and the fit then trusted the long round less. At the default lengths a sudden leak was shipped in 21% of
+  fresh runs and a steady one in 15%. Taking the late shapes out first gave 4% and 9%. Letting steady harm that is clear at 5% count as one more answer gave 5%, at no cost in power. We drew fresh seeds a third time.
+- **One lag at a time, when carry-over is large.** The truth lies between two of our time constants, and a narrow interval missed it. A lag now brings its faster neighbour.
+- **`worse` was taken back** in 43% of runs at the default lengths, at the look where the ramp's pairs drop out of the estimate. An earlier proof now stands.
+- **Deaths were counted by toss,** and the fleet's rounds are too few for that. A round now counts as four.
+
+## Plans
+
+The old plan scaled the noise of a 14-day design, and promised up to 29 points too much for short runs. It now rehearses the real analysis. A plain effect shifts an interval exactly, so one run with no effect gives the
+answer for every size. That takes a few seconds.
+
+## What is lost
+
+`matched` and `independent` never hold the fleet, so without `settles_within` they now give no verdict but a large regression. A change that is worse at first and better later, or the reverse, is more often `undecided`
+and less often proved, since the precise view of each cluster's own carry-over is gone.
