@@ -60,6 +60,11 @@ def test_only_spans_between_two_like_readings_are_vouched_for(readings, spans):
     assert found == [(first * S + 10 + IN_FLIGHT_US, last * S) for first, last in spans]
 
 
+def test_an_idle_replica_is_waited_for_until_it_is_on_its_arm():
+    behind, ready = (Reading({"p": policy}, replica=True) for policy in ("lru", "lfu"))
+    assert witnessed(behind, behind, ready, ready).report.idle == ((3 * S + 10 + IN_FLIGHT_US, 4 * S),)
+
+
 def test_an_unconfirmed_arm_is_not_vouched_for():
     assert witnessed(GOOD, GOOD, stamp=Stamp("e", 1, 0, Arm.CONTROL, Status.EXPIRED)).report.vouches == ()
 

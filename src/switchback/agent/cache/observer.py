@@ -156,12 +156,21 @@ class CacheObserver:
         before, after = last.reading, look.reading
         unused = _counts_on(before, after) and before.lookups == after.lookups
         close = look.earliest_us - last.latest_us <= self._max_gap_us
-        if not (unused and close and before.replica and after.replica):
+        if not (unused and close and before.replica and after.replica) or self._awaits_arm(last, look):
             self._idle_from_us = None
             return
         if self._idle_from_us is None:
             self._idle_from_us = last.latest_us + IN_FLIGHT_US
         self._extend_idle(look.earliest_us)
+
+    def _awaits_arm(self, *looks: Look) -> bool:
+        """An idle replica is waited for like any server, unless its agent has said why it cannot be set."""
+        return not (self.state and self.state.trouble) and any(
+            not self._actuator.holds(look.reading, asked(self._actuator, decision))
+            for look in looks
+            for decision in look.decisions.values()
+            if decision.stamp and decision.stamp.status is Status.CONFIRMED
+        )
 
     def _extend_idle(self, until_us: int) -> None:
         from_us = self._idle_from_us
