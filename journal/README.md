@@ -83,6 +83,8 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [How the watchdog knows that it is no longer needed](watchdog.md)
 - [One agent for a whole Valkey cluster](following-a-deployment.md)
 - [Recording through the agent](agent-records.md)
+- [One server, and one record call, under two names](one-server-one-call.md)
+- [Nothing starts blind](nothing-starts-blind.md)
 - [Measuring with the counters that apps already export](existing-metrics.md)
 - [Fitting LRU against LFU into ten minutes](valkey-example.md)
 
