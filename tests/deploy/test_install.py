@@ -26,6 +26,8 @@ from tests.waiting import until
 from verification.harness.etcd import read, write
 
 Cli = Callable[..., subprocess.CompletedProcess[str]]
+WORKERS = 3
+"""Two doors and an owner."""
 
 
 def pids(install: Install) -> dict[str, list[int]]:
@@ -40,7 +42,7 @@ def test_one_server_needs_no_etcd_and_concurrent_runs_start_it_once(
     with ThreadPoolExecutor() as pool:
         outputs = list(pool.map(lambda _: cli("up", install.folder).stdout, range(3)))
     assert all(str(install.config_path) in output for output in outputs)
-    assert len(pids(install)["s1"]) == 2
+    assert len(pids(install)["s1"]) == 2 + WORKERS
     assert "cannot grow" in cli("up", install.folder, "--servers", 3, check=False).stderr
 
     config = install.config
@@ -56,24 +58,28 @@ def test_one_server_needs_no_etcd_and_concurrent_runs_start_it_once(
 def test_up_restarts_only_what_is_down(three_servers: Install) -> None:
     install = three_servers
     before = pids(install)
-    assert [len(numbers) for numbers in before.values()] == [3, 3, 3]
+    assert [len(numbers) for numbers in before.values()] == [3 + WORKERS] * 3
     for pid in before["s2"]:
         os.kill(pid, signal.SIGKILL)
     until(lambda: not pids(install)["s2"])
 
-    os.kill(before["s3"][-1], signal.SIGKILL)  # A server process alone is restarted by its launcher.
-    until(lambda: len(now := pids(install)["s3"]) == 3 and now != before["s3"])
+    os.kill(before["s3"][2], signal.SIGKILL)  # A server process alone is restarted by its launcher.
+    until(lambda: len(now := pids(install)["s3"]) == 3 + WORKERS and before["s3"][2] not in now)
     assert [server.up for server in install.servers()] == [True, False, True]
 
     install.send(signal.SIGSTOP, "s1")
     install.up()
     after = pids(install)
-    assert after["s1"] == before["s1"] and after["s3"][:2] == before["s3"][:2] and len(after["s2"]) == 3
+    assert (
+        after["s1"] == before["s1"]
+        and after["s3"][:2] == before["s3"][:2]
+        and len(after["s2"]) == 3 + WORKERS
+    )
 
     os.kill(after["s1"][0], signal.SIGKILL)  # The children of a dead launcher are replaced, not doubled.
-    until(lambda: len(pids(install)["s1"]) == 2)
+    until(lambda: len(pids(install)["s1"]) == 2 + WORKERS)
     install.up()
-    assert len(pids(install)["s1"]) == 3 and not set(pids(install)["s1"]) & set(after["s1"])
+    assert len(pids(install)["s1"]) == 3 + WORKERS and not set(pids(install)["s1"]) & set(after["s1"])
 
 
 def test_servers_run_at_given_addresses_inside_given_commands(install: Install) -> None:
