@@ -15,7 +15,7 @@ from switchback.cli.client import Client
 from switchback.deploy.install import Install
 from switchback.server.placement import workers
 from tests.fleet.test_live import create, open_fleet
-from tests.server.test_workers import processes_of, serves_nodes, until
+from tests.server.test_workers import has_callers, processes_of, until
 from verification.harness.seaweed import SECRET, running
 
 
@@ -63,7 +63,7 @@ def test_nothing_is_lost_with_a_server_killed_and_the_store_paused_then_restarte
 ):
     monkeypatch.setenv(workers.CORES_VARIABLE, "4")
     cli("up", install.folder, "--servers", 3, "--s3", seaweed.url)
-    until(lambda: all(processes_of(install, name)[1] for name in ("s1", "s2", "s3")))
+    until(lambda: all(processes_of(install, name, "owner", "2") for name in ("s1", "s2", "s3")))
 
     def servers():
         return json.loads(cli("status", "--json").stdout)["servers"]
@@ -118,11 +118,11 @@ def test_a_worker_writes_to_the_store_and_retention_deletes_from_it(
 ):
     monkeypatch.setenv(workers.CORES_VARIABLE, "4")
     cli("up", install.folder, "--s3", seaweed.url)
-    (worker,) = until(lambda: processes_of(install, "s1")[1])
+    (worker,) = until(lambda: processes_of(install, "s1", "owner", "1"))
     objects = seaweed.client(install.manifest().id)
     with contextlib.ExitStack() as stack:
         nodes = []
-        while not serves_nodes(worker):
+        while not has_callers(worker):
             assert len(nodes) < 200
             nodes.append(
                 stack.enter_context(switchback.connect(f"c{len(nodes)}", spool_dir=tmp_path / "spool"))
