@@ -5,7 +5,9 @@ import asyncio
 import pytest
 
 from switchback.clock import SECOND_US
+from switchback.log.chain import HEADS
 from switchback.server.feed_messages import Introduce, Probe
+from switchback.server.ingest.feeds import FeedProtocol
 from switchback.server.placement.workers import Slot
 from switchback.wire.frames import encode_frame
 from switchback.wire.messages import Ack, Grant, Halted, Ping, Pong, Refuse, Renew, Send
@@ -115,3 +117,42 @@ async def test_an_owner_takes_nothing_from_a_caller_that_is_no_server(first):
     socket = await world.network.connect(Process("raw"), "s1:7405")
     socket.write(encode_frame(first) + encode_frame(Probe()))
     assert await socket.read() == b""
+
+
+@simulated
+async def test_joiners_that_never_stop_share_two_commits_a_second_and_a_lone_one_does_not_wait():
+    world = await started()
+    await RawClient.join(world)
+
+    def commits():
+        return sum(write.key.startswith(HEADS) for write in world.install.metadata.writes)
+
+    for second in range(20):
+        before = commits()
+        for _ in range(20):
+            await RawClient.connect(world, hello=True)
+            await asyncio.sleep(0.05)
+        assert second < 5 or commits() - before <= 3
+    await asyncio.sleep(10)
+    for _ in range(5):
+        began_us = true_us()
+        await RawClient.join(world)
+        assert true_us() - began_us < 250_000
+
+
+@simulated
+async def test_batches_that_can_wait_cross_a_feed_in_two_writes_a_tick_and_miss_no_commit(monkeypatch):
+    world = await started()
+    clients = [await RawClient.join(world) for _ in range(40)]
+    await asyncio.sleep(2)
+    writes, receive = [], FeedProtocol.data_received
+    monkeypatch.setattr(FeedProtocol, "data_received", lambda *both: (writes.append(1), receive(*both)))
+
+    async def speak(client, turn):
+        await asyncio.sleep(turn / len(clients) * 2)
+        for seq in range(5):
+            client.say(Send(client.batch(seq).batch, can_wait=True))
+            await asyncio.gather(answered(client, seq + 1, 1.12), asyncio.sleep(2))
+
+    await asyncio.gather(*(speak(client, turn) for turn, client in enumerate(clients)))
+    assert len(writes) <= 35  # A write each tenth of a second would make over eighty.

@@ -95,7 +95,7 @@ class OwnerCore(Core):
     ) -> None:
         super().__init__(membership, meta, segments, clock, copies_needed)
         self.commits = CommitLoop(self.placement, self.time, self.health, self.meters)
-        self.feeds = Feeds(server_token, self.placement.route, clock)
+        self.feeds = Feeds(server_token, self.placement.route, lambda: self.commits.tick_us, clock)
         self._grants_due = asyncio.Event()
 
     async def work(self, briefings: AsyncIterator[Briefing], report: Callable[[Report], None]) -> None:

@@ -7,6 +7,7 @@
                            <-    Reply, with what to tell the node
     Detach                 ->    the node has gone, or its shard has another owner
     Probe                  ->    Echo, at once
+                           <-    NextCommit, before the Replies in each write
 
 The door keeps each batch until a Reply says that it is answered. So it can attach a node to any owner at any
 time, and the owner sees what it would see if the node had called again. An owner that does not have the
@@ -73,8 +74,14 @@ class Echo(Message, frozen=True, tag=82):
     pass
 
 
+class NextCommit(Message, frozen=True, tag=83):
+    """A batch that can wait gains nothing by coming sooner, so the door gathers them all into one write."""
+
+    in_us: int
+
+
 DoorMessage = Introduce | Attach | Forward | Detach | Probe
-OwnerMessage = Reply | Echo
+OwnerMessage = Reply | Echo | NextCommit
 
 FROM_DOOR: "msgspec.msgpack.Decoder[DoorMessage]" = msgspec.msgpack.Decoder(DoorMessage)
 FROM_OWNER: "msgspec.msgpack.Decoder[OwnerMessage]" = msgspec.msgpack.Decoder(OwnerMessage)

@@ -8,7 +8,7 @@ from switchback.wire.frames import encode_frame
 from switchback.wire.messages import Message
 
 GATHER_S = 0.1
-"""The longest that a message waits for others, if nobody is waiting for its answer."""
+"""How long a message waits for others if nobody is waiting for its answer, unless `gather_for` says more."""
 LEAST_GAP_S = 0.04
 """Between two writes, whatever waits. An owner commits five times a second at most."""
 _LARGE_BYTES = 256 << 10
@@ -24,6 +24,11 @@ class FeedWriter:
         self._written_s = -inf
         self._timer: asyncio.TimerHandle | None = None
         self._due_s = inf
+        self._unwanted_until_s = -inf
+
+    def gather_for(self, wait_s: float) -> None:
+        """The other end has no use before then for the next message that can wait."""
+        self._unwanted_until_s = self._loop.time() + wait_s
 
     def say(self, message: Message, *, can_wait: bool = False) -> None:
         """It never goes before the end of this turn of the loop. Order is kept."""
@@ -34,7 +39,7 @@ class FeedWriter:
         elif not can_wait:
             self._write_by(self._written_s + LEAST_GAP_S)
         elif self._timer is None:
-            self._write_by(self._loop.time() + GATHER_S)
+            self._write_by(max(self._loop.time() + GATHER_S, self._unwanted_until_s))
 
     def discard(self) -> None:
         if self._timer:

@@ -7,7 +7,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
-from switchback.clock import Clock
+from switchback.clock import SECOND_US, Clock
 from switchback.errors import FormatError
 from switchback.server.door.connection import Connection
 from switchback.server.feed_messages import (
@@ -17,6 +17,7 @@ from switchback.server.feed_messages import (
     Detach,
     Forward,
     Introduce,
+    NextCommit,
     Probe,
     Reply,
 )
@@ -28,6 +29,8 @@ from switchback.wire.messages import Close, Renew, Send
 PROBE_AFTER_US = 1_200_000
 """Of silence. A feed that carries many nodes has answers after each commit, so it is never probed."""
 _REDIAL_S = 0.2
+_LEAD_S = 0.08
+"""For a write to be at its owner before the commit begins."""
 
 log = logging.getLogger(__name__)
 
@@ -107,6 +110,8 @@ class Feed:
                 for message in frames.feed(data):
                     if isinstance(message, Reply) and (known := self._connections.get(message.number)):
                         known.take(message)
+                    elif isinstance(message, NextCommit):
+                        writer.gather_for(message.in_us / SECOND_US - _LEAD_S)
         except FormatError as error:
             log.warning("the owner at %s sent a %s", self._address, error)
         finally:

@@ -101,9 +101,7 @@ class Archiver:
             return self._marks[stream][1]
         self._wanted_marks[stream] = None
         if self._finding_marks is None:
-            self._finding_marks = self._errands.add(
-                Errand(_ARCHIVE, partial(self._find_marks, root), urgent=True)
-            )
+            self._finding_marks = self._errands.add(Errand(_ARCHIVE, partial(self._find_marks, root)))
         return None
 
     def recall_answers(

@@ -84,14 +84,14 @@ class CommitLoop:
         self._clock = owned.clock
         self._health = health
         self._period = _Period(0, 0)
-        self._tick_us = 0
+        self.tick_us = 0
         """When all shards next step together, on the monotonic clock."""
         self._full = False
         self._may_seal = False
         """While they are full, the disks still have room on the kept packs."""
 
     async def run(self) -> None:
-        last_us = self._tick_us = self._clock.monotonic_us()
+        last_us = self.tick_us = self._clock.monotonic_us()
         worked_us = 0
         while True:
             if self._full:
@@ -112,13 +112,13 @@ class CommitLoop:
                     if owned.held:
                         owned.held.resume()
             last_us = began_us
-            if began_us >= self._tick_us - _TIMER_ERROR_US:
-                self._tick_us = began_us + COMMIT_TICK_US
+            if began_us >= self.tick_us - _TIMER_ERROR_US:
+                self.tick_us = began_us + COMMIT_TICK_US
             else:
                 shards = [owned for owned in shards if owned in asking]
             await self._cycle(shards, worked_us)
             if self._owned.shards:
-                self._pace.begin_by(self._tick_us)
+                self._pace.begin_by(self.tick_us)
             await self._pace.wait()
 
     async def _cycle(self, shards: list[OwnedShard], worked_us: int) -> None:
@@ -131,6 +131,9 @@ class CommitLoop:
             while chunk := dict(islice(heads, (MAX_OPERATIONS - 2) // (3 if splits else 1))):
                 moves.append(self._move_heads(chunk, guard, period))
             await asyncio.gather(*moves)
+            self._pace.committed(
+                large=sum(step.ready.cost_bytes for step in writes) > limits.BUDGET_BYTES // 4
+            )
             self._meters.committed([s.ready for s in writes if s.held], self._clock.monotonic_us() - began_us)
         self._answer(steps)
 
@@ -138,10 +141,10 @@ class CommitLoop:
         for errand in ready.errands:
             owned.begin(errand)
         if ready.unfinished:
-            self._pace.ask(owned, gap_us=0)
+            self._pace.ask(owned, at_once=True)
         if ready.next_step_us:  # The tick moves, since the other shards' blocks end together with this one's.
             wait_us = max(0, ready.next_step_us - now.high_us + _TIMER_ERROR_US) + _TIMER_ERROR_US
-            self._tick_us = min(self._tick_us, self._clock.monotonic_us() + wait_us)
+            self.tick_us = min(self.tick_us, self._clock.monotonic_us() + wait_us)
 
     async def _step(self, shards: list[OwnedShard], worked_us: int) -> list[_Taken]:
         """The shards share the budget equally. The least busy go first, and leave the rest to the others."""

@@ -31,7 +31,7 @@ class Errand(Generic[T]):
     work: Callable[[Stores], Awaitable[T | None]]
     """It is called again for as long as it returns None or raises UnavailableError."""
     urgent: bool = False
-    """A seal or a new node has already waited for one step, so the next should follow at once."""
+    """A seal waits for it, so the next step should follow at once."""
     wanted: bool = True
     result: T | None = None
 

@@ -18,6 +18,7 @@ from switchback.server.feed_messages import (
     Echo,
     Forward,
     Introduce,
+    NextCommit,
     Probe,
     Progress,
     Reply,
@@ -70,8 +71,11 @@ class Line:
 
 
 class Feeds:
-    def __init__(self, server_token: str, route: Callable[[Line], None], clock: Clock) -> None:
-        """`route` gives a new line its host."""
+    def __init__(
+        self, server_token: str, route: Callable[[Line], None], tick_us: Callable[[], int], clock: Clock
+    ) -> None:
+        """`route` gives a new line its host, and `tick_us` the time of the next regular commit."""
+        self.tick_us = tick_us
         self.route = route
         self.clock = clock
         self.open: dict[FeedProtocol, None] = {}
@@ -138,7 +142,8 @@ class FeedProtocol(asyncio.Protocol):
 
     def _write(self, data: bytes) -> None:
         if not self._transport.is_closing():
-            self._transport.write(data)
+            in_us = self._feeds.tick_us() - self._feeds.clock.monotonic_us()
+            self._transport.write(encode_frame(NextCommit(in_us)) + data)
 
     def _receive(self, message: DoorMessage) -> None:
         if not self.server:

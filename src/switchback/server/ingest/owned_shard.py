@@ -34,7 +34,7 @@ from switchback.server.feed_messages import AttachAgain, Progress
 from switchback.server.ingest import errands
 from switchback.server.ingest.errands import Errand, Stores
 from switchback.server.ingest.feeds import Line
-from switchback.server.ingest.pace import EARLY_GAP_US, Pace
+from switchback.server.ingest.pace import Pace
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.shard import Ready, Shard
 from switchback.server.ingest.views import ShardView, view_of
@@ -195,7 +195,7 @@ class OwnedShard:
     async def _run(self, errand: Errand[Any]) -> None:
         with self.containing_faults():
             await errands.run(errand, Stores(self._owner.meta, self._owner.segments), self.name)
-            self._owner.pace.ask(self, 0 if errand.urgent else EARLY_GAP_US)
+            self._owner.pace.ask(self, at_once=errand.urgent)
 
     def may_hold(self, hello: Hello) -> bool:
         """False if a split has given the stream to a shard that the assignment does not name yet."""

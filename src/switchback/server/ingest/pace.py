@@ -9,10 +9,14 @@ import asyncio
 from contextlib import suppress
 
 from switchback.clock import SECOND_US, Clock
+from switchback.timing import COMMIT_TICK_US
 
 EARLY_GAP_US = 200_000
-"""Between the beginnings of two commits, for all that can share the next. Five a second cost a tenth of a
-core, and a shorter gap would gain a waiting node less than its round trips take."""
+"""Between the beginnings of two commits, for all that can share the next."""
+BUSY_GAP_US = COMMIT_TICK_US // 2
+"""The same, after `_QUICK_COMMITS` in a row. In a fleet that is being deployed somebody always waits, and
+five commits a second would cost more than all its measurements."""
+_QUICK_COMMITS = 10
 
 
 class Pace:
@@ -24,11 +28,21 @@ class Pace:
         self._began_us = clock.monotonic_us() - EARLY_GAP_US
         self._deadline_us: int | None = None
         self._moved = asyncio.Event()
+        self._spent_until_us = self._began_us
+        """When the commits so far would have ended, had they been made at the busy gap."""
 
-    def ask(self, shard: object, gap_us: int = EARLY_GAP_US) -> None:
-        """For a step, as soon as that long has passed since the last commit began."""
+    def ask(self, shard: object, *, at_once: bool = False) -> None:
+        """For a step before the tick."""
         self._asking.add(shard)
-        self.begin_by(self._began_us + gap_us)
+        busy = self._spent_until_us - self._began_us > _QUICK_COMMITS * (BUSY_GAP_US - EARLY_GAP_US)
+        self.begin_by(self._began_us + (0 if at_once else BUSY_GAP_US if busy else EARLY_GAP_US))
+
+    def committed(self, *, large: bool) -> None:
+        """A large commit is worth its cost, so a backlog is never slowed."""
+        most_us = self._began_us + (_QUICK_COMMITS + 1) * (BUSY_GAP_US - EARLY_GAP_US)
+        self._spent_until_us = (
+            0 if large else min(most_us, max(self._spent_until_us, self._began_us) + BUSY_GAP_US)
+        )
 
     def begin_by(self, time_us: int) -> None:
         if self._deadline_us is None or time_us < self._deadline_us:

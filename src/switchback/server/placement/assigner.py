@@ -92,7 +92,7 @@ class Assigner:
                 new, members={n: replace(m, able=False) for n, m in members.items()}, owners=owners
             )
         able, were_able = _able_servers(new), _able_servers(last)
-        if were_able and able != were_able:
+        if able != were_able:
             self._steady_us, self._homing = now_us + STEADY_AFTER_US, True
         if not able:
             return new
