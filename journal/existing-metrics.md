@@ -1,5 +1,7 @@
 # Measuring with the counters that apps already export
 
+Its guesses about new processes, resets and bad points were later replaced by [one rule](one-rule-for-increases.md).
+
 ## The problem
 
 A team with Go, Java and Node services had to add code to each before its first experiment, though all of them already exported latency and errors.

@@ -31,6 +31,8 @@ _ROUNDING_US = 5000
 """Linux dates a process to 10 ms, from a boot time in whole seconds that moves as the clock is set."""
 _FALLS, _SOON = 3, 8
 """So many falls, each within so many readings of the last, are no resets."""
+_LEAP = 10
+"""An increase of this many times the largest before may be a change of process."""
 _IDLE = 3
 """A series that has not moved in so many readings, and then goes away, has only expired."""
 _DELTAS_KEPT = 1024
@@ -84,6 +86,8 @@ class _Track(msgspec.Struct, gc=False):
     moved: bool = False
     """Between its last two readings."""
     moved_in: int = -MEMORY
+    most: float = 0.0
+    """Its largest increase so far."""
     seen: int = 0
     absent: bool = False
     newest_start_us: int = 0
@@ -303,7 +307,9 @@ class Increases:
             if step:  # A sum that has grown before its buckets waits for them.
                 if track.base is not None:
                     track.grown = step if track.base is last else point.minus(track.base)
-                track.last = point
+                track.last, count = point, step.count
+                self.surprised |= reading.whole and count > _LEAP * max(track.most, _LEAP)
+                track.most = max(track.most, count)
             return
         self._fall(key, track, point.count, last.count)
         track.last = point
