@@ -86,6 +86,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [One server, and one record call, under two names](one-server-one-call.md)
 - [Nothing starts blind](nothing-starts-blind.md)
 - [Measuring with the counters that apps already export](existing-metrics.md)
+- [One rule for increases](one-rule-for-increases.md)
 - [Fitting LRU against LFU into ten minutes](valkey-example.md)
 
 ### Counting and sealing
