@@ -54,6 +54,31 @@ Behind a proxy the kernel hears only from the proxy, so a lost machine there cos
 
 I first wanted the node to learn slowness from its own Acks. But one failover would then have made it slow to notice the next, for a whole interval.
 
+## Keeping a silent connection
+
+In the simulator's `swamped` run, every door is over capacity for 30 s, so nodes left one busy door for another. A node now keeps its connection while it
+calls, and stays if the old server speaks first. Over three seeds that took handshakes a stream from 1.36, 1.40 and 1.25 to 1.26, 1.25 and 1.10. I had
+hoped for near zero. But a door that is behind still admits a few callers in each turn, so the call often wins. The node does go on hearing halts meanwhile.
+
+## Packets
+
+On separate machines the network is a tunnel that costs about 110 µs a packet, and it took over half of each server. So packets were the next thing to save.
+
+| Change | Before | Now | How it was counted |
+|---|---|---|---|
+| The Pong and the Grant ride with the Ack. TCP's confirmation of the batch stands in for the Ping. | 5.7 packets a batch | 4 | `TCP_INFO` on loopback, over three batches |
+| The TCP handshake's last packet carries ClientHello, and TLS's carries Hello. | About 15 for a reconnection and its batch | 10 | The same. The 15 is an estimate. |
+| After two failures, calls are `redial_us` apart. | 1.9 calls a second | 0.2, at 5 s | From the rule |
+| In a large fleet, a call keeps its place in a queue for a minute, with one other beside it at most. | No handshake ever, if queues are over 10 s | 2 calls in queues of 40 s | The stand-in servers |
+| A large fleet's first Ping for an overdue Ack waits up to 4 s. | Up to 2 Pings for each batch that waits 3 s for a new owner | None | The stand-in servers |
+
+Only blocks of 280 s or more hold Pongs back. In shorter ones most batches are near an edge, and need a prompt Pong. In long ones that is so for one
+interval after a block's end. Messages stay flat there, but **packets rise by half,** to what they used to be all the time.
+
+Three times the wait, in place of once, seemed a cheap way to thin out Pings. It made a node whose Ack was a little late take over 5 s to notice a lost
+server. Scaling by the fleet's size keeps small fleets quick. And a second write hides from the kernel's count whether the first has arrived, so it puts
+off the judgement by 0.4 s. Without that, a node that had itself stalled called other servers for nothing.
+
 ## A stall of the node's own
 
 uvloop runs timers before it polls, so a node that had stalled left servers whose answers were waiting in its socket. The cure had been to wait

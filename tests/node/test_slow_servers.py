@@ -143,13 +143,13 @@ async def test_a_large_fleet_calls_dead_servers_rarely_unless_somebody_is_waitin
         calls = world.calls
         world.set("dead")
         await serve(nodes, 30)
-        assert world.calls - calls <= 12 * len(nodes)
+        assert world.calls - calls <= 8 * len(nodes)
         world.set("up")
         newborn = world.node()
         assert await nodes[0].stream.flush(1) and await newborn.stream.wait_ready(
             0.1 + world.platform.commit_s
         )
-        await asyncio.sleep(5.2)
+        await asyncio.sleep(6.2)
         assert all(node.stream.stats().connected for node in nodes)
 
 
@@ -162,6 +162,29 @@ async def test_calls_that_ring_side_by_side_cost_one_handshake():
         await asyncio.sleep(10)
         assert all(node.stream.stats().connected for node in nodes)
         assert len(world.handshakes()) == len(nodes) < world.calls
+
+
+@simulated
+async def test_a_large_fleet_keeps_its_places_in_long_queues():
+    with World() as world:
+        world.platform.redial_us = 5_000_000
+        nodes = await settled(world, 50)
+        calls, world.queue_s = world.calls, dict.fromkeys(ADDRESSES, 40.0)
+        world.set("dead")
+        world.set("up")
+        await asyncio.sleep(46)
+        assert all(node.stream.stats().connected for node in nodes)
+        assert world.calls - calls == 2 * len(nodes) == len(world.handshakes())
+
+
+@simulated
+async def test_a_call_that_a_load_balancer_leaves_ringing_is_made_again():
+    with World() as world:
+        world.configured, world.queue_s["a:1"] = ("a:1",), 60.0
+        node = world.node()
+        await asyncio.sleep(1)
+        world.queue_s["a:1"] = 0.0
+        assert await node.stream.wait_ready(10)
 
 
 @pytest.mark.parametrize("ending", ["refuse", "silence"])

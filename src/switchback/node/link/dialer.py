@@ -6,7 +6,7 @@ is used. The others are hung up at once, before they cost a handshake. There is 
 address.
 
 Even a refused call costs a server's machine two packets, and a large fleet's calls can keep it from starting.
-So its servers name a longer time between calls, which holds once a few have failed.
+So its servers name a longer time between calls, which holds once two have failed.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ import logging
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from random import Random
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from switchback.clock import SECOND_US
 from switchback.timing import NEWBORN_WAIT_US
@@ -23,8 +23,8 @@ FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 0.7
 """Unless the servers have named a longer time. It is also how long a call has before another starts."""
 LONGEST_REDIAL_S = 20.0
-QUICK_CALLS = 3
-"""So many failures in a row are followed by a short backoff, since the next server probably works."""
+RING_S = 10.0
+"""In a small fleet, a call that has rung for this long makes way for a new one."""
 MOST_CALLS = 3
 """At once. A call that waits in a busy server's queue still takes a place there."""
 SCATTER_S = 1.5
@@ -55,6 +55,11 @@ class Connection(Protocol):
 
 Opener = Callable[[str], Coroutine[Any, Any, Connection]]
 """Connects to `host:port`, or raises in a bounded time."""
+
+
+class _Call(NamedTuple):
+    task: asyncio.Task[Connection]
+    began_s: float
 
 
 def hang_up(call: asyncio.Task[Connection]) -> None:
@@ -90,29 +95,30 @@ class Dialer:
     async def connect(self, *, at_once: bool = False) -> Connection:
         """Return a new connection, however long that takes."""
         now_s = asyncio.get_running_loop().time
-        calls: dict[str, asyncio.Task[Connection]] = {}
+        calls: dict[str, _Call] = {}
         scatter_s = self._random.uniform(0, max(SCATTER_S, self._redial_s))
         next_call_s = now_s() + (0 if at_once else scatter_s if self._pause_s is None else self._pause_s)
         try:
             while True:
-                for address in [address for address, call in calls.items() if call.done()]:
-                    if not (error := (call := calls.pop(address)).exception()):
+                for address in [address for address, call in calls.items() if call.task.done()]:
+                    if not (error := (task := calls.pop(address).task).exception()):
                         self._connected, self._pause_s = address, self._back_off()
-                        return call.result()
+                        return task.result()
                     self.problem = f"cannot reach {address}: {error!r}"
                     _log.debug("%s", self.problem)
                     next_call_s = min(next_call_s, now_s() + self._back_off())
                 if now_s() >= next_call_s:
-                    self._call_next(calls)
-                    next_call_s = now_s() + self._redial_s * self._random.uniform(0.5, 1)
+                    self._call_next(calls, now_s())
+                    next_call_s = now_s() + self._ring_alone_s()
                 timer = self._timer = asyncio.create_task(asyncio.sleep(next_call_s - now_s()))
                 try:
-                    await asyncio.wait([timer, *calls.values()], return_when=asyncio.FIRST_COMPLETED)
+                    tasks = [timer, *(call.task for call in calls.values())]
+                    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 finally:
                     next_call_s = next_call_s if timer.cancel() else 0
         finally:
             for call in calls.values():
-                hang_up(call)
+                hang_up(call.task)
 
     def welcomed(self, servers: Iterable[str]) -> None:
         """The next server is drawn at random, so that a dead one's nodes scatter evenly."""
@@ -131,15 +137,34 @@ class Dialer:
         """The server has refused the node, so a batch is probably waiting."""
         self._pause_s = FIRST_BACKOFF_S if self._pause_s is None else self._pause_s
 
-    def _call_next(self, calls: dict[str, asyncio.Task[Connection]]) -> None:
-        for _ in range(len(self._turns) if len(calls) < MOST_CALLS else 0):
+    @property
+    def _in_large_fleet(self) -> bool:
+        return self._redial_s > MAX_BACKOFF_S
+
+    def _call_next(self, calls: dict[str, _Call], now_s: float) -> None:
+        most = 2 if self._in_large_fleet else MOST_CALLS
+        if calls and not self._in_large_fleet and len(calls) >= min(most, len(set(self._turns))):
+            address = next(iter(calls))  # Behind a load balancer, a new call may reach a better server.
+            if now_s - calls[address].began_s >= RING_S:
+                hang_up(calls.pop(address).task)
+                self.problem = f"cannot reach {address}: no TLS handshake within {RING_S:g} s"
+        for _ in range(len(self._turns) if len(calls) < most else 0):
             address = self._turns[0]
             self._turns.rotate(-1)
             if address not in calls:
-                calls[address] = asyncio.create_task(self._open_connection(address))
+                calls[address] = _Call(asyncio.create_task(self._open_connection(address)), now_s)
                 return
 
+    def _ring_alone_s(self) -> float:
+        """How long a call has before another starts beside it. In a large fleet, long queues are normal."""
+        return 2 * self._period_s() if self._in_large_fleet else self._period_s()
+
+    def _period_s(self) -> float:
+        return self._redial_s * self._random.uniform(*(0.8, 1.2) if self._in_large_fleet else (0.5, 1))
+
     def _back_off(self) -> float:
-        wait_s = FIRST_BACKOFF_S * 2**self._tries if self._tries < QUICK_CALLS else self._redial_s
-        self._tries += 1
-        return wait_s * self._random.uniform(0.5, 1)
+        """The first few are short, since the next server probably works."""
+        tries, self._tries = self._tries, self._tries + 1
+        if tries < (1 if self._in_large_fleet else 3):
+            return FIRST_BACKOFF_S * (1 << tries) * self._random.uniform(0.5, 1)
+        return self._period_s()

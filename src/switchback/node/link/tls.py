@@ -26,7 +26,10 @@ from switchback.node.unpatched import Socket, start_thread
 from switchback.wire.addresses import host_and_port
 
 TCP_TIMEOUT_S = 1.2
-HANDSHAKE_TIMEOUT_S = 10.0
+HANDSHAKE_TIMEOUT_S = 60.0
+"""A busy server's queue can be this long, and a caller who gives up has cost it packets for nothing."""
+QUEUE_PROBE_S = 10
+"""Meanwhile the kernel checks this often that the server's machine is still there."""
 RECORD_BYTES = 16 << 10
 """The most that a TLS record holds, so a read leaves nothing hidden inside OpenSSL."""
 WRITE_BYTES = 256 << 10
@@ -48,15 +51,20 @@ class TlsConnection:
 
     async def shake_hands(self) -> None:
         end_s = time.monotonic() + HANDSHAKE_TIMEOUT_S
+        if sys.platform == "linux":
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, QUEUE_PROBE_S)
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         while True:
             try:
                 self._session.do_handshake()
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
                 return
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wanted:
                 writing = isinstance(wanted, ssl.SSLWantWriteError)
-            self._cork(
-                True
-            )  # ClientHello has gone. Finished waits for the first write, and shares its packet.
+            # ClientHello has gone. Finished will wait for the first write, and share its packet.
+            self._cork(True)
             if time.monotonic() >= end_s:
                 raise TimeoutError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s")
             await _until_ready(self._descriptor, end_s, writing=writing)
