@@ -17,6 +17,7 @@ BUSY_GAP_US = COMMIT_TICK_US // 2
 """The same, after `_QUICK_COMMITS` in a row. In a fleet that is being deployed somebody always waits, and
 five commits a second would cost more than all its measurements."""
 _QUICK_COMMITS = 10
+_MOST_AHEAD_US = _QUICK_COMMITS * (BUSY_GAP_US - EARLY_GAP_US)
 
 
 class Pace:
@@ -34,12 +35,12 @@ class Pace:
     def ask(self, shard: object, *, at_once: bool = False) -> None:
         """For a step before the tick."""
         self._asking.add(shard)
-        busy = self._spent_until_us - self._began_us > _QUICK_COMMITS * (BUSY_GAP_US - EARLY_GAP_US)
+        busy = self._spent_until_us - self._began_us > _MOST_AHEAD_US
         self.begin_by(self._began_us + (0 if at_once else BUSY_GAP_US if busy else EARLY_GAP_US))
 
     def committed(self, *, large: bool) -> None:
         """A large commit is worth its cost, so a backlog is never slowed."""
-        most_us = self._began_us + (_QUICK_COMMITS + 1) * (BUSY_GAP_US - EARLY_GAP_US)
+        most_us = self._began_us + _MOST_AHEAD_US + 2 * BUSY_GAP_US
         self._spent_until_us = (
             0 if large else min(most_us, max(self._spent_until_us, self._began_us) + BUSY_GAP_US)
         )
