@@ -127,12 +127,12 @@ async def test_joiners_that_never_stop_share_two_commits_a_second_and_a_lone_one
     def commits():
         return sum(write.key.startswith(HEADS) for write in world.install.metadata.writes)
 
-    for second in range(20):
+    for joiners in 100, 400:
         before = commits()
-        for _ in range(20):
+        for _ in range(joiners):
             await RawClient.connect(world, hello=True)
             await asyncio.sleep(0.05)
-        assert second < 5 or commits() - before <= 3
+    assert commits() - before <= 46  # In 21 s.
     await asyncio.sleep(10)
     for _ in range(5):
         began_us = true_us()
