@@ -186,7 +186,7 @@ class Guards:
         again = batch(self.stream, 0, self.at, [], self.at)
         for what, owner, data, answer in (
             ("a retry after Close and faults", self.stream, again, []),
-            *[("a late batch, and its retry", stream, late, [[0, 1, {"by-hand": 1}]])] * 2,
+            *[("a late batch, and its retry", stream, late, [[0, 1, {"by-hand": 1}, []]])] * 2,
         ):
             link = Link(self.servers, self.first)
             link.hello(self.node, "h0", owner)

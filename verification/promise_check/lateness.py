@@ -34,7 +34,7 @@ class Lateness:
         for seq in range(batches):
             at, count = self.row(seq)
             if late := {n: count for i, n in enumerate(NAMES) if at < self.start + (6 + 2 * i) * SECOND}:
-                answers[seq] = [count, late]
+                answers[seq] = [count, late, []]
         return answers
 
     def send(self, stream: str, batches: int, seq: int = 0) -> Answers:

@@ -111,7 +111,7 @@ class Pong(Message, frozen=True, tag=17):
     """How long the server had the Ping before it took those bounds."""
 
 
-class LateAnswer(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+class LateAnswer(msgspec.Struct, frozen=True, array_like=True):
     """Part of a batch came after its block was sealed. The rest of that batch is acknowledged."""
 
     seq: int
