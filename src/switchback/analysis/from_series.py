@@ -66,7 +66,10 @@ def _over_time(gauge: Series, ticks: Floats) -> Series:
         sources = ratio(gauge.counts, counts)
         on_average = ratio(rows + left_out, kept_ticks)[..., None]
         sources[..., KEPT] = np.where(left_out[..., None] > 0, on_average, sources[..., KEPT])
-        sources[..., 0] = sources[..., :2].max(axis=2)  # A cache is unconfirmed just after its flip.
+        # A cache is unconfirmed just after its flip, so the first slice that has any ticks may lack some.
+        is_first = (np.cumsum(sources > 0, axis=2) == 1)[..., : KEPT.start]
+        washout, following = sources[..., : KEPT.start], sources[..., 1 : KEPT.start + 1]
+        washout[is_first] = np.maximum(washout, following)[is_first]
         values = values * sources
     invalid = kept_ticks * ratio(_invalid(gauge), rows + left_out)
     return Series(counts, values * counts, gauge.metric, invalid=invalid)

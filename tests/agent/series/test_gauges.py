@@ -52,9 +52,9 @@ def test_a_gauge_is_not_guessed_while_it_is_absent_or_unread():
 
 @pytest.mark.parametrize(("how", "value"), [("sum", 30), ("mean", 10)])
 def test_excluded_ticks_do_not_lower_a_gauge(how, value):
-    """Three sources are at 10. A cache's doubts take half of the first slice, and two slices of block 1."""
+    """Three sources are at 10. A cache's doubts take the start of each block, and two slices of block 1."""
     ticks, counts = np.full((2, 12), 20.0), np.full((1, 2, 12), 60.0)
-    counts[0, :, 0], counts[0, 1, 7:9] = 30, [0, 15]
+    counts[0, 0, 0], counts[0, 1, :2], counts[0, 1, 7:9] = 30, [0, 9], [0, 15]
     excluded = Totals(np.array([[0.0, 105.0]]), np.array([[0.0, 1050.0]]))
     found = _over_time(Series(counts, 10 * counts, Metric("lower", gauge=how), excluded=excluded), ticks)
-    assert found.sums == pytest.approx(value * found.counts) and found.counts.sum() == 23 * 20
+    assert found.sums == pytest.approx(value * found.counts) and found.counts.sum() == 22 * 20
