@@ -205,7 +205,7 @@ class Reconciler:
             detail, debt = texts[worst][:MAX_DETAIL_CHARACTERS] if worst else "", self._debt.encode()
             last, rolled_back = self._observer.state or CacheState(0), tuple(sorted(self._rolled_back))
             self._observer.state = CacheState(now.low_us, worst, detail, debt, self._answer, rolled_back)
-            if debt != self._stream.debt or rolled_back != last.rolled_back:
+            if debt != self._stream.debt or (worst, rolled_back) != (last.trouble, last.rolled_back):
                 self._stream.cut_wanted.set()
 
     def _note_unaffected(self) -> None:
