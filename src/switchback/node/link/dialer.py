@@ -24,7 +24,7 @@ MAX_BACKOFF_S = 0.7
 """Unless the servers have named a longer time. It is also how long a call has before another starts."""
 LONGEST_REDIAL_S = 20.0
 RING_S = 10.0
-"""In a small fleet, a call that has rung for this long makes way for a new one."""
+"""A lone address may be a load balancer, so after this long a new call may reach a better server."""
 MOST_CALLS = 3
 """At once. A call that waits in a busy server's queue still takes a place there."""
 SCATTER_S = 1.5
@@ -143,11 +143,10 @@ class Dialer:
 
     def _call_next(self, calls: dict[str, _Call], now_s: float) -> None:
         most = 2 if self._in_large_fleet else MOST_CALLS
-        if calls and not self._in_large_fleet and len(calls) >= min(most, len(set(self._turns))):
-            address = next(iter(calls))  # Behind a load balancer, a new call may reach a better server.
-            if now_s - calls[address].began_s >= RING_S:
-                hang_up(calls.pop(address).task)
-                self.problem = f"cannot reach {address}: no TLS handshake within {RING_S:g} s"
+        only = self._configured[0] if len(self._configured) == 1 and not self._in_large_fleet else ""
+        if only in calls and now_s - calls[only].began_s >= RING_S:
+            hang_up(calls.pop(only).task)
+            self.problem = f"cannot reach {only}: no TLS handshake within {RING_S:g} s"
         for _ in range(len(self._turns) if len(calls) < most else 0):
             address = self._turns[0]
             self._turns.rotate(-1)
