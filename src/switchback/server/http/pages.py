@@ -38,7 +38,7 @@ def routes(
         halted = history.halted_us is not None
         if all_sealed and not halted:
             return []
-        found = (await survey.look([], [] if halted else [history])).status.attention
+        found = (await survey.look([], [] if halted else [history], forecast=False)).status.attention
         return [
             c for c in found if history.name in c.experiments or (c.urgent and not (c.experiments or halted))
         ]
@@ -46,9 +46,10 @@ def routes(
     async def standing(request: web.Request) -> Standing:
         """Where the experiment stands, and what holds it up."""
         history = catalog.history(request.match_info["name"])
-        basis = await patiently(basis_of(history, reader))
-        phase = states.phase_of(summary := Summary.of(history, now_us()), basis.all_sealed)
-        return Standing(phase, states.standing(summary, phase), await attention_to(history, basis.all_sealed))
+        summary = Summary.of(history, now_us())
+        all_sealed = summary.state == "finished" and (await patiently(basis_of(history, reader))).all_sealed
+        phase = states.phase_of(summary, all_sealed)
+        return Standing(phase, states.standing(summary, phase), await attention_to(history, all_sealed))
 
     async def overview_of(request: web.Request) -> Overview:
         """The results, past looks, the grid of blocks and the history."""

@@ -162,7 +162,7 @@ class Reader:
         seals = await self.seals(history.name, history.clusters())
         if (known := self._known_answer(history, analysis, seals)) is not None:
             return known
-        return await outliving(self._analyze(history, analysis, seals.recent.sealed_until, keep))
+        return await outliving(self._analyze(history, analysis, seals, keep))
 
     async def lines_at(self, refs: list[Ref]) -> AsyncIterator[Lines]:
         """In no order."""
@@ -215,15 +215,17 @@ class Reader:
         self,
         history: History,
         analysis: Callable[[Panel, History], T],
-        sealed_until: Mapping[str, int],
+        seals: Seals,
         keep: bool,
     ) -> T:
         cached, clusters = self._cache_of(history.name), history.clusters()
-        count = len(clusters) * max(sealed_until.values(), default=0)
+        count = len(clusters) * max(seals.recent.sealed_until.values(), default=0)
         small = (count + _METRIC_SERIES) * len(history.experiment.metrics) <= SMALL_SERIES
         lane = self._small if small else self._large
+        waits = cached.turn.locked() or lane.turns.locked()
         async with cached.turn, lane.turns:
-            seals = await self.seals(history.name, clusters)
+            if waits:
+                seals = await self.seals(history.name, clusters)
             if (known := self._known_answer(history, analysis, seals)) is not None:
                 return known
             self._make_room(cached)

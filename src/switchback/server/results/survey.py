@@ -60,7 +60,9 @@ class Survey:
         """The experiments that have begun, and did not end long ago."""
         return [history for history in self._catalog.histories.values() if self._is_recent(history)]
 
-    async def look(self, judged: Sequence[History], watched: Sequence[History]) -> Look:
+    async def look(
+        self, judged: Sequence[History], watched: Sequence[History], forecast: bool = True
+    ) -> Look:
         """With the verdicts of `judged`, and the latest seals of those of `watched` that are recent."""
         reports, etcd_problems, briefs, runs_of_each = await asyncio.gather(
             self._owners.reports(),
@@ -81,7 +83,8 @@ class Survey:
                 *(each for each in runs_of_each if isinstance(each, Concern)),
                 *of_fleet_time(self._wanted_jump()),
             ]
-        status = status_of(self._catalog, reports, self._forecaster.as_it_stands(reports), found)
+        disk = self._forecaster.as_it_stands(reports) if forecast else None
+        status = status_of(self._catalog, reports, disk, found)
         return Look(status, reports, runs, briefs)
 
     def _is_recent(self, history: History) -> bool:
