@@ -67,6 +67,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Finding a server again](sdk-reconnecting.md)
 - [When a node speaks](when-a-node-speaks.md)
 - [Patient nodes, and a flat rate of messages](patient-nodes.md)
+- [The design that lost: back pressure, with nodes connected to the owner](back-pressure.md)
 - [One shipper for a machine's processes](one-shipper.md)
 - [Closing a stream when the process stops](orderly-stop.md)
 - [Short-lived workers](short-lived-workers.md)
