@@ -22,7 +22,7 @@ from switchback.log.retention import RETENTION
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.grants import Schedule
 from switchback.segments.expiry import Expiry
-from switchback.server.ingest.errands import Errands, Stores
+from switchback.server.ingest.errands import ErrandList, Stores
 from switchback.server.ingest.refolder import Refolder
 from switchback.server.scans.audit import audit
 from switchback.server.scans.export import export
@@ -41,7 +41,7 @@ class RefoldingOwner(Owner):
 
     async def begin(self):
         await self.step(0)
-        self.errands, self.undone = Errands(), []
+        self.errands, self.undone = ErrandList(), []
         self.refolder = Refolder(self.errands)
         return self
 

@@ -146,11 +146,11 @@ async def test_a_fault_stops_only_its_shard_which_says_so_and_restarts(monkeypat
         assert await bystander.process.spawn(bystander.stream.flush(2))
         assert not await victim.process.spawn(victim.stream.flush(2))
         (owner,) = server.owners.values()
-        (fault,) = owner.placement.faults()
+        (fault,) = owner.faults()
         assert CLUSTER in fault and "ZeroDivisionError: a bug" in fault
     assert await victim.process.spawn(victim.stream.flush(20))
     await asyncio.sleep(70)
-    assert server.process.running and not owner.placement.faults()
+    assert server.process.running and not owner.faults()
 
 
 @pytest.mark.parametrize(("lease_s", "missing_after_s"), [(40, 5), (5, 40)])

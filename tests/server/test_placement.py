@@ -34,7 +34,7 @@ def holders(world):
     claims = [
         (shard.epoch, core.membership.name, name)
         for core in owners(world)
-        for name, shard in core.placement.shards.items()
+        for name, shard in core.shards.items()
         if shard.held
     ]
     return {name: (epoch, holder) for epoch, holder, name in sorted(claims)}
@@ -162,13 +162,13 @@ async def test_a_lost_worker_s_shards_move_and_it_is_replaced(fault, monkeypatch
     await asyncio.sleep(20)
     server = world.install.machines["s1"].server
     worker = server.workers[slot := Slot("owner", 2)]
-    assert len(server.owners[slot].placement.shards) == 3
+    assert len(server.owners[slot].shards) == 3
     getattr(worker.process, fault)()
     for node in nodes:
         node.record()
     assert all(await asyncio.gather(*(node.stream.flush(5) for node in nodes)))
     await asyncio.sleep(25)
-    assert worker.process.dead and len(server.owners[slot].placement.shards) == 3
+    assert worker.process.dead and len(server.owners[slot].shards) == 3
 
 
 @simulated

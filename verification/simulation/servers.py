@@ -158,7 +158,7 @@ class Server:
     def shards(self) -> dict[str, OwnedShard]:
         """Of its owners that run."""
         owners = (core for slot, core in self.owners.items() if self.workers[slot].process.running)
-        return {name: shard for core in owners for name, shard in core.placement.shards.items()}
+        return {name: shard for core in owners for name, shard in core.shards.items()}
 
     def terminate(self) -> asyncio.Task[None]:
         """As on SIGTERM."""
@@ -212,7 +212,7 @@ class Server:
                 born_us = sender.born_us + (true_us() - now.low_us if now else 0)
                 client.announced_us = max(client.announced_us, born_us)
 
-        core.feeds.route = core.placement.route = route_and_note  # type: ignore[method-assign]
+        core.feeds.route = core.owned.route = route_and_note  # type: ignore[method-assign]
         return core
 
     def to(self, peer: Peer) -> Replica:

@@ -6,7 +6,7 @@ learns. An owner has an `OwnerCore`. A door needs no core, since its briefings t
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -20,6 +20,7 @@ from switchback.server.fleet_time import AskTime, FleetTime
 from switchback.server.halting.halts import Halts
 from switchback.server.ingest.commit_loop import CommitLoop
 from switchback.server.ingest.feeds import Feeds
+from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.metrics import Meters
 from switchback.server.placement.briefing import Admissions, Briefing, Report
@@ -45,9 +46,10 @@ class Core:
         self.membership = membership
         self.health = health = HealthMonitor(clock, copies_needed)
         self.catalog = catalog = Catalog(meta, self._now, first_tokens, self._catalog_changed)
-        self.time = time = FleetTime(membership, health, meta, clock, copies_needed, catalog)
+        self.time = FleetTime(membership, health, meta, clock, copies_needed, catalog)
         self.halts = Halts(catalog, self._catalog_changed)
-        self.placement = OwnedShards(membership, health, time, catalog, meta, segments, clock)
+        self.shards: Mapping[str, OwnedShard] = {}
+        """Only an owner has any."""
         self._catalog_reads = asyncio.Queue[CatalogRead]()
 
     @property
@@ -59,6 +61,9 @@ class Core:
         """This server has been up the longest, and does what one must do. For a moment, two may think so."""
         keeps_time = self.membership.assignment.time_keeper == self.membership.identity.server
         return keeps_time and self.health.own() > Health.DOUBTED
+
+    def faults(self) -> list[str]:
+        return [fault for _, shard in sorted(self.shards.items()) if (fault := shard.recent_fault())]
 
     def denials(self) -> list[Denial]:
         """Of nodes, by this process's doors."""
@@ -94,26 +99,28 @@ class OwnerCore(Core):
         server_token: str,
     ) -> None:
         super().__init__(membership, meta, segments, clock, copies_needed)
-        self.commits = CommitLoop(self.placement, self.time, self.health, self.meters)
-        self.feeds = Feeds(server_token, self.placement.route, lambda: self.commits.tick_us, clock)
+        self.owned = OwnedShards(membership, self.health, self.time, self.catalog, meta, segments, clock)
+        self.shards = self.owned.shards
+        self.commits = CommitLoop(self.owned, self.time, self.health, self.meters)
+        self.feeds = Feeds(server_token, self.owned.route, lambda: self.commits.tick_us, clock)
         self._grants_due = asyncio.Event()
 
     async def work(self, briefings: AsyncIterator[Briefing], report: Callable[[Report], None]) -> None:
         """Run until the briefings end."""
 
         async def ask_when_needed() -> None:
-            while await self.placement.wants_briefing.wait():
-                self.placement.wants_briefing.clear()
-                report(replace(self.placement.report(), wants_briefing=True))
+            while await self.owned.wants_briefing.wait():
+                self.owned.wants_briefing.clear()
+                report(replace(self.owned.report(), wants_briefing=True))
 
         async with asyncio.TaskGroup() as tasks:
             loops = self.commits.run, self._follow_catalog, self._send_grants, ask_when_needed
             running = [tasks.create_task(loop()) for loop in loops]
-            report(self.placement.report())
+            report(self.owned.report())
             async for briefing in briefings:
                 self._follow(briefing)
-                report(self.placement.report())
-            self.placement.close_all()
+                report(self.owned.report())
+            self.owned.close_all()
             for task in running:
                 task.cancel()
 
@@ -126,7 +133,7 @@ class OwnerCore(Core):
             self.membership.follow(briefing.assignment)
         if briefing.catalog:
             self._catalog_reads.put_nowait(briefing.catalog)
-            self.placement.obey()
+            self.owned.obey()
         self.feeds.sweep(self.membership.assignment)
 
     def _catalog_changed(self) -> None:
@@ -135,7 +142,7 @@ class OwnerCore(Core):
     async def _send_grants(self) -> None:
         while await self._grants_due.wait():
             self._grants_due.clear()
-            for shard in list(self.placement.shards.values()):
+            for shard in list(self.shards.values()):
                 if shard.follow_catalog():
                     await asyncio.sleep(0)
 

@@ -53,7 +53,7 @@ class AttachAgain(Message, frozen=True, tag=80):
     """The owner has forgotten the node, because its shard has moved, split, or is being replayed."""
 
 
-class Progress(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class AckSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the door needs to know of an Ack."""
 
     batches: int
@@ -66,7 +66,7 @@ class Reply(Message, frozen=True, tag=81):
     number: int
     frames: bytes
     """For the node, as they are."""
-    progress: Progress | None = None
+    ack: AckSummary | None = None
     last: Closed | Refuse | AttachAgain | None = None
 
 

@@ -8,7 +8,7 @@ import asyncio
 import collections
 import math
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Protocol, get_args
 
 from prometheus_client import CollectorRegistry, Counter, Histogram
@@ -23,7 +23,6 @@ from switchback.segments.replicated.disks import DiskHealth
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest.owned_shard import OwnedShard
-from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.ingest.shard import Ready
 from switchback.server.placement.briefing import Report
 from switchback.server.placement.health import HealthMonitor
@@ -89,7 +88,9 @@ class Parts(Protocol):
     health: HealthMonitor
     time: FleetTime
     catalog: Catalog
-    placement: OwnedShards
+    shards: Mapping[str, OwnedShard]
+
+    def faults(self) -> list[str]: ...
 
     @property
     def healthy(self) -> bool: ...
@@ -107,11 +108,11 @@ async def of_process(core: Parts) -> Scrape:
         "Since it last wrote to the metadata store.",
         silent_s if math.isfinite(silent_s) else None,
     )
-    shards = list(core.placement.shards.values())
+    shards = list(core.shards.values())
     for state, held in ("serving", True), ("replaying", False):
         count = sum(bool(shard.held) is held for shard in shards)
         scrape.gauge("shards", "Shards that it owns.", count, state=state)
-    scrape.gauge("shard_faults", "Shards that have had a fault lately.", len(core.placement.faults()))
+    scrape.gauge("shard_faults", "Shards that have had a fault lately.", len(core.faults()))
     if now := core.time.now():
         error_s = (now.high_us - now.low_us) / 2 / SECOND_US
         scrape.gauge("clock_error_seconds", "The most that its fleet time can be off.", error_s)

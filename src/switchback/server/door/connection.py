@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Clock, Interval
 from switchback.errors import FormatError
-from switchback.server.feed_messages import AttachAgain, Progress, Reply
+from switchback.server.feed_messages import AckSummary, AttachAgain, Reply
 from switchback.server.flow_control import BASE_BYTES, weight_bytes
 from switchback.timing import COMMIT_TICK_US
 from switchback.wire.frames import FROM_NODE, FrameReader, encode_frame
@@ -31,7 +31,7 @@ _MAX_REQUESTS_PER_S = 100
 _MAX_UNREAD_BYTES = 4 << 20
 
 
-class Keeper(Protocol):
+class DoorSide(Protocol):
     """The door, as a connection sees it."""
 
     clock: Clock
@@ -61,7 +61,7 @@ class Connection(asyncio.Protocol):
     hello: Hello
     """Set before the door is asked to greet. Its `unanswered_seq` follows the Acks."""
 
-    def __init__(self, door: Keeper) -> None:
+    def __init__(self, door: DoorSide) -> None:
         self.open = True
         self.refusal: Refuse | None = None
         self.heard_us = door.clock.monotonic_us()
@@ -120,8 +120,8 @@ class Connection(asyncio.Protocol):
 
     def take(self, reply: Reply) -> None:
         pong = self._pong()
-        if reply.progress:
-            self._note(reply.progress)
+        if reply.ack:
+            self._note(reply.ack)
         self._write(pong + reply.frames)
         if isinstance(reply.last, AttachAgain):
             feed = self._feed
@@ -173,10 +173,10 @@ class Connection(asyncio.Protocol):
             self.use(None)
             self._door.closed(self)
 
-    def _note(self, progress: Progress) -> None:
-        for _ in range(progress.batches):
+    def _note(self, ack: AckSummary) -> None:
+        for _ in range(ack.batches):
             self._unanswered_bytes -= weight_bytes(self.unanswered.popleft())
-        self._next_seq, self._credit_bytes = progress.next_seq, progress.credit_bytes
+        self._next_seq, self._credit_bytes = ack.next_seq, ack.credit_bytes
         self._waiting_us = self._door.clock.monotonic_us() if self.unanswered else None
         if self._unanswered_bytes < self._credit_bytes:
             self._read_on(True)

@@ -102,7 +102,7 @@ class TotalsSource:
     def _of_process(self) -> list[ShardTotals]:
         return [
             ShardTotals(name, shard.epoch, held.ledger.state.worked_us, held.ledger.running_totals())
-            for name, shard in self._core.placement.shards.items()
+            for name, shard in self._core.shards.items()
             if (held := shard.held)
         ]
 

@@ -18,7 +18,7 @@ from switchback.ledger.records import AnswersArchived, MarksArchived
 from switchback.ledger.state import State
 from switchback.log import archive
 from switchback.server.ingest import limits
-from switchback.server.ingest.errands import Errand, Errands, Stores, drop
+from switchback.server.ingest.errands import Errand, ErrandList, Stores, drop
 from switchback.wire.messages import LateAnswer
 
 _ARCHIVE = "its archive"
@@ -49,7 +49,7 @@ MakeRecord = Callable[[], MarksArchived | AnswersArchived]
 
 
 class Archiver:
-    def __init__(self, errands: Errands) -> None:
+    def __init__(self, errands: ErrandList) -> None:
         self._errands = errands
         self._storing: Errand[MakeRecord] | None = None
         self._finding_marks: Errand[_FoundMarks] | None = None

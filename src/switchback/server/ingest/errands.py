@@ -36,7 +36,7 @@ class Errand(Generic[T]):
     result: T | None = None
 
 
-class Errands:
+class ErrandList:
     """Those that the shard has listed, and its owner has not begun."""
 
     def __init__(self) -> None:

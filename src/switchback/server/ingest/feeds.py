@@ -11,6 +11,7 @@ from switchback.errors import FormatError
 from switchback.server.feed_messages import (
     FROM_DOOR,
     MAX_FEED_FRAME_BYTES,
+    AckSummary,
     Attach,
     AttachAgain,
     Detach,
@@ -20,7 +21,6 @@ from switchback.server.feed_messages import (
     Introduce,
     NextCommit,
     Probe,
-    Progress,
     Reply,
 )
 from switchback.server.feed_writer import FeedWriter
@@ -59,13 +59,13 @@ class Line:
     def reply(
         self,
         *messages: ServerMessage | None,
-        progress: Progress | None = None,
+        ack: AckSummary | None = None,
         last: Closed | Refuse | AttachAgain | None = None,
     ) -> None:
         """With `last`, the line ends."""
         frames = b"".join([encode_frame(message) for message in messages if message is not None])
         if frames or last:
-            self._feed.writer.say(Reply(self._number, frames, progress, last))
+            self._feed.writer.say(Reply(self._number, frames, ack, last))
         if last:
             self._feed.end_line(self._number)
 

@@ -30,7 +30,7 @@ from switchback.log.chain import LogWriter
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.feed_messages import AttachAgain, Progress
+from switchback.server.feed_messages import AckSummary, AttachAgain
 from switchback.server.ingest import errands
 from switchback.server.ingest.errands import Errand, Stores
 from switchback.server.ingest.feeds import Line
@@ -44,6 +44,7 @@ from switchback.wire.vouch import CacheQuestion
 
 _LOAD_MEMORY_US = 10 * SECOND_US
 _AFTER_FAULT_S = 5
+_FAULT_SHOWN_US = 60 * SECOND_US
 _RETRY_REPLAY_S = 0.5
 _CALLED_AGAIN = Refuse("unavailable", "the stream has connected again")
 
@@ -91,7 +92,7 @@ class OwnedShard:
         self.held: Shard | None = None
         """While it is SERVING."""
         self.epoch = 0
-        self.fault: Fault | None = None
+        self._fault: Fault | None = None
         """The latest."""
         self.load_bytes_per_s = 0.0
         self.measurements = 0
@@ -151,8 +152,14 @@ class OwnedShard:
             yield
         except Exception as error:
             log.exception("the shard of %s has stopped", self.name, extra=self._about)
-            self.fault = Fault(f"{type(error).__name__}: {error}", self._owner.clock.monotonic_us())
+            self._fault = Fault(f"{type(error).__name__}: {error}", self._owner.clock.monotonic_us())
             self.drop_ledger(Stage.FAULTED)
+
+    def recent_fault(self) -> str | None:
+        """A shard that keeps failing works for a moment after each replay, so a fault stays shown."""
+        if self._fault and self._owner.clock.monotonic_us() - self._fault.at_us < _FAULT_SHOWN_US:
+            return f"The shard of {self.name} had a fault, and restarts by itself: {self._fault.error}"
+        return None
 
     async def _claim(self, lost_us: int) -> LogWriter | None:
         owner, self.stage = self._owner, Stage.WAITING
@@ -244,8 +251,8 @@ class OwnedShard:
                 sender.welcomed |= answer.welcome
                 grant = self._grant(sender) if answer.welcome or sender.wants_grant else None
                 sender.wants_grant = False
-                progress = Progress(answer.batches, ack.next_seq, ack.credit_bytes) if ack else None
-                line.reply(welcome if answer.welcome else None, ack, grant, progress=progress, last=last)
+                summary = AckSummary(answer.batches, ack.next_seq, ack.credit_bytes) if ack else None
+                line.reply(welcome if answer.welcome else None, ack, grant, ack=summary, last=last)
         for (_, done), marked in zip(self._marks, ready.marks, strict=False):
             if not done.done():
                 done.set_result(marked)

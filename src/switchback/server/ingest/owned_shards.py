@@ -5,7 +5,7 @@ import logging
 
 from msgspec.structs import replace
 
-from switchback.clock import SECOND_US, Clock
+from switchback.clock import Clock
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
@@ -25,7 +25,6 @@ _CLAIMS_AT_ONCE = 8
 """Each needs a connection to etcd, and a hundred handshakes at once would all time out."""
 _REPLAYS_AT_ONCE = 4
 """Each holds a chapter of its log in memory."""
-_FAULT_SHOWN_US = 60 * SECOND_US
 
 log = logging.getLogger(__name__)
 
@@ -131,15 +130,6 @@ class OwnedShards:
     def close_all(self) -> None:
         for name in list(self.shards):
             self._close(name)
-
-    def faults(self) -> list[str]:
-        """A shard that keeps failing works for a moment after each replay, so a fault stays shown."""
-        since_us = self.clock.monotonic_us() - _FAULT_SHOWN_US
-        return [
-            f"The shard of {name} had a fault, and restarts by itself: {shard.fault.error}"
-            for name, shard in sorted(self.shards.items())
-            if shard.fault and shard.fault.at_us > since_us
-        ]
 
     def _is_ours(self, name: str) -> bool:
         owner = self._membership.assignment.owner(name)

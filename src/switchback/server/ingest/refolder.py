@@ -22,7 +22,7 @@ from switchback.log.expiry import whole_since_us
 from switchback.log.retention import RETENTION, policy_in
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
-from switchback.server.ingest.errands import Errand, Errands, Stores, drop
+from switchback.server.ingest.errands import Errand, ErrandList, Stores, drop
 
 _BLOCKS_AT_ONCE = 64
 DoubtsOf = Callable[[BlockPlan], tuple[Doubt, ...]]
@@ -41,7 +41,7 @@ class _Findings(NamedTuple):
 
 
 class Refolder:
-    def __init__(self, errands: Errands) -> None:
+    def __init__(self, errands: ErrandList) -> None:
         self._errands = errands
         self._head = Head()
         """The latest, since what an earlier one leads to may expire."""

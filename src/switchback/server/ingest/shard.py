@@ -30,7 +30,7 @@ from switchback.server.catalog.catalog import Catalog
 from switchback.server.feed_messages import AttachAgain
 from switchback.server.ingest import joint_sealing, limits
 from switchback.server.ingest.archiver import Archiver
-from switchback.server.ingest.errands import Errand, Errands
+from switchback.server.ingest.errands import Errand, ErrandList
 from switchback.server.ingest.refolder import DoubtsOf, Refolder
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.siblings import Siblings
@@ -87,7 +87,7 @@ class Shard:
         self.ledger = ledger
         self._senders = senders
         self._catalog = catalog
-        self._errands = Errands()
+        self._errands = ErrandList()
         self._refolder = Refolder(self._errands)
         self._archiver = Archiver(self._errands)
         self._siblings = Siblings(log, self._errands)

@@ -12,7 +12,7 @@ from switchback.ledger.shards import FIRST, start_of
 from switchback.log.chain import LogWriter, read_cluster_heads, read_seal_parts
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import Ref
-from switchback.server.ingest.errands import Errand, Errands, Stores, drop
+from switchback.server.ingest.errands import Errand, ErrandList, Stores, drop
 
 _LEAST_PAUSE_S = 0.025
 _MOST_PAUSE_S = 1.0
@@ -30,7 +30,7 @@ class _News:
 
 
 class Siblings:
-    def __init__(self, writer: LogWriter, errands: Errands) -> None:
+    def __init__(self, writer: LogWriter, errands: ErrandList) -> None:
         self._writer = writer
         self._errands = errands
         self._known = _News()

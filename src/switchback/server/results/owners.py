@@ -108,7 +108,7 @@ class LocalShards:
         traffic, sights, reaches = list[Traffic](), list[Sight](), list[Reach]()
         rosters, caches, next_shards = list[RosterSummary](), list[CacheTrouble](), list[str]()
         stretch = 0
-        for name, shard in sorted(self._core.placement.shards.items()):
+        for name, shard in sorted(self._core.shards.items()):
             with contextlib.suppress(UnavailableError):
                 view = shard.view()
                 shards.append(name)
@@ -148,7 +148,7 @@ class LocalShards:
         if server.storage and not server.storage.bucket:
             device, total_bytes = await asyncio.to_thread(_disk_of, self.identity.data_dir)
             room_bytes = max(0, server.storage.free_bytes - reserve_bytes(total_bytes))
-        faults = self._core.placement.faults()
+        faults = self._core.faults()
         report = SelfReport(
             server, waiting, rosters, caches, faults, traffic, device, room_bytes, next_shards
         )
@@ -156,9 +156,9 @@ class LocalShards:
         return msgspec.structs.replace(report, sights=sights, reaches=reaches, denials=denials)
 
     def _shard(self, name: str) -> OwnedShard:
-        if name not in self._core.placement.shards:
+        if name not in self._core.shards:
             raise UnavailableError(f"The shard of {name} is changing owners.")
-        return self._core.placement.shards[name]
+        return self._core.shards[name]
 
 
 class Owners:
@@ -268,11 +268,11 @@ class Owners:
 
     def _other_owner(self, shard: str, own: bool) -> Member | None:
         """Whom to ask. None if it is this process."""
-        placement, name = self._core.placement, self._here.identity.name
-        owner = None if shard in placement.shards else self._core.membership.assignment.assigned_owner(shard)
+        shards, name = self._core.shards, self._here.identity.name
+        owner = None if shard in shards else self._core.membership.assignment.assigned_owner(shard)
         if owner and owner.worker_of == name:
             return owner
-        if own or shard in placement.shards or (owner and owner.name == name):
+        if own or shard in shards or (owner and owner.name == name):
             return None
         if owner and (server := self._core.membership.servers.get(owner.server)):
             return server
