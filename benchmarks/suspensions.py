@@ -3,7 +3,7 @@
     python -m benchmarks.suspensions meltdown [--kill] [--limit]
     python -m benchmarks.suspensions incident [--limit]
 
-Time is compressed: blocks last 10 s. In a meltdown, half of all requests fail once treatment has run for 75
+Time is compressed: blocks last 10 s. In a meltdown, half of all requests fail once treatment has run for 180
 s, which only a hold allows. With --kill, the server that watches is killed as the first failures begin, and
 the next one just after it has suspended. In an incident, a fifth of all requests fail for three minutes of a
 hold.
@@ -27,12 +27,13 @@ from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.errors import UnavailableError
 from switchback.schedule.assignment import arms
+from switchback.schedule.experiment import DEFAULT_COIN
 from switchback.schedule.files import parse_experiment
 from switchback.schedule.versions import History
 
 COMMAND = str(Path(sys.executable).with_name("switchback"))
 CLUSTERS = [f"cache-{number:02}" for number in range(1, 5)]
-BLOCK_S, FAIL_AFTER_S, INCIDENT_S, HOLD_BLOCKS = 10, 75, 180, 120
+BLOCK_S, FAIL_AFTER_S, INCIDENT_S, HOLD_BLOCKS = 10, 180, 180, 360
 DURATION_S = 8 * HOLD_BLOCKS * BLOCK_S
 FILE = """
 name = "{name}"
@@ -88,7 +89,7 @@ def watch(install: Install, options: argparse.Namespace) -> None:
     melts = options.case == "meltdown"
     fields, hold = with_early_hold(
         duration_s=DURATION_S,
-        more=f'hold = "{HOLD_BLOCKS * BLOCK_S}s"',
+        more=f'hold = "{HOLD_BLOCKS * BLOCK_S}s"\ncoin = "{options.coin}"',
         limit=", halt_above = 0.05" * options.limit,
         control="{ fail_share = 0.0, fail_after_s = 0 }" if melts else '{ policy = "lru" }',
         treatment=f"{{ fail_share = 0.5, fail_after_s = {FAIL_AFTER_S} }}" if melts else '{ policy = "lfu" }',
@@ -150,6 +151,9 @@ def main() -> None:
     parser.add_argument("--kill", action="store_true")
     parser.add_argument("--limit", action="store_true", help="set halt_above = 0.05 on errors")
     parser.add_argument("--seconds", type=float, default=math.inf, help="stop early, after this many")
+    parser.add_argument(
+        "--coin", default=DEFAULT_COIN, help="with fleet, the first hold comes half an hour sooner"
+    )
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         install = Install(Path(folder) / "install")

@@ -127,5 +127,5 @@ def calm_to_resume_us(one: Suspension, draw: Random) -> float:
 def calm_to_halt_us(one: Suspension, earlier: Sequence[Suspension], block_us: int) -> float:
     """A job that runs every few hours looks like a meltdown, until its next run comes without treatment."""
     if any(of_same_age(one, other, block_us) for other in earlier[-LOOK_BACK:]):
-        return min(1.5 * (one.from_us + lag_us(one) - one.treated_us), LONGEST_TEST_US) + LAST_CALM_US
+        return min(max(1.5 * (one.from_us + lag_us(one) - one.treated_us), LAST_CALM_US), LONGEST_TEST_US)
     return LAST_CALM_US

@@ -154,7 +154,8 @@ class Suspender:
 
     def _broke_limit_from_the_start(self, one: Suspension, column: int) -> bool:
         """An experiment starts only once, so harm that comes with it and goes with it is no coincidence."""
-        from_the_start = one.harmed_us <= self._experiment.start_us + BLUR_US
+        start_us = self._experiment.start_us
+        from_the_start = one.harmed_us <= start_us + BLUR_US and one.from_us <= start_us + FIRST_MINUTES_US
         return (
             self.signals[column].limit is not None and from_the_start and evidence.lag_us(one) <= 2 * BLUR_US
         )
