@@ -59,7 +59,7 @@ async def dial(tmp_path):
         writers.append(writer)
         return reader, writer, await made.get()
 
-    dial.port, dial.made = port, made
+    dial.port, dial.made, dial.listener = port, made, board
     yield dial
     board.close()
     for writer in writers:
@@ -149,3 +149,16 @@ async def test_a_caller_that_vanishes_as_it_is_accepted_does_not_close_the_port(
     reader, writer, _ = await dial()
     writer.write(b"hello")
     assert await reader.readexactly(5) == b"hello"
+
+
+async def test_callers_wait_in_the_door_s_queue_and_not_in_the_kernel_s(dial, monkeypatch):
+    monkeypatch.setattr(listener, "HANDSHAKES_PER_TURN", 0)
+    callers = [socket.create_connection(("127.0.0.1", dial.port)) for _ in range(200)]
+    while len(dial.listener._waiting) < len(callers):
+        await asyncio.sleep(0.01)
+    assert dial.made.empty()
+    monkeypatch.undo()
+    while dial.made.qsize() < len(callers):
+        await asyncio.sleep(0.01)
+    for caller in callers:
+        caller.close()

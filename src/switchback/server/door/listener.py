@@ -1,22 +1,28 @@
 """The nodes' port, which all of a server's doors share.
 
 A door begins only a few handshakes in each turn of its loop, after it has served the nodes that it has. So it
-admits callers at the rate at which it can finish with them, and the rest wait in the kernel, at no cost.
-Those who gave up while they waited are dropped unseen.
+admits callers at the rate at which it can finish with them. The rest wait in its queue, in silence. They
+would not in the kernel's, which holds 4,096 and ignores the others, who then call again every second. Those
+who gave up while they waited are dropped unseen.
 """
 
 import asyncio
 import contextlib
 import logging
+import resource
 import select
 import socket
 import ssl
+from collections import deque
 from collections.abc import Callable
 
 from switchback.server.door.tls_transport import TlsTransport
 from switchback.service.sockets import bind
 
-ACCEPTS_PER_TURN = 4
+HANDSHAKES_PER_TURN = 4
+MOST_WAITING = 32_768
+"""Or half of the descriptors that the process may have. Each holds a few kilobytes in the kernel."""
+_ACCEPTS_PER_TURN = 64
 _LISTEN_BACKLOG = 8192
 _RETRY_S = 1.0
 _HUNG_UP = getattr(select, "POLLRDHUP", select.POLLHUP)
@@ -30,6 +36,9 @@ class Listener:
     ) -> None:
         self._address = host, port
         self._socket: socket.socket | None = None
+        self._waiting: deque[socket.socket] = deque()
+        self._most_waiting = min(MOST_WAITING, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+        self._turn: asyncio.Handle | None = None
         self._tls = tls
         self._protocol = protocol
         self._loop = asyncio.get_running_loop()
@@ -46,15 +55,18 @@ class Listener:
             self._loop.remove_reader(self._socket.fileno())
             self._socket.close()
             self._socket = None
+        while self._waiting:
+            self._waiting.pop().close()
 
     def _listen(self) -> None:
         if self._socket:
             self._loop.add_reader(self._socket.fileno(), self._accept, self._socket)
 
     def _accept(self, listening: socket.socket) -> None:
-        for _ in range(ACCEPTS_PER_TURN):
+        self._turn = self._turn or self._loop.call_soon(self._begin_handshakes)
+        for _ in range(min(_ACCEPTS_PER_TURN, self._most_waiting - len(self._waiting))):
             try:
-                plain, _ = listening.accept()
+                self._waiting.append(listening.accept()[0])
             except BlockingIOError:
                 return
             except ConnectionAbortedError:
@@ -64,11 +76,15 @@ class Listener:
                 self._loop.remove_reader(listening.fileno())
                 self._loop.call_later(_RETRY_S, self._listen)
                 return
-            with plain, contextlib.suppress(OSError):
+
+    def _begin_handshakes(self) -> None:
+        for _ in range(min(HANDSHAKES_PER_TURN, len(self._waiting))):
+            with self._waiting.popleft() as plain, contextlib.suppress(OSError):
                 if not _has_hung_up(plain):
                     plain.setblocking(False)
                     secured = self._tls.wrap_socket(plain, server_side=True, do_handshake_on_connect=False)
                     TlsTransport(secured, self._protocol()).read()
+        self._turn = self._loop.call_soon(self._begin_handshakes) if self._waiting else None
 
 
 def _has_hung_up(plain: socket.socket) -> bool:
