@@ -48,7 +48,7 @@ reconnections before the fault, and the doors none.
 | Change | Gain |
 |---|---|
 | The patient node, before any of the above | The largest. With 12,000 streams, three servers on one core and one crash, the old node made the servers claim 54 shards where 18 had to move. With the new one they claimed 18, in each of six runs. |
-| Calling the last owner, with the waiting queue at the start | 1.70 to 1.27 connections a stream after a crash of all, with 12,000 streams on one machine |
+| Calling the last owner, with the waiting queue at the start | 1.70 to 1.27 connections a stream after a crash of all, with 12,000 streams on one machine. The other changes were present too. |
 | Counting only callers that have said Hello | The same crash's worst wait went from 38 s to 20 s, though the machine was less busy too. The first window counted handshakes, so slow callers filled it. |
 | The gradual handover | When shards moved back on separate machines, the worst wait was 3.0 s. In release 0.3.0 it was 15 s after a cut. |
 | `b82d741` | The outage of all went from 103 s to 69 s, and abandoned calls from 23 a stream to 4. |
