@@ -54,7 +54,8 @@ async def _serve_until_signalled(settings: ServerSettings) -> None:
 def main() -> None:
     start_logging("server")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its idle threads spin
-    keep_freed_buffers()
+    if sys.argv[2:3] != ["door"]:  # A door has no large buffers, and would keep what a flood of nodes left.
+        keep_freed_buffers()
     gc.set_threshold(20_000)
     try:
         settings = msgspec.toml.decode(Path(sys.argv[1]).read_bytes(), type=ServerSettings)

@@ -126,10 +126,12 @@ class Catalog:
         return set(self._by_cluster)
 
     def edition(self, cluster: str) -> object:
-        """It changes when the cluster's nodes need a new grant at once. A horizon's move is no such
-        change."""
+        """It changes when the cluster's nodes need a new grant at once.
+
+        A horizon's move is no such change, and nor is the commit of a halt that they have been told of.
+        """
         schedules = self._by_cluster.get(cluster, {})
-        return {name: (_edit(one.history, cluster), name in self._halting) for name, one in schedules.items()}
+        return {name: _edit(one.history, cluster, name in self._halting) for name, one in schedules.items()}
 
     def grants(self, cluster: str) -> tuple[ExperimentGrant, ...] | None:
         """None until there has been a read with fleet time."""
@@ -392,9 +394,9 @@ def restoration_puts(restoration: Restoration) -> dict[str, bytes]:
     return {RESTORE: msgspec.msgpack.encode(restoration), CATALOG: msgspec.json.encode(RecentWrites())}
 
 
-def _edit(history: History, cluster: str) -> object:
+def _edit(history: History, cluster: str, halting: bool) -> object:
     suspended = any(each.until_us is None and each.covers(cluster) for each in history.suspensions)
-    return history.versions[-1].digest, history.halted_us, suspended
+    return history.versions[-1].digest, halting or history.halted_us is not None, suspended
 
 
 def _credential_puts(credentials: Sequence[Credential]) -> dict[str, bytes]:

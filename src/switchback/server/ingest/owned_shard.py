@@ -235,8 +235,7 @@ class OwnedShard:
             self._owner.pace.ask(self)
 
     def follow_catalog(self) -> bool:
-        """Give every node a new grant if the cluster's experiments have changed, and return whether they
-        have."""
+        """Return whether the cluster's experiments have changed. Every node then gets a new grant."""
         last, self._edition = self._edition, self._owner.catalog.edition(cluster_of(self.name))
         for sender in self.senders.by_stream.values() if last != self._edition else ():
             self._send_grant(sender)
