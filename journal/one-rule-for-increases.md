@@ -64,6 +64,9 @@ far as the `Date` of its answer allows.
 
 Every named span counted as a death, so an autoscaler that stopped a pod under treatment withheld the verdict. There are now two reasons, and only `unread` is a death.
 
+A scraped pod that crashes, and one that is stopped just before it leaves the list, both miss their last scrape. Calling both a scale-in would have hidden a treatment
+that kills pods. The one that crashed is replaced, so a departure is a death if an arrival comes within a minute of it in the same block.
+
 OTLP has no goodbye, but SDKs export once more on shutdown, ahead of their timer. A fixed test, such as 10% early, would call one orderly stop in ten a death, always under the
 same arm, and a long run would notice. So the limit comes from the timer's own jitter. With 300 of the Python SDK's providers at 5 s, on a machine at a load of 40, it was right for
 all 300 shutdowns, and for all 300 with the last export removed. A process that flushes by hand and then crashes is taken to have left in order.

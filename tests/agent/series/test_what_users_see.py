@@ -127,6 +127,28 @@ def test_fewer_replicas_are_a_gain_and_no_deaths(rig, serve):
     assert {gap["reason"] for block in rig.json("blocks", "e") for gap in block["missing"]} == {"uncertain"}
 
 
+@pytest.mark.parametrize("listed_first", [True, False])
+def test_a_pod_that_stops_and_is_replaced_has_died(rig, serve, listed_first):
+    def write_list(*pods):
+        (rig.folder / "new").write_text(json.dumps([{"targets": [each.address for each in pods]}]))
+        return (rig.folder / "new").rename(rig.folder / "targets.json")
+
+    old = serve(text(lambda: "asked_total 0\n"))
+    Agent(rig, "--cluster", "a", "--scrape-every", "100ms", "--discover", write_list(old))
+    create(rig, 'one = { better = "lower", series = "asked", per = "asked" }\n', block="5s")
+    until(lambda: rig.json("blocks", "e"))
+    for _ in range(3):  # A block may end between a death and its replacement.
+        new = serve(text(lambda: "asked_total 0\n"))
+        old.server.shutdown()
+        old.server.server_close()
+        write_list(*[old, new] * listed_first)
+        time.sleep(0.7)
+        write_list(old := new)
+        until(new.reads["agent"].copy)
+    blocks = rig.sealed_past("e", "a", time.time())
+    assert "unread" in {gap["reason"] for block in blocks for gap in block["missing"]}
+
+
 def test_the_otlp_port_refuses_only_what_is_bad_and_always_with_a_status(rig, monkeypatch):
     monkeypatch.setenv("SWITCHBACK_AGENT_TOKEN", "a-token-that-is-long-enough")
     Agent(rig, "--cluster", "a", "--otlp", port := free_port())

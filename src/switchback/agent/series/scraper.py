@@ -15,6 +15,8 @@ from switchback.agent.series.fetch import TIMEOUT_S, Answer, fetch, new_session
 from switchback.agent.series.points import Page, Reading
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.source import NOT_OWNER, Ending, Source, Sources
+from switchback.agent.series.stamps import blocks_at
+from switchback.agent.series.turnover import Turnover
 from switchback.agent.series.twins import Place, Twins
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import InputError, SwitchbackError
@@ -25,7 +27,7 @@ FILES_EVERY_S = 1.0
 PROBES, PROBES_WITHIN_S = 8, 1.0
 """After a first or a surprising reading, more follow at once, to show processes that answer by turns."""
 UNLISTED_WITHIN_US = 5 * SECOND_US
-"""A target that stops answering, and leaves the list within this of its next scrape, was scaled in."""
+"""A target that stops answering may be being scaled in, until this long after its next scrape."""
 SAMPLED, SAMPLED_WITHIN_S = 8, 2.0
 
 
@@ -48,7 +50,7 @@ class Scraper:
         self._listed: dict[str, Targets] = {"": {url: given(url) for url in scraping.urls}}
         """By discovery."""
         self._followed: dict[str, _Followed] = {}
-        self._twins = Twins()
+        self._twins, self._turnover = Twins(), Turnover()
         self._lists: list[Source] = []
         self._stopping = asyncio.Event()
 
@@ -126,6 +128,9 @@ class Scraper:
                 await source.until_ready(FILES_EVERY_S)
             for own in () if source.ready else self._lists:  # It came and went while no server answered.
                 own.name_unread(listed_us)
+            if listed_us and (died_us := self._paired(source, arrives=True)):
+                for own in self._lists[:1]:  # The stream of the target that it replaces has ended.
+                    own.name_unread(died_us)
             if self._twins.of(url):  # Its past may have been counted under another name.
                 source.stand_aside()
             phase, answered = source.link.random.random(), False
@@ -156,11 +161,14 @@ class Scraper:
             return "handed_over"
         if answered:
             return "complete"
-        return (
-            "uncertain"
-            if source.silent_us < self._patience_us(followed) + TIMEOUT_S * SECOND_US
-            else "unread"
-        )
+        if source.silent_us > self._patience_us(followed) + TIMEOUT_S * SECOND_US:
+            return "unread"
+        return "unread" if source.problem and self._paired(source, arrives=False) else "uncertain"
+
+    def _paired(self, source: Source, *, arrives: bool) -> int | None:
+        if not (source.owns and source.rules.rules and (now := source.now())):
+            return None
+        return self._turnover.pair(now.low_us, blocks_at(source.grant_state, now.low_us), arrives=arrives)
 
     def _every_s_of(self, followed: _Followed) -> float:
         return followed.target.every_s or self._every_s
