@@ -65,9 +65,10 @@ def test_an_uncertain_span_is_named_only_where_its_metric_is_and_is_no_death():
     for metric, from_s, to_s, most in spans:
         uncertain = Uncertain(metric, START + from_s * S, START + to_s * S, most)
         story.report(to_s, A, CacheReport(source=SourceReport(uncertain=(uncertain,))))
-    story.at(60, Leave(A, None), Leave(B, None))
-    story.at(100)
+    story.at(60, Leave(B, None))
+    story.report(100, A)
     seal = story.ledger.seal("e", 0)
+    assert not story.ledger.state.roster.streams[A].uncertain, "no later block needs them"
     assert seal.missing == (Missing(A, "t", START + 10 * S, START + 30 * S, "uncertain", 5),)
     absences = Absences(*absences_of(seal, 995))
     assert absences.certain == pytest.approx(0.005) and not absences.fell_silent

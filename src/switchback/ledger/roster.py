@@ -104,7 +104,7 @@ class Roster(msgspec.Struct, array_like=True):
             if each.born_us < end_us and (each.ended_us is None or each.ended_us >= start_us)
         ]
         for stream_id, stream in [
-            (key, each) for key, each in streams if each.gaps or each.watermark_us < end_us
+            (key, each) for key, each in streams if each.gaps or each.uncertain or each.watermark_us < end_us
         ]:
             gaps = list(stream.gaps)
             if stream.owes(plan):
@@ -167,7 +167,7 @@ class Roster(msgspec.Struct, array_like=True):
         """No unsealed block starts before `time_us`."""
         streams = self.streams.items()
         for stream_id, stream in [
-            (key, each) for key, each in streams if each.gaps or each.ended_us is not None
+            (key, each) for key, each in streams if each.gaps or each.uncertain or each.ended_us is not None
         ]:
             if stream.gaps:
                 stream.gaps = tuple(gap for gap in stream.gaps if gap.to_us > time_us)
