@@ -113,7 +113,7 @@ async def test_a_batch_draws_one_write_from_its_server_and_the_clock_stays_as_ex
         assert max(widths_us) < 14_000
 
 
-@pytest.mark.parametrize(("fault", "within_s"), [("cut", 2), ("paused", 6)])
+@pytest.mark.parametrize(("fault", "within_s"), [("cut", 2), ("paused", 6), ("rebooted", 0.5)])
 @simulated
 async def test_a_large_fleet_waits_for_a_new_owner_without_a_word_and_still_leaves_a_lost_server(
     fault, within_s

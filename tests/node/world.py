@@ -34,6 +34,8 @@ class Pipe:
     def _carry(self, flying: deque[bytes], data: bytes, deliver) -> None:
         def arrive() -> None:
             arrived = flying.popleft()
+            if self._world.states[self.address] == "rebooted":
+                self._inbox.put_nowait(None)
             self._open &= self._world.states[self.address] == "up"
             if self._open:
                 deliver(arrived)
@@ -51,7 +53,9 @@ class Pipe:
         self._carry(self._up, data, self._session.feed)
 
     async def read(self) -> bytes:
-        return await self._inbox.get()
+        if (data := await self._inbox.get()) is None:
+            raise ConnectionResetError
+        return data
 
     def has_unread(self) -> bool:
         return not self._inbox.empty()
@@ -108,7 +112,8 @@ class SimulatedNode(RequestSource):
 
 
 class World:
-    """A server is `up`, `dead` (refuses), `paused` (accepts, then is silent) or `cut` (silent)."""
+    """A server is `up`, `dead` (refuses), `paused` (accepts, then is silent), `cut` (silent) or `rebooted`
+    (refuses, and resets a connection when it is next written to)."""
 
     def __init__(self, seed: int = 0) -> None:
         self.random = Random(seed)

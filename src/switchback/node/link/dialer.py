@@ -134,7 +134,7 @@ class Dialer:
         self._pause_s, self._tries = None, 0
 
     def call_soon(self) -> None:
-        """The server has refused the node, so a batch is probably waiting."""
+        """The server has turned away this node alone, so a batch is probably waiting."""
         self._pause_s = FIRST_BACKOFF_S if self._pause_s is None else self._pause_s
 
     @property
