@@ -75,6 +75,10 @@ On separate machines the network is a tunnel that costs about 110 µs a packet, 
 Only blocks of 280 s or more hold Pongs back. In shorter ones most batches are near an edge, and need a prompt Pong. In long ones that is so for one
 interval after a block's end. Messages stay flat there, but **packets rise by half,** to what they used to be all the time.
 
+A newborn node has no `redial_us`, and must not back off from calls that time out. A full queue drops them just as a cut network does, and sealing
+waits only 3 s after a heal. Also, I first scattered the calls after every reset. But a machine that has rebooted resets only the nodes that write to it, which are
+spread already, so that added up to 5 s for nothing.
+
 Three times the wait, in place of once, seemed a cheap way to thin out Pings. It made a node whose Ack was a little late take over 5 s to notice a lost
 server. Scaling by the fleet's size keeps small fleets quick. And a second write hides from the kernel's count whether the first has arrived, so it puts
 off the judgement by 0.4 s. Without that, a node that had itself stalled called other servers for nothing.
