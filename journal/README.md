@@ -13,23 +13,25 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
    one interval allows for every way in which an effect could settle.
 2. **[Lost data is evidence.](real-loss.md)** A treatment that killed its nodes looked like a win, while two harmless deploys
    looked like the loss of half the data. The analysis now works out what was really lost, and under which arm.
-3. **[The interval rests on the coin tosses alone.](estimator.md)** A model of the noise was a little more precise, but its
+3. **[Slowness must make no work.](doors.md)** A busy server was taken for a broken one, and moving its shards cost each node a
+   handshake, until all servers looked broken. A node now stays connected to a door, whoever owns its shard.
+4. **[The interval rests on the coin tosses alone.](estimator.md)** A model of the noise was a little more precise, but its
    interval held the truth in only 11% of runs when the effect differed between four clusters.
-4. **[Agreement on the schedule does not rest on clocks.](frozen-horizon.md)** Grants stop at a horizon and edits start at it, so
+5. **[Agreement on the schedule does not rest on clocks.](frozen-horizon.md)** Grants stop at a horizon and edits start at it, so
    nothing needs to happen on the network at a flip.
-5. **[etcd cannot be trusted with a stale disk.](etcd-guard.md)** Bare etcd lost 100 acknowledged writes of 100 in our test. The
+6. **[etcd cannot be trusted with a stale disk.](etcd-guard.md)** Bare etcd lost 100 acknowledged writes of 100 in our test. The
    launcher makes every start safe instead of trying to spot bad disks.
-6. **[Nodes speak rarely.](write-path.md)** Messages and commits were four fifths of the servers' cost. Sending every ten seconds
+7. **[Nodes speak rarely.](write-path.md)** Messages and commits were four fifths of the servers' cost. Sending every ten seconds
    needed a new rule for when a block may seal.
-7. **[Servers keep the tallies, and nodes do not.](where-to-tally.md)** We built both. Tallying on the nodes cost them more than
+8. **[Servers keep the tallies, and nodes do not.](where-to-tally.md)** We built both. Tallying on the nodes cost them more than
    it saved the servers, at ordinary rates.
-8. **[One assigner places every shard.](one-assigner.md)** When each process made its own plan, etcd's work grew with the square
+9. **[One assigner places every shard.](one-assigner.md)** When each process made its own plan, etcd's work grew with the square
    of their number, and agreement rested on a pile of delays.
-9. **[A large cluster splits by itself.](splitting-a-cluster.md)** One cluster could use only one core, and a quarter of tenfold
-   filled it. Its shards now merge their parts into the seal that one would have made.
-10. **[A stream has one speaker.](one-speaker.md)** A copied spool could lose an acknowledged measurement, because a free lock was
+10. **[A large cluster splits by itself.](splitting-a-cluster.md)** One cluster could use only one core, and a quarter of tenfold
+    filled it. Its shards now merge their parts into the seal that one would have made.
+11. **[A stream has one speaker.](one-speaker.md)** A copied spool could lose an acknowledged measurement, because a free lock was
     taken for proof of a death.
-11. **[A measurement can take two bytes.](smaller-batches.md)** Most of what we stored was noise in the low bits, which unbiased
+12. **[A measurement can take two bytes.](smaller-batches.md)** Most of what we stored was noise in the low bits, which unbiased
     rounding removes.
 
 ## Every entry
@@ -106,10 +108,12 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 ### Placement, failover and etcd
 
+- [Doors: a node stays connected, whoever owns its shard](doors.md)
+- [A shard's life has names, and its step does nothing by itself](pure-step.md)
 - [One assigner, and one heartbeat a server](one-assigner.md)
 - [Failover](failover.md)
 - [Ten times Farepath](tenfold.md)
-- [Fiftyfold is not steady](fiftyfold.md)
+- [Fiftyfold is not steady](fiftyfold.md) (since replaced)
 - [A rig that can tell a storm from a stalled sender](storm-rig.md)
 - [The guard against a stale etcd member](etcd-guard.md)
 - [Restarting while one member is dead](vacant-seats.md)

@@ -1,7 +1,8 @@
 # Fiftyfold is not steady
 
+This is about release 0.3.0. [Doors](doors.md) has the cause, which was not the block's end, and the cure.
+
 Three runs on a 32-core virtual machine that ran nothing else all ended with exact totals, and none held 100 million a second.
-[Benchmarks](../docs/benchmarks.md#larger-loads) has their figures. The cause has not been found.
 
 ## What we saw
 
