@@ -107,4 +107,5 @@ A name keeps a digest of its whole URL, since targets that differ only in a para
 ## Tested against
 
 Prometheus 2.42 scraped the same stock Python clients and a real redis_exporter, through seeded deploys, restarts, late series and relabelling. For eight selectors, the agent, Prometheus's own samples and
-the services agreed exactly. Neither Debian nor conda-forge has an OpenTelemetry Collector, so its batches and splits are imitated, and no Go or Java client was run.
+the services must agree exactly. Two of the first five seeds found a fault that no other test had: a young target that was relabelled brought its past to its new labels, 1,270 for 964. The suite runs one of those.
+ Neither Debian nor conda-forge has an OpenTelemetry Collector, so its batches and splits are imitated, and no Go or Java client was run.

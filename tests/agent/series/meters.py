@@ -75,13 +75,17 @@ def exports(body, wanted, at_s=0):
 
 class Bench:
     def __init__(self, *its_rules, uncounted_from_s=-600, listings=UNLISTED, possible=None):
-        self.rules, self._listings = rules(*its_rules).under(listings), listings
+        self.listings = listings
         self.meter = Meter(us(uncounted_from_s), 0, set() if possible is None else possible)
         self.cadence, self._past = Cadence(deque()), Past()
         self.watermark_us, self._now_s, self._rules = 0, 0, its_rules
         self.values = defaultdict(lambda: defaultdict(list))
         """Of the confirmed rows, by metric and block."""
         self.stored, self.unread, self.uncertain = Counter(), [], defaultdict(list)
+
+    @property
+    def rules(self):
+        return rules(*self._rules).under(self.listings)
 
     def scrape(self, at_s, text, started_s=None, probes=lambda: None):
         """`probes` gives the page again, for as long as it returns one."""
@@ -113,7 +117,7 @@ class Bench:
         )
         grant = ExperimentGrant("e", us(0), 100 * S, 200 * S, now_us + 200 * S, False, (run,))
         stamps = Stamps(
-            GrantState((grant,), 0, Fix(0, Interval(now_us, now_us))), 0, self._past, self._listings
+            GrantState((grant,), 0, Fix(0, Interval(now_us, now_us))), 0, self._past, self.listings
         )
         settled = self.meter.settle(stamps, self.watermark_us, final)
         for rows in (rows for part in settled.parts for rows in part.rows):

@@ -23,7 +23,7 @@ from tests.agent.series.targets import text
 from tests.agent.series.test_totals import exported
 from tests.waiting import until
 
-SEED = int(os.environ.get("SWITCHBACK_SERIES_SEED", "1"))
+SEED = int(os.environ.get("SWITCHBACK_SERIES_SEED", "5"))
 SELECTORS = {
     "all": ("asked_total", lambda labels: True),
     "shop": ('asked_total{job="shop"}', lambda labels: labels["job"] == "shop"),

@@ -48,6 +48,14 @@ def test_a_series_that_says_when_it_began_counts_from_zero_and_only_once():
     assert not heir.stored and heir.named("error") == [(11, 20)]
 
 
+def test_a_relabelled_target_does_not_bring_its_past_to_its_new_labels():
+    bench = Bench(ratio("shop", *['asked_total{job="shop"}'] * 2))
+    for at_s, job, count in (10, "cart", 50), (20, "shop", 50), (30, "shop", 57):
+        bench.listings = frozenset([frozenset([("job", job)])])
+        bench.scrape(at_s, page({"200": count}, {"200": 5}))
+    assert bench.stored == {"shop": 7}
+
+
 def test_a_slight_doubt_does_not_cost_the_rest_of_its_interval():
     bench = Bench(ERROR)
     for at_s in range(10, 100, 10):

@@ -27,11 +27,12 @@ SLACK_S = 0.25
 
 
 class Service:
-    def __init__(self, rig, *otlp, tells_created=True):
+    def __init__(self, rig, *otlp, tells_created=True, starts=True):
         self._variables = os.environ | {"PROMETHEUS_DISABLE_CREATED_SERIES": str(not tells_created)}
         self._rig, self._otlp, self.port = rig, otlp, free_port()
         self.diary, self.address = rig.folder / f"diary-{self.port}", f"127.0.0.1:{self.port}"
-        self.start()
+        if starts:
+            self.start()
 
     def start(self):
         script = Path(__file__).with_name("counting_service.py")
@@ -113,8 +114,10 @@ def test_two_agents_count_each_request_once_with_its_exact_sums(rig):
 def test_scraped_totals_hold_through_kills_and_resets(rig):
     agent = scraper(rig, "--discover", listing(rig))
     create(rig)
-    services = one, two = [Service(rig, tells_created=False), Service(rig, tells_created=False)]
-    listing(rig, *services)
+    services = one, two = [Service(rig, tells_created=False, starts=False) for _ in range(2)]
+    listing(rig, *services)  # A block can name only what was listed before it sealed.
+    for service in services:
+        service.start()
     for fault in (
         one.restart,
         lambda: two.process.send_signal(signal.SIGUSR1),

@@ -118,6 +118,9 @@ class Increases:
         self._deltas: dict[int, int] = {}
         """The ends of the latest, by a hash of all that they say."""
         self._forgotten_us = 0
+        self._rules: Rules | None = None
+        self._selected_us = 0
+        """When the rules or the target's labels last changed. What came before was under other labels."""
         self._started_us = self._newest_start_us = 0
         self._round, self._longest_us = 1, 0
         self._reading: Reading | None = None
@@ -146,6 +149,8 @@ class Increases:
         self._reading, self._longest_us = reading, longest_us
         page, whole, tracks = reading.page, reading.whole, self._tracks
         self.surprised = whole and self.read_us is None
+        if rules is not self._rules:
+            self._rules, self._selected_us = rules, self.read_us or 0
         self._see_process(reading)
         present, deltas = set[Series](), 0
         for series, point in page.points:
@@ -282,7 +287,7 @@ class Increases:
         is_old = reading.high_us - born_us > max(self._longest_us, _YOUNG_US)
         is_new = track.newest_start_us < point.start_us < (point.end_us or math.inf)
         track.newest_start_us = max(track.newest_start_us, point.start_us)
-        if not is_new or earliest_us < self.uncounted_from_us or is_old:
+        if not is_new or earliest_us < max(self.uncounted_from_us, self._selected_us) or is_old:
             return False
         track.base, track.grown, track.last = Point(0.0, None if point.buckets is None else {}), point, point
         track.from_us = min(born_us, self.read_us or earliest_us)
