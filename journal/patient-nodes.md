@@ -70,7 +70,7 @@ On separate machines the network is a tunnel that costs about 110 µs a packet, 
 | The TCP handshake's last packet carries ClientHello, and TLS's carries Hello. | About 15 for a reconnection and its batch | 10 | The same. The 15 is an estimate. |
 | After two failures, calls are `redial_us` apart. | 1.9 calls a second | 0.2, at 5 s | From the rule |
 | In a large fleet, a call keeps its place in a queue for a minute, with one other beside it at most. | No handshake ever, if queues are over 10 s | 2 calls in queues of 40 s | The stand-in servers |
-| A large fleet's first Ping for an overdue Ack waits up to 4 s. | Up to 2 Pings for each batch that waits 3 s for a new owner | None | The stand-in servers |
+| A large fleet's first Ping for an overdue Ack waits 2 s, and the next waits two periods. | Up to 3 Pings for a batch that waits 9 s for a new owner | 1 | The stand-in servers |
 
 Only blocks of 280 s or more hold Pongs back. In shorter ones most batches are near an edge, and need a prompt Pong. In long ones that is so for one
 interval after a block's end. Messages stay flat there, but **packets rise by half,** to what they used to be all the time.
@@ -78,6 +78,9 @@ interval after a block's end. Messages stay flat there, but **packets rise by ha
 A newborn node has no `redial_us`, and must not back off from calls that time out. A full queue drops them just as a cut network does, and sealing
 waits only 3 s after a heal. Also, I first scattered the calls after every reset. But a machine that has rebooted resets only the nodes that write to it, which are
 spread already, so that added up to 5 s for nothing.
+
+The first Ping waited 4 s at first, which saved every Ping of a quick failover. But on separate machines, a batch that had arrived just before its server was
+cut off then waited 10.2 s, while later ones waited 6.9 s.
 
 Three times the wait, in place of once, seemed a cheap way to thin out Pings. It made a node whose Ack was a little late take over 5 s to notice a lost
 server. Scaling by the fleet's size keeps small fleets quick. And a second write hides from the kernel's count whether the first has arrived, so it puts

@@ -113,26 +113,25 @@ async def test_a_batch_draws_one_write_from_its_server_and_the_clock_stays_as_ex
         assert max(widths_us) < 14_000
 
 
-@pytest.mark.parametrize(("fault", "within_s"), [("cut", 2), ("paused", 6), ("rebooted", 0.5)])
+@pytest.mark.parametrize(("fault", "within_s"), [("cut", 2), ("paused", 4), ("rebooted", 0.5)])
 @simulated
-async def test_a_large_fleet_waits_for_a_new_owner_without_a_word_and_still_leaves_a_lost_server(
+async def test_a_large_fleet_waits_for_a_new_owner_with_one_ping_and_still_leaves_a_lost_server(
     fault, within_s
 ):
     with World() as world:
         world.configured, world.platform.servers, world.platform.redial_us = ("b:1",), ADDRESSES, 5_000_000
         nodes = await settled(world, 50)
         world.set("dead", world.owner)
-        await serve(nodes, 3)
+        await serve(nodes, 9)
         world.owner = "c:1"
-        await serve(nodes, 2)
-        assert all(ping.can_wait for ping in world.heard(wire.Ping))
+        assert sum(not ping.can_wait for ping in world.heard(wire.Ping)) <= len(world.heard(wire.Send))
         await asyncio.sleep(2)
         world.set("up", "a:1")
         world.set(fault, "b:1")
         for node in nodes:
             node.stream.cut(heartbeat=True)
         await asyncio.sleep(within_s)
-        assert all(node.stream.stats().acknowledged == 5 for node in nodes)
+        assert all(node.stream.stats().acknowledged == 9 for node in nodes)
 
 
 @simulated

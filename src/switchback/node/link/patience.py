@@ -18,7 +18,7 @@ from switchback.timing import COMMIT_TICK_US, OVERDUE_US, PING_TIMEOUT_US, STALL
 LONGEST_DELIVERY_US = 4 * SECOND_US
 SLOWEST_US = 5 * SECOND_US
 """A server that is slower than this earns no more patience."""
-LATEST_FIRST_PING_US = 4 * SECOND_US
+LATEST_FIRST_PING_US = 2 * SECOND_US
 """As far as the size of the fleet goes."""
 _HEALTHY_US = OVERDUE_US - COMMIT_TICK_US
 
