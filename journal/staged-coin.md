@@ -105,7 +105,8 @@ A quantile now has its own series, so the panel keeps each block's histogram. A 
 ## Plans
 
 The old plan scaled the noise of a 14-day design, and promised up to 29 points too much for short runs. It now rehearses the real analysis. A plain effect shifts an interval exactly, so one run with no effect gives the
-answer for every size. That takes a few seconds.
+answer for every size. That takes a few seconds. Two of 14 set-ups then still got 5 and 7 points less than promised, partly because history loses no blocks, so the plan now
+allows 3% for checks on lost data.
 
 ## What is lost
 

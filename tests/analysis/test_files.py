@@ -245,7 +245,7 @@ def test_the_planned_length_has_the_planned_power() -> None:
 
 def test_a_plan_for_a_duration_gives_the_smallest_effect_and_the_disk(answer: Callable[..., Any]) -> None:
     week, month = (answer(HISTORY, *PLAN, "--hold", "0", "--duration", days) for days in ("7d", "28d"))
-    assert week["detectable"] == pytest.approx(2 * month["detectable"], rel=0.15)
+    assert 1.9 < week["detectable"] / month["detectable"] < 2.5  # The shorter run also has less freedom.
     assert week["measurements"] == pytest.approx(
         7 * 24 * 12 * 20_000 * (1 + 1 / 2 + 1 / 3 + 1 / 4), rel=0.001
     )

@@ -21,6 +21,8 @@ from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import Metric
 
 TARGET_POWER = 0.8
+NO_MISHAP = 0.97
+"""The share of sound runs that no check on lost data stops. History has none of an experiment's mishaps."""
 RUNS = 64
 """Each gives two ends."""
 LONGEST_BLOCKS, LONGEST_HOLDS = 1000, 28
@@ -40,13 +42,14 @@ class Rehearsal:
     short_run_only: bool
 
     def power(self, effect: float) -> float:
-        return float((self.least_effects < abs(effect)).mean())
+        return NO_MISHAP * float((self.least_effects < abs(effect)).mean())
 
     @property
     def detectable(self) -> float:
         """If checks stop too many runs for any effect to have the power, it is what all the others find."""
         finite = np.sort(self.least_effects[np.isfinite(self.least_effects)])
-        return float(finite[min(math.ceil(TARGET_POWER * self.least_effects.size), len(finite) - 1)])
+        rank = math.ceil(TARGET_POWER / NO_MISHAP * self.least_effects.size)
+        return float(finite[min(rank, len(finite) - 1)])
 
 
 class Past:
