@@ -138,6 +138,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 ### Results and interfaces
 
 - [Summaries: no server needs every seal](summaries.md)
+- [Reading beside a busy experiment](busy-neighbours.md)
 - [Where audits and exports run](audit-and-export.md)
 - [The web page](web-page.md)
 - [The command line and the experiment file](command-line.md)
