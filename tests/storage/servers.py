@@ -9,7 +9,7 @@ from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.store import Peer
 from switchback.server.http import base, peer
-from switchback.service import listener
+from switchback.service import listener, sockets
 from tests.schedule.world import World
 from tests.storage.tls import Tls
 
@@ -33,7 +33,7 @@ class Servers:
         exits.push_async_callback(store.close)
 
         application = base.application(World().server(), TOKEN, peer.routes(store.local))
-        port = listener.bind("127.0.0.1", 0)
+        port = sockets.bind("127.0.0.1", 0)
         await exits.enter_async_context(listener.serving(application, port, self.tls.serving()))
 
         exits.push_async_callback(_end, asyncio.create_task(store.run()))
