@@ -11,7 +11,7 @@ from switchback.api.status import ServerStatus, Status
 from switchback.ledger.seal import Doubt, Gone, Missing
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import History, Suspension, Trip
 from switchback.server.results.blocks import detail, lost_to, summarize
 from switchback.server.results.fleet import exclusions, fleet_view
 from switchback.server.results.owners import SelfReport
@@ -20,7 +20,7 @@ from switchback.web.overview import Cell
 from switchback.wording import concerns
 from switchback.wording.edits import describe_halt, describe_version
 from switchback.wording.format import number, percent
-from switchback.wording.states import tell
+from switchback.wording.states import server_state, tell
 from tests.analysis.worlds import experiment
 from tests.web.worlds import HISTORY, PLAN, SEALS, view_of
 
@@ -179,3 +179,19 @@ def test_an_early_or_halted_experiment_has_a_report(blocks, halted):
 def test_sealed_blocks_without_the_metric_are_not_called_too_few():
     html = render.report(view_of([replace(seal, metrics={}) for seal in SEALS], HISTORY, PLAN.blocks))
     assert "no valid value of latency_ms has been recorded" in html
+
+
+def test_a_server_that_is_only_slow_is_not_called_down():
+    up = ServerStatus(name="s1", up=True, dir="", pids=[])
+    slow = replace(up, name="s2", up=False, problem="it gives no answer", busy=True)
+    (concern,) = concerns.of_servers([up, slow])
+    assert (server_state(slow), concern.urgent) == ("busy", False) and "s2 is alive" in concern.text
+
+
+def test_a_suspension_is_a_state_and_is_urgent():
+    at_us, trip = PLAN.start_of(9), Trip(metric="error", rule="twice_as_bad")
+    suspension = Suspension(trip=trip, from_us=at_us, witness="cache-00", treated_us=0, harmed_us=at_us)
+    view = view_of([], replace(HISTORY, suspensions=(suspension,)), 10)
+    assert view.standing.phase == "suspended" and "suspended on every cluster" in render.report(view)
+    concern = concerns.of_verdict(view.summary, "suspended", "undecided", "")
+    assert concern.urgent and "error was at least twice as bad" in concern.text
