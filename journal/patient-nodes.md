@@ -77,7 +77,8 @@ interval after a block's end. Messages stay flat there, but **packets rise by ha
 
 A newborn node has no `redial_us`, and must not back off from calls that time out. A full queue drops them just as a cut network does, and sealing
 waits only 3 s after a heal. Also, I first scattered the calls after every reset. But a machine that has rebooted resets only the nodes that write to it, which are
-spread already, so that added up to 5 s for nothing.
+spread already, so that added up to 5 s for nothing. The first cure caught `ConnectionResetError`, passed its test, and changed nothing on real machines: Python's
+TLS reports a reset as a plain end, and only the stand-in raised that error. The waits' histogram showed it, since they were still spread evenly over the scatter.
 
 The first Ping waited 4 s at first, which saved every Ping of a quick failover. But on separate machines, a batch that had arrived just before its server was
 cut off then waited 10.2 s, while later ones waited 6.9 s.

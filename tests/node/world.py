@@ -35,7 +35,7 @@ class Pipe:
         def arrive() -> None:
             arrived = flying.popleft()
             if self._world.states[self.address] == "rebooted":
-                self._inbox.put_nowait(None)
+                self._inbox.put_nowait(b"")  # Python's TLS reports a reset as a plain end.
             self._open &= self._world.states[self.address] == "up"
             if self._open:
                 deliver(arrived)
@@ -53,9 +53,7 @@ class Pipe:
         self._carry(self._up, data, self._session.feed)
 
     async def read(self) -> bytes:
-        if (data := await self._inbox.get()) is None:
-            raise ConnectionResetError
-        return data
+        return await self._inbox.get()
 
     def has_unread(self) -> bool:
         return not self._inbox.empty()

@@ -159,8 +159,8 @@ class Link(LinkState):
                 if courier and session.passed_on:
                     return wire.Closed()
             raise ConnectionError("the server hung up, or fell silent")
-        except ConnectionResetError:
-            # A reset that answers our own write has not come to the whole fleet at once.
+        except ConnectionError:
+            # An end that answers our own write has not come to the whole fleet at once.
             if session.patience.asking or session.patience.delivery_due_us:
                 self.dialer.call_soon()
             raise
