@@ -97,7 +97,8 @@ def halts(r: Record) -> Findings:
         calm = [
             n for n, node in r.nodes.items() if not troubled(r, node, halt["since"], halt["at"] + HALT_US)
         ]
-        wrong = confirmed & np.isin(r.sent["node"], calm) & (r.sent["asked"] > halt["at"] + HALT_US)
+        due = halt["answer"]["halted_us"] + HALT_US  # The command itself may return seconds later.
+        wrong = confirmed & np.isin(r.sent["node"], calm) & (r.sent["asked"] > due)
         yield from flag(wrong, r.sent["id"], "a connected node was still confirmed 1 s after the halt")
 
 

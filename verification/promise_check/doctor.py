@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from . import checks, fleet_checks, pacing_checks, read_checks
+from . import checks, fleet_checks, pacing_checks, read_checks, source_checks
 from .plan import CLUSTERS, HALTED, HASTY, PATIENT
 from .record import Array, Record
 
@@ -86,6 +86,32 @@ def lies_in_a_split(r: Record) -> Iterator[Lie]:
     seal = r.final[PATIENT.name]["blocks"][3]
     yield fleet_checks.shards, seal, "roster_size", seal["roster_size"] // 2
     yield from wrong_answers(r, fleet_checks.shards)
+
+
+def lies_about_workers(r: Record) -> Iterator[Lie]:
+    trial = next(trial for trial in r.of("halt_trial") if not trial["excused"])
+    yield fleet_checks.quick_halts, trial["delays_us"], 0, 1_234_567
+    yield fleet_checks.answers_go_on, r.of("flush")[0], "since", 0
+    yield from wrong_answers(r, fleet_checks.staying_connected, fleet_checks.shards)
+
+
+def lies_in_a_suspension(r: Record) -> Iterator[Lie]:
+    s, status = r.stored[HALTED.name], r.stamp(HALTED.name, "status")
+    suspended = np.flatnonzero((status == fleet_checks.SUSPENDED) & (r.sent["node"] <= len(CLUSTERS)))
+    middle = suspended[np.argsort(r.sent["asked"][suspended])[len(suspended) // 2]]
+    yield fleet_checks.suspensions, status, middle, 0
+    yield fleet_checks.suspensions, r.stamp(PATIENT.name, "status"), middle, fleet_checks.SUSPENDED
+    yield checks.no_guessing, r.stamp(HALTED.name, "handed"), middle, 1
+    yield checks.tallies, s["reason"], _first(s["sent"] == middle), 1
+
+
+def lies_about_sources(r: Record) -> Iterator[Lie]:
+    total = r.of("source_total")[0]
+    yield source_checks.own_totals, total, "counted", total["served"] + 1
+    yield source_checks.own_totals, total, "counted", total["unnamed"] - 1
+    seal = next(seal for seal in r.of("source_seal") if seal["metrics"]["work"]["count"])
+    yield source_checks.own_blocks, seal["metrics"]["work"], "sum", seal["metrics"]["work"]["sum"] + 1
+    yield source_checks.own_blocks, seal, "served", 0
 
 
 def lies_on_a_full_disk(r: Record) -> Iterator[Lie]:

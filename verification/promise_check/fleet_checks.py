@@ -4,10 +4,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .checks import CONFIRMED, FLEET_ERROR_US, HALT_US, Findings, flag
+from .checks import CLOCK, CONFIRMED, FLEET_ERROR_US, HALT_US, Findings, flag
 from .churn import DEPLOYED, FORKING
 from .diary import Event
-from .plan import CLUSTERS, HALTED, HASTY, PATIENT, SECOND
+from .plan import CLUSTERS, HALTED, HASTY, PATIENT, SECOND, STATUSES
 from .read_checks import judged
 from .record import Record
 from .split import LARGE
@@ -16,6 +16,10 @@ SEAL_US = 5 * SECOND  # The docs' target for a seal that waits for nobody. It is
 PARTIAL_HALT_US = 5 * SECOND  # The docs say "a few seconds".
 GONE_US = 12 * SECOND  # The docs give no bound on how soon a stream is gone, once it may be.
 HANG_UP_US = 60 * SECOND  # A frozen node can renew its grant until its silent connection is closed.
+SUSPENDED = STATUSES.index("suspended")
+SUSPEND_US = 32 * SECOND  # The docs give 20 s for a limit, and up to ten for the nodes to report.
+FAILOVER_US = 12 * SECOND  # The docs say "a few seconds". The longest pauses last 18.
+REDIAL_US = 5 * SECOND
 REPORT_US = 2 * SECOND  # A living node reports about once a second.
 
 
@@ -84,8 +88,11 @@ def children(r: Record) -> Findings:
     """2. Short-lived children are confirmed as often as their parent"""
     for number, node in r.nodes.items():
         if node["short_lived"]:
-            status = r.stamp(PATIENT.name, "status")
-            ours, parents = ((status[r.span(n)] == CONFIRMED).mean() for n in (number, node["parent"]))
+            confirmed, asked = r.stamp(PATIENT.name, "status") == CONFIRMED, r.sent["asked"]
+            mine, theirs = r.span(number), r.span(node["parent"])
+            order = np.argsort(asked[theirs])  # Children come in bursts, so compare the same moments.
+            ours = confirmed[mine].mean()
+            parents = np.interp(asked[mine], asked[theirs][order], confirmed[theirs][order]).mean()
             if not ours > parents - 0.03:
                 yield f"node {number} was confirmed {ours:.1%} of the time, and its parent {parents:.1%}"
 
@@ -123,8 +130,68 @@ def shards(r: Record) -> Findings:
             n for n in ours if n["at"] < seal["start_us"] - 10 * SECOND and n["until"] > seal["end_us"]
         )
         least, most = sum(node["crowd"] for node in lasting), sum(node["crowd"] + 1 for node in ours)
+        most += sum(event["count"] for event in r.of("watchers"))
         if not least <= seal["roster_size"] <= most:
             yield f"{name} {LARGE}/{seal['block']} has {seal['roster_size']} streams, not {least} to {most}"
+
+
+def staying_connected(r: Record) -> Findings:
+    """No split, move or fault of an owner costs a connection, and a dead door costs only its own"""
+    yield from judged(r, "staying_connected")
+
+
+def answers_go_on(r: Record) -> Findings:
+    """While one door, owner or server is out, every node still gets its measurements acknowledged"""
+    for number in r.nodes:
+        flushes = [flush for flush in r.of("flush") if flush["node"] == number]
+        for flush in flushes:
+            answered = min((f["at"] for f in flushes if f["ok"] and f["at"] >= flush["at"]), default=np.inf)
+            if (waited := answered - flush["since"]) > FAILOVER_US:
+                yield f"node {number} waited {waited / SECOND:.1f} s from {flush['since']}"
+                break
+
+
+def quick_halts(r: Record) -> Findings:
+    """2. A halt takes a second while doors and owners fail, except for the nodes of a failed door"""
+    if not (trials := r.of("halt_trial")):
+        yield "nothing was tried"
+    for trial in trials:
+        slow = sorted(delay for delay in trial["delays_us"] if delay > HALT_US)
+        if len(slow) > trial["excused"]:
+            yield f"during {trial['during']}, a halt took {slow} us, and {trial['excused']} are excused"
+        if trial["unready"] > trial["excused"]:
+            yield f"during {trial['during']}, {trial['unready']} nodes were unconfirmed before the halt"
+
+
+def suspensions(r: Record) -> Findings:
+    """2. Harm is suspended in time, for every node, across faults, and is lifted. No other experiment is."""
+    for name in (PATIENT.name, HASTY.name):
+        yield from flag(r.stamp(name, "status") == SUSPENDED, r.sent["id"], f"{name}: suspended")
+    status, asked = r.stamp(HALTED.name, "status"), r.sent["asked"]
+    if not (shown := [look for look in r.of("look") if look["suspended"]]):
+        yield "no server ever showed a suspension"
+        return
+    began = shown[0]["suspended"][0]["from_us"]
+    for one in (one for look in shown for one in look["suspended"] if one["from_us"] != began):
+        yield f"suspended again at {one['from_us']} for {one['trip']}, though nothing was wrong"
+    shown = [look for look in shown if look["suspended"][0]["from_us"] == began]
+    since, until = shown[0]["at"], shown[-1]["since"]
+    if (waited := since - r.nodes[1]["harm"][0]) > SUSPEND_US:
+        yield f"the suspension came {waited / SECOND:.1f} s after the harm"
+    for look in r.of("look"):
+        if since < look["since"] and look["at"] < until and not look["suspended"]:
+            yield f"{look['server']} showed no suspension at {look['at']}"
+    treated = r.arms(HALTED.name, r.sent["cluster"], r.blocks_at(HALTED.name, asked)) == 1
+    during = (asked > since + HALT_US) & (asked < until - HALT_US) & (status >= 0)
+    yield from flag(during & (status == CONFIRMED), r.sent["id"], "confirmed in a suspension")
+    other = ~np.isin(status, (CONFIRMED, SUSPENDED, CLOCK))
+    yield from flag(during & other, r.sent["id"], "labelled otherwise in a suspension")
+    lifted = min((look["at"] for look in r.of("look") if look["since"] > until), default=np.inf)
+    outside = (asked < r.nodes[1]["harm"][0]) | (asked > lifted + REDIAL_US)
+    yield from flag(outside & (status == SUSPENDED), r.sent["id"], "suspended outside the suspension")
+    if not (treated & (status == CONFIRMED) & (asked > until)).any():
+        yield "treatment never resumed"
+    yield from judged(r, "suspensions")
 
 
 def late_answers(r: Record) -> Findings:

@@ -94,7 +94,7 @@ class Lateness:
             list(pool.map(partial(self.judge, "a retry after a restart"), others[::10]))
         due: Counter[str] = Counter()
         for batches in self.streams.values():
-            for _, late in self.due(batches).values():
+            for _, late, _ in self.due(batches).values():
                 due.update(late)
         for name in NAMES:
             seals = self.servers.ask("blocks", name)

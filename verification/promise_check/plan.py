@@ -20,6 +20,8 @@ class Experiment(NamedTuple):
     clusters: tuple[str, ...] = CLUSTERS
     precisions: tuple[tuple[str, str], ...] = ()
     """Metrics that it lets nodes round, and by how much. They may include `value` and `rough`."""
+    harm_limit: float | None = None
+    """With one, it lists the metric `harm`, and pairs its clusters so that half are always on treatment."""
 
     def toml(self, start_us: int, seconds: int, seed: int, edition: int = 0) -> str:
         """Each edition has another seed, washout and settings."""
@@ -27,6 +29,8 @@ class Experiment(NamedTuple):
         metrics = {"value": "", "id": ", halt_above = 1e18"} | {
             name: f', precision = "{by}"' for name, by in self.precisions
         }
+        if self.harm_limit:
+            metrics["harm"] = f", halt_above = {self.harm_limit}"
         listed = "\n".join(f'{name} = {{ better = "lower"{more} }}' for name, more in metrics.items())
         return f"""
 name = "{self.name}"
@@ -37,6 +41,7 @@ washout = "{300 + 50 * edition}ms"
 duration = "{seconds + -seconds % (2 * self.block_s)}s"
 seed = {seed + edition}
 primary = "value"
+{'coin = "matched"' if self.harm_limit else ""}
 lease = "{self.lease_s}s"
 missing_after = "{self.missing_after_s}s"
 [arms]

@@ -16,8 +16,11 @@ from .node_clocks import NodeClocks
 from .outages import Outages
 from .report import report
 from .run import run
+from .sources import Sources
 from .split import Split
 from .storing import Storing
+from .suspension import Suspension
+from .workers import Workers
 
 STAGES = {
     "churn": Churn,
@@ -27,6 +30,9 @@ STAGES = {
     "long-blocks": LongBlocks,
     "split": Split,
     "storing": Storing,
+    "workers": Workers,
+    "suspension": Suspension,
+    "sources": Sources,
 }
 
 

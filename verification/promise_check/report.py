@@ -10,6 +10,7 @@ from . import doctor
 from . import fleet_checks as fc
 from . import pacing_checks as pc
 from . import read_checks as rc
+from . import source_checks as sc
 from .checks import troubled
 from .plan import EXPERIMENTS, HALTED
 from .record import REASONS, Record, load
@@ -48,6 +49,12 @@ PARTS = {
     "storing": ((*IN_ANY_FLEET, pc.keep_raw, pc.totals), doctor.lies_about_storing),
     "split": ((*IN_ANY_FLEET, c.halts, fc.shards), doctor.lies_in_a_split),
     "node-clocks": ((*IN_ANY_FLEET, fc.lying_clocks), doctor.lies_about_clocks),
+    "workers": (
+        (*IN_ANY_FLEET, fc.shards, fc.staying_connected, fc.answers_go_on, fc.quick_halts),
+        doctor.lies_about_workers,
+    ),
+    "suspension": ((*IN_ANY_FLEET, c.edits, fc.suspensions), doctor.lies_in_a_suspension),
+    "sources": ((*IN_ANY_FLEET, sc.own_totals, sc.own_blocks), doctor.lies_about_sources),
 }
 
 
@@ -65,6 +72,11 @@ def print_figures(r: Record) -> None:
     for halt in r.of("partial_halt"):
         last = r.sent["asked"][r.stamp(HALTED.name, "status") == 0].max()
         print(f"The halt with no quorum reached every node in {(last - halt['since']) / 1e6:.1f} s")
+    for trial in r.of("halt_trial"):
+        slowest = ", ".join(f"{us / 1000:.0f}" for us in sorted(trial["delays_us"])[-3:])
+        print(f"A halt during {trial['during']}: the slowest nodes took {slowest} ms")
+    for total in r.of("source_summary"):
+        print(total["text"])
     for name, s in r.stored.items():
         seals = r.final[name]["blocks"]
         reasons = {REASONS[i]: int(n) for i, n in enumerate(np.bincount(s["reason"][s["reason"] >= 0])) if n}

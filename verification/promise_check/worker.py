@@ -22,6 +22,7 @@ from .plan import ARMS, EXPERIMENTS, IDS_PER_NODE, ROUGH_TIMES, ROW_FIELDS, ROW_
 
 ROW = struct.Struct(f"{len(ROW_FIELDS)}d")
 RETURNED = 8 * ROW_HEAD.index("returned")
+HARMING = ROW_FIELDS.index("halted.handed")
 NAMES = [experiment.name for experiment in EXPERIMENTS]
 TICK_US = 5000
 LOOK_US = 100_000  # At whether it is connected. That excuses nothing, but helps to explain a finding.
@@ -124,7 +125,10 @@ class Worker:
             value = self.random.choice([math.nan, math.inf, -math.inf])
         row[0], row[1], row[4] = self.spec["number"] * IDS_PER_NODE + self.count, value, now()
         ROW.pack_into(self.rows, self.count * ROW.size, *row)
-        request.record(id=row[0], value=value, rough=ROUGH_TIMES * value)
+        more = {}
+        if span := self.spec["harm"]:
+            more["harm"] = row[HARMING] * (span[0] < row[4] < span[1])
+        request.record(id=row[0], value=value, rough=ROUGH_TIMES * value, **more)
         struct.pack_into("d", self.rows, self.count * ROW.size + RETURNED, now())
         self.count += 1
 
