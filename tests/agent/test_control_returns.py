@@ -133,7 +133,8 @@ def test_a_saved_treatment_that_it_may_not_undo_is_named_and_watched(rig, monkey
     monkeypatch.setenv("SWITCHBACK_VALKEY_PASSWORD", "secret")
     treating(rig, cache)
     cache.client.config_rewrite()
-    assert "Run CONFIG REWRITE" in rig.cli("halt", "e", check=False).stderr
+    halted = rig.cli("halt", "e", check=False)
+    assert halted.returncode == 1 and "Run CONFIG REWRITE" in halted.stderr
     until(lambda: cache.policy() == LRU and rig.troubles() == {"v": "left_on_treatment"})
     assert "Run CONFIG REWRITE" in rig.cli("status").stdout
     cache.kill()

@@ -22,7 +22,7 @@ from switchback.log.retention import RETENTION
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.grants import Schedule
 from switchback.segments.expiry import Expiry
-from switchback.server.ingest.errands import ErrandList, Stores
+from switchback.server.ingest.errands import Errand, ErrandList, Stores, run
 from switchback.server.ingest.refolder import Refolder
 from switchback.server.scans.audit import audit
 from switchback.server.scans.export import export
@@ -30,6 +30,7 @@ from switchback.wire.batch import decode_batch
 from switchback.wire.stamp import Arm
 from switchback.wire.vouch import CacheReport, CacheState, Vouch
 from tests.reports.logs import BLOCK_S, T0, MemoryStore, Owner, S, history
+from verification.simulation.loop import simulated
 
 
 def at(second):
@@ -220,6 +221,19 @@ def test_an_older_report_does_not_replace_what_a_cache_is_owed():
     assert caches.state_of("v").debt == b"owed"
     assert [each.trouble for each in caches.troubles("a", (), [], at(3))] == ["left_on_treatment"]
     assert caches.troubles("a", {"v"}, [], at(3)) == []
+
+
+@simulated
+async def test_an_owner_repeats_an_errand_until_it_has_a_result():
+    answers = [UnavailableError("no copy answers"), None, "refolded"]
+
+    async def work(_):
+        if isinstance(answer := answers.pop(0), Exception):
+            raise answer
+        return answer
+
+    await run(errand := Errand("its raw data", work), None, "a")
+    assert errand.result == "refolded"
 
 
 async def test_a_block_waits_for_raw_data_that_cannot_be_read(new_owner):

@@ -37,8 +37,10 @@ QUICK = [
 
 
 def assert_on_target(case: Case, seeds: int) -> None:
+    runs = seeds * (power.RUNS_A_PLAN if case.name.startswith("power/") else 1)
+
     def slack(bound: float) -> float:
-        return STANDARD_ERRORS * math.sqrt(bound * (1 - bound) / seeds)
+        return STANDARD_ERRORS * math.sqrt(bound * (1 - bound) / runs)
 
     targets = [figure for figure in case.figures(range(seeds)) if figure.outcome != "info"]
     assert targets

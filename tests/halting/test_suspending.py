@@ -136,6 +136,18 @@ def test_a_service_that_hangs_is_back_on_control_within_two_minutes(every_s, ons
     assert run.spans_s[0][0] < onset_s + 120 and run.trip.rule == "traffic_vanished"
 
 
+@pytest.mark.parametrize("metric", [PLAIN, LIMITED])
+@pytest.mark.parametrize("drains_s", [10, 45, 120])
+def test_a_backlog_of_old_harm_halts_nothing(metric, drains_s):
+    """A cluster is cut off for ten minutes, in which most of its requests fail, and then catches up."""
+
+    def requests(second, *_):
+        return 0 if 600 <= second < 1200 else 100 + 60_000 / drains_s * (1200 <= second < 1200 + drains_s)
+
+    run = live(metric, incident(1200, 1200 + drains_s, 0.9), 3600, requests)
+    assert run.trip is None and run.treated_s[-1] == 3595
+
+
 def test_an_incident_in_one_cluster_interrupts_no_other():
     run = live(
         PLAIN, lambda second, _, row: 0.3 if row == 2 and 600 <= second < 900 else 0.01, 1200, clusters=6

@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from switchback.clock import SECOND_US
+from switchback.node.link.session import QUICK_PINGS
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire import messages as wire
 from tests.node.world import World
@@ -20,7 +21,8 @@ async def test_an_idle_node_sends_a_watermark_each_second_in_short_blocks():
         await asyncio.sleep(100)
         assert 99 <= node.received.next_seq <= 102
         assert world.platform.now_us() - node.received.watermark_us < 1.1 * SECOND_US
-        assert len(world.heard_at_us(wire.Ping)) <= 105
+        pings_us, sends_us = world.heard_at_us(wire.Ping), world.heard_at_us(wire.Send)
+        assert len(pings_us) <= 105 and len({*pings_us} - {*sends_us}) <= QUICK_PINGS
 
 
 @simulated
@@ -189,8 +191,8 @@ async def test_a_backlog_goes_out_within_credit():
 @simulated
 async def test_answers_resume_within_five_seconds_of_losing_the_owner(fault):
     with World() as world:
-        nodes = [world.node() for _ in range(200)]
-        await asyncio.sleep(7)
+        nodes = await world.nodes_at_the_owner(200)
+        await asyncio.sleep(5)
         world.set(fault, world.owner)
         await asyncio.sleep(0.01)
         for node in nodes:
@@ -241,12 +243,13 @@ async def test_a_crowd_that_reconnects_to_slow_servers_shakes_hands_once():
     with World() as world:
         nodes = [world.node() for _ in range(50)]
         await asyncio.sleep(3)
-        handshakes, world.delay_s = len(world.handshakes()), 0.3
+        calls, handshakes, world.delay_s = world.calls, len(world.handshakes()), 0.3
         world.set("dead")
         world.set("up")
         await asyncio.sleep(4)
         assert all(node.stream.stats().connected for node in nodes)
         assert len(world.handshakes()) == handshakes + len(nodes)
+        assert world.calls - calls <= 3 * len(nodes), "each calls a server once at most"
 
 
 @simulated

@@ -130,8 +130,8 @@ async def test_a_sudden_burst_is_cut_before_it_fills_the_page():
 async def test_losing_the_owner_at_any_moment_of_a_batch_costs_it_five_seconds_at_most(fault, after_s):
     with World() as world:
         world.long_blocks()
-        nodes = [world.node() for _ in range(100)]
-        await asyncio.sleep(20)
+        nodes = await world.nodes_at_the_owner(100)
+        await asyncio.sleep(18)
         loop = asyncio.get_running_loop()
         loop.call_later(5 + after_s, world.set, fault, world.owner)
         loop.call_later(5 + after_s + TAKEOVER_S, setattr, world, "owner", "b:1")

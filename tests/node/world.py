@@ -165,6 +165,16 @@ class World:
         assert await node.stream.wait_ready(10)
         return node
 
+    async def nodes_at_the_owner(self, count: int) -> list[SimulatedNode]:
+        """They lose their connections with it, which is the worst case. It takes two seconds."""
+        self.set("dead")
+        self.set("up", self.owner)
+        nodes = [self.node() for _ in range(count)]
+        await asyncio.sleep(2)
+        assert self.handshakes() == [self.owner] * count
+        self.set("up")
+        return nodes
+
     def long_blocks(self) -> None:
         platform = self.platform
         platform.block_us, platform.lease_us = 1200 * SECOND_US, 900 * SECOND_US

@@ -10,7 +10,7 @@ from switchback.server.feed_messages import Introduce, Probe
 from switchback.server.ingest.feeds import FeedProtocol
 from switchback.server.placement.workers import Slot
 from switchback.wire.frames import encode_frame
-from switchback.wire.messages import Ack, Grant, Halted, Ping, Pong, Refuse, Renew, Send
+from switchback.wire.messages import Ack, Grant, Halted, Ping, Pong, Refuse, Renew, Send, Welcome
 from tests.server.clients import CLUSTER, RawClient, started
 from verification.simulation import meta
 from verification.simulation.clocks import true_us
@@ -76,6 +76,36 @@ async def test_a_door_that_cannot_reach_a_working_owner_sends_only_its_nodes_awa
     spared.say(spared.batch(0))
     await answered(spared, 1, 2)
     assert world.install.owner(CLUSTER) is owner
+
+
+@simulated
+async def test_a_door_that_can_only_answer_pings_sends_its_nodes_away(monkeypatch):
+    """They would never leave by themselves. Only the feed is lost, so the servers find nothing wrong."""
+    world, owner, door, client = await through_another_door()
+    ((feed, _),) = door.server.workers[Slot("door", 1)].door._feeds.values()
+    monkeypatch.setattr(feed._writer, "_write", lambda _: None)
+    client.say(client.batch(0), Ping(7))
+    assert await client.next(Pong, within_s=0.1)
+    assert (await client.next(within_s=22)).code == "unavailable"
+    assert world.install.owner(CLUSTER) is owner
+
+
+@simulated
+async def test_a_node_that_cannot_reach_the_owner_s_server_is_served_through_another():
+    world, owner, _, client = await through_another_door()
+    world.network.cut(("raw",), (owner.name,))
+    client.say(client.batch(0, rows=50_000))
+    await answered(client, 1, 1)
+
+
+@simulated
+async def test_a_newborn_waits_at_the_door_for_a_dead_owner_s_successor():
+    world, owner, _, _ = await through_another_door()
+    world.network.cut((owner.name,), ("",))
+    others = [address for address in world.install.addresses if address != owner.address]
+    clients = [await RawClient.connect(world, address, hello=True) for address in others]
+    async with asyncio.timeout(4):
+        assert [type(await client.next()) for client in clients] == [Welcome] * 2
 
 
 @simulated
