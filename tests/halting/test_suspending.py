@@ -169,6 +169,16 @@ def test_a_server_that_takes_over_a_suspension_carries_on():
     assert run.spans_s[0][0] < 630 < run.spans_s[0][1] and run.trip
 
 
+@pytest.mark.parametrize("backlog_s", [20, 3600])
+def test_a_backlog_after_a_restart_is_not_usual_traffic(backlog_s):
+    def requests(second, age_s, _):
+        return 0 if second >= 1200 else 100 * (1 + backlog_s / 5 * (second == 305))
+
+    run = live(PLAIN, lambda *_: 20, 1300, requests, every_s=5, takeover_s=305)
+    ((began_s, _),) = run.spans_s
+    assert 1200 < began_s < 1260
+
+
 def test_one_recovery_stands_in_the_way_of_shipping_until_treatment_has_outlasted_it():
     once = incident(600, 645, 0.5)
     assert live(PLAIN, once, 1500).history.suspicion()

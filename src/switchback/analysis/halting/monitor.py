@@ -28,9 +28,12 @@ HABIT_SPELLS, HABIT_S, LONGEST_HABIT_S = 3, 6 * 3600, 240
 TESTED_S = 600
 """A bad level that lasted this long without treatment is accepted until it ends. Any other, for this long."""
 
+CATCH_UP_S = 120
+"""After an outage of ours, nodes deliver a backlog, which must not be learned as their usual traffic."""
+
 
 class Monitor:
-    def __init__(self, clusters: int, signals: list[Signal], now_s: float) -> None:
+    def __init__(self, clusters: int, signals: list[Signal], now_s: float, takes_over: bool) -> None:
         shape = clusters, len(signals)
         self.bars = Bars(clusters, signals)
         self.bad = np.zeros(shape, bool)
@@ -45,6 +48,8 @@ class Monitor:
         self._full_s = np.where(self.bars.traffic, TRAFFIC_FULL_S, FULL_S)
         self._looked_s = now_s
         self._score_s, self._quiet_s = np.zeros(shape), np.full(shape, MOST_CREDIT_S, float)
+        self._steady_s = np.full(shape, 0.0 if takes_over else 2.0 * CATCH_UP_S)
+        """It grows while a cluster's shards work, and falls three times as fast while they do not."""
         self._recent = np.zeros((2, *shape))
         self._level, self._worst = np.full(shape, np.nan), np.zeros(shape)
         """Of late, and at its furthest from usual in this spell."""
@@ -113,7 +118,9 @@ class Monitor:
         self._worst = np.where(calm, 0, np.fmax(self._worst, self._beyond(self.bars.usual)))
         self._note_spells(was_bad, treated[:, None], flipped_s[:, None], passed_s)
         self.began_s[calm] = now_s
-        self.bars.learn(reading, treated, calm, self.bad, passed_s)
+        self._steady_s = (self._steady_s + 4 * reading[1] - 3 * passed_s).clip(0, 2 * CATCH_UP_S)
+        steady = ~self.bars.traffic | (self._steady_s >= CATCH_UP_S)
+        self.bars.learn(reading * steady, treated, calm & steady, self.bad, passed_s)
 
     def _beyond(self, bar: Floats) -> Floats:
         return np.asarray(self.bars.sign * (self._level - bar))

@@ -46,7 +46,8 @@ class Suspender:
         self._experiment = version.experiment
         self._clusters = list(self.exposure.rows)
         self._columns = {signal.trip: column for column, signal in enumerate(self.signals)}
-        self.monitor = Monitor(len(self._clusters), self.signals, now_us / SECOND_US)
+        takes_over = now_us > version.experiment.start_us + BLUR_US
+        self.monitor = Monitor(len(self._clusters), self.signals, now_us / SECOND_US, takes_over)
         self._latest_us = 0
         """The start of the latest suspension that the monitor knows of. Another server may have made it."""
 
