@@ -89,7 +89,7 @@ the median day for a 3% gain there went from 6 to 5. We made those two changes t
 ## Guardrails with no margin
 
 Our error rates have a launch error of about 8% of control. Against the default margin of 1% nothing would ever ship, and to ship whenever no harm is proved is the fault that we set out to mend. With 20% to rule out, a busy fleet
-with two such guardrails shipped a 2% gain in 57% of runs. With 25%, about nine in ten of its runs pass the guardrails, and errors that rise by 30% still pass in only 7%. The first line says how much harm is left open.
+with two such guardrails shipped a 2% gain in 57% of runs. With 25% and the final rule it ships in 64.5%, against 89.5% with no guardrails or mishaps, and errors that rise by 30% pass in at most 3.5%. The first line says how much harm is left open.
 
 A quantile now has its own series, so the panel keeps each block's histogram. A coarse one can never be cleared, since values can move a long way inside one bucket. The share beyond a bucket's edge can only convict it.
 
@@ -107,6 +107,11 @@ A quantile now has its own series, so the panel keeps each block's histogram. A 
 The old plan scaled the noise of a 14-day design, and promised up to 29 points too much for short runs. It now rehearses the real analysis. A plain effect shifts an interval exactly, so one run with no effect gives the
 answer for every size. That takes a few seconds. Two of 14 set-ups then still got 5 and 7 points less than promised, partly because history loses no blocks, so the plan now
 allows 3% for checks on lost data.
+
+## On a running cluster
+
+Our first two runs made queries 3% cheaper, and both ended `undecided`, the true gain too. The stand-in fleet's launch interval was about 4% either way, so that was the honest answer. With queries 15% cheaper, the gain was
+shipped and the shared autoscaler's loss was not. Near a guardrail's limit, the verdict went back and forth for some pairs. We did not make it stick, since that would be to keep the luckiest look.
 
 ## What is lost
 
