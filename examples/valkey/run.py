@@ -51,7 +51,6 @@ per = "fare_cache_hits_total + fare_cache_misses_total"
 better = "lower"
 series = "http_request_duration_seconds"
 scale = 1000
-quantiles = [0.9]
 """
 
 
@@ -62,7 +61,7 @@ class Size(NamedTuple):
     cache_bytes: int
     """Of each server."""
     fare_lasts_s: int
-    """No key outlives this, so nothing of the last block is left after a washout that is as long."""
+    """No key outlives this. The hit rate still swings after one such time, so the full run waits for two."""
     warm_up_s: int
     block_s: int
     washout_s: int
@@ -70,7 +69,7 @@ class Size(NamedTuple):
     scrape_every: str
 
 
-FULL = Size(200, 7_000, 1_500_000, 8, warm_up_s=15, block_s=20, washout_s=10, blocks=30, scrape_every="1s")
+FULL = Size(200, 7_000, 1_500_000, 8, warm_up_s=15, block_s=26, washout_s=16, blocks=24, scrape_every="1s")
 SHORT = Size(120, 1_500, 500_000, 2, warm_up_s=4, block_s=4, washout_s=2, blocks=20, scrape_every="200ms")
 
 
