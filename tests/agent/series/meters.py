@@ -74,9 +74,9 @@ def exports(body, wanted, at_s=0):
 
 
 class Bench:
-    def __init__(self, *its_rules, uncounted_from_s=-600, listings=UNLISTED, possible=None):
+    def __init__(self, *its_rules, uncounted_from_s=-600, listings=UNLISTED, possible=None, opened_s=0):
         self.listings = listings
-        self.meter = Meter(us(uncounted_from_s), 0, set() if possible is None else possible)
+        self.meter = Meter(us(uncounted_from_s), 0, set() if possible is None else possible, us(opened_s))
         self.cadence, self._past = Cadence(deque()), Past()
         self.watermark_us, self._now_s, self._rules = 0, 0, its_rules
         self.values = defaultdict(lambda: defaultdict(list))

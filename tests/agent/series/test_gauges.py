@@ -43,6 +43,12 @@ def test_a_series_that_replaces_another_leaves_no_dip():
     assert bench.included("memory") == (100, 300)
 
 
+def test_a_gauge_is_named_from_when_its_stream_began_until_its_first_reading():
+    bench = Bench(MEMORY, uncounted_from_s=17, opened_s=16)
+    bench.scrape(21, "memory_bytes 5")
+    assert bench.named("memory") == [(17, 21)]
+
+
 def test_a_gauge_is_not_guessed_while_it_is_absent_or_unread():
     bench = Bench(MEMORY)
     for at_s in 0, 10, 20, 30, 40, 80, 90:

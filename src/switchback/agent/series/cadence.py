@@ -72,7 +72,7 @@ class Cadence:
 
     def ending(self) -> Ending:
         """Of a source that has stopped exporting."""
-        if self._said_goodbye():
+        if self.said_goodbye():
             return "complete"
         if self._is_steady or self._in_a_row >= BUSY:
             return "unread"
@@ -84,7 +84,7 @@ class Cadence:
         in_step = abs(gap_us - turns * every_us) <= (turns + 1) * _DRIFT_US
         return in_step and not self._is_steady and self._in_a_row < BUSY
 
-    def _said_goodbye(self) -> bool:
+    def said_goodbye(self) -> bool:
         earlier_us = list(self._gaps_us)[:-1]
         usual_us = sorted(earlier_us if len(earlier_us) > 3 else self._peers_us)
         if not self._gaps_us or len(usual_us) < 2:

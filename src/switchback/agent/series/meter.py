@@ -48,7 +48,11 @@ class Settled:
 
 
 class Meter:
-    def __init__(self, uncounted_from_us: int, listed_us: int, possible: set[Selector]) -> None:
+    def __init__(
+        self, uncounted_from_us: int, listed_us: int, possible: set[Selector], opened_us: int
+    ) -> None:
+        """Its stream began at `opened_us`. The other two times are those of `Increases`."""
+        self._opened_us = opened_us
         self.increases = Increases(uncounted_from_us, listed_us)
         self.is_settled = True
         self.complete_us = 0
@@ -214,7 +218,9 @@ class Meter:
         if rows:
             last = settled.parts.pop() if settled.parts else Part([], 0, 0)
             settled.parts.append(last._replace(rows=last.rows + rows))
-        if read_us and self._now_us - read_us > self._longest_us:
-            gauges = (rule.metric for rule in stamps.rules_at(self._now_us).rules if rule.tick_us)
-            why = "The source was not read for a while"
-            settled.uncertain += (self._doubt(metric, (read_us, self._now_us), why) for metric in gauges)
+        span = read_us or max(self._opened_us, self.increases.uncounted_from_us), self._now_us
+        for rule in stamps.rules_at(self._now_us).rules:
+            if rule.tick_us and span[1] - span[0] > (self._longest_us if read_us else rule.tick_us):
+                settled.uncertain.append(
+                    self._doubt(rule.metric, span, "The source was not read for a while")
+                )

@@ -106,7 +106,8 @@ class Receiver:
             for kept in self._quiet, self._gaps_us:
                 if len(kept) > MAX_SOURCES:
                     del kept[next(iter(kept))]
-            source.end("handed_over" if self._stopping.is_set() else cadence.ending())
+            goes_on = self._stopping.is_set() and not cadence.said_goodbye()
+            source.end("handed_over" if goes_on else cadence.ending())
 
     async def _export(self, request: web.Request) -> web.Response:
         if (kind := request.content_type) not in (_PROTOBUF, _JSON):

@@ -89,7 +89,7 @@ class Source(AgentStream):
         lease_us = min((each.lease_us for each in grant.experiments), default=FOREVER_US)
         self._owned_until_us = self.link.granted_us + lease_us - drift_us(lease_us)
         if self.spool.origin.role == "reader":
-            self.meter = self.meter or Meter(0, 0, set())
+            self.meter = self.meter or Meter(0, 0, set(), 0)
         elif grant.uncounted_from_us is None:
             self.meter = None
         elif lapsed:  # Another agent may have owned it in between.
@@ -99,7 +99,7 @@ class Source(AgentStream):
     def _begin(self, uncounted_from_us: int) -> None:
         if self.meter:  # A series may have been counted past the watermark, which waits for the slowest.
             uncounted_from_us = max(uncounted_from_us, self.meter.increases.read_us or 0)
-        self.meter = Meter(uncounted_from_us, self.listed_us, self._sources.possible)
+        self.meter = Meter(uncounted_from_us, self.listed_us, self._sources.possible, self._born_us)
 
     async def until_ready(self, timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
