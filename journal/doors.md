@@ -75,6 +75,7 @@ A round on those machines was too dear to repeat for each change, so **the gain 
 | 3 | After ten quick commits in a row, commits are 500 ms apart | In a fleet that is being deployed some node is always joining, so owners committed five times a second | At most 5 commits a second became 2 |
 | 3 | A large fleet calls once in each period, and keeps its place in a queue | Calls that were given up had cost as much as those that succeeded | With the others, 4.8 abandoned calls a stream became 0.46 |
 | 4 | A door accepts every caller at once, and queues it itself | The kernel's queue holds 4,096, and those beyond it send a packet every second | Not known |
+| 4 | A halt is one message from the door, and its grant waits for the next Ack | The halt's burst took 3 s out of a recovery | Three messages to each node became one |
 
 [Benchmarks](../docs/benchmarks.md) has the figures of the final code.
 

@@ -57,6 +57,20 @@ async def test_a_halt_reaches_a_node_whose_owner_is_stopped():
     assert await client.next(within_s=0.1) == Halted(("alpha",))
 
 
+@pytest.mark.parametrize("door_knows", [True, False])
+@simulated
+async def test_a_halt_costs_a_node_one_message_until_its_next_ack(door_knows):
+    world, owner, door, client = await through_another_door(hears_halts=True)
+    if not door_knows:
+        world.network.cut((door.name,), (meta.PLACE,))
+    await owner.server.core.catalog.halt("alpha")
+    assert await client.next(within_s=0.5) == Halted(("alpha",))
+    with pytest.raises(TimeoutError):
+        await client.next(within_s=1.5)
+    client.say(client.batch(0))
+    assert (await client.next(Grant)).experiments[0].halted
+
+
 @simulated
 async def test_a_node_of_the_last_release_is_sent_no_message_that_it_cannot_read():
     world, _, _, client = await through_another_door()

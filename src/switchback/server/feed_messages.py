@@ -70,6 +70,13 @@ class Reply(Message, frozen=True, tag=81):
     last: Closed | Refuse | AttachAgain | None = None
 
 
+class TellOfHalts(Message, frozen=True, tag=84):
+    """Unless the door has just done so itself."""
+
+    number: int
+    names: tuple[str, ...]
+
+
 class Echo(Message, frozen=True, tag=82):
     pass
 
@@ -81,7 +88,7 @@ class NextCommit(Message, frozen=True, tag=83):
 
 
 DoorMessage = Introduce | Attach | Forward | Detach | Probe
-OwnerMessage = Reply | Echo | NextCommit
+OwnerMessage = Reply | TellOfHalts | Echo | NextCommit
 
 FROM_DOOR: "msgspec.msgpack.Decoder[DoorMessage]" = msgspec.msgpack.Decoder(DoorMessage)
 FROM_OWNER: "msgspec.msgpack.Decoder[OwnerMessage]" = msgspec.msgpack.Decoder(OwnerMessage)

@@ -31,6 +31,7 @@ from switchback.server.catalog.credentials import (
     describe,
     first_credentials,
 )
+from switchback.server.catalog.edition import Edit, Edition
 from switchback.server.catalog.restore_state import RESTORE, UNFINISHED, Restoration, restoration_in
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.rounding import Rounding
@@ -125,7 +126,7 @@ class Catalog:
     def clusters(self) -> set[str]:
         return set(self._by_cluster)
 
-    def edition(self, cluster: str) -> object:
+    def edition(self, cluster: str) -> Edition:
         """It changes when the cluster's nodes need a new grant at once.
 
         A horizon's move is no such change, and nor is the commit of a halt that they have been told of.
@@ -394,9 +395,9 @@ def restoration_puts(restoration: Restoration) -> dict[str, bytes]:
     return {RESTORE: msgspec.msgpack.encode(restoration), CATALOG: msgspec.json.encode(RecentWrites())}
 
 
-def _edit(history: History, cluster: str, halting: bool) -> object:
+def _edit(history: History, cluster: str, halting: bool) -> Edit:
     suspended = any(each.until_us is None and each.covers(cluster) for each in history.suspensions)
-    return history.versions[-1].digest, halting or history.halted_us is not None, suspended
+    return Edit(history.versions[-1].digest, halting or history.halted_us is not None, suspended)
 
 
 def _credential_puts(credentials: Sequence[Credential]) -> dict[str, bytes]:

@@ -16,6 +16,7 @@ from switchback.wire.frames import FROM_NODE, FrameReader, encode_frame
 from switchback.wire.limits import MAX_FRAME_BYTES, MAX_HELLO_BYTES
 from switchback.wire.messages import (
     Close,
+    Halted,
     Hello,
     NodeMessage,
     Ping,
@@ -82,6 +83,8 @@ class Connection(asyncio.Protocol):
         self._ping: tuple[int, int] | None = None
         """The `sent_us` of one that waits for an Ack, which saves two packets, and when it came."""
         self._requests, self._requests_since_us = 0, self.heard_us
+        self._halts_told: tuple[str, ...] = ()
+        """Since its owner's last reply, which may have held an older grant."""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -119,7 +122,7 @@ class Connection(asyncio.Protocol):
                 feed.attach(self)
 
     def take(self, reply: Reply) -> None:
-        pong = self._pong()
+        pong, self._halts_told = self._pong(), ()
         if reply.ack:
             self._note(reply.ack)
         self._write(pong + reply.frames)
@@ -129,6 +132,12 @@ class Connection(asyncio.Protocol):
             self.use(feed)
         elif reply.last:
             self.finish(reply.last)
+
+    def tell_of_halts(self, names: tuple[str, ...]) -> None:
+        """Both its door and its owner do, since either may be busy or cut off."""
+        if self.hello.hears_halts and not all(name in self._halts_told for name in names):
+            self._halts_told = names
+            self.send(Halted(names))
 
     def send(self, message: ServerMessage) -> None:
         self._write(encode_frame(message))

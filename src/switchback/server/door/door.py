@@ -7,7 +7,7 @@ reach an owner that works. A door that can serve nobody shuts its port, since a 
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable
 from typing import Protocol
 
 from switchback.clock import SECOND_US, Clock, Fix, Interval
@@ -19,7 +19,7 @@ from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.briefing import MOST_WITNESSES, Admissions, Briefing, Report
 from switchback.server.placement.health import HUNG_AFTER_US, HealthMonitor
 from switchback.server.placement.heartbeat import Member
-from switchback.wire.messages import PROTOCOL, Halted, Hello
+from switchback.wire.messages import PROTOCOL, Hello
 
 MAX_STRANGERS = 10_000
 """Connections that have not shown a credential yet. Past this, the oldest is closed."""
@@ -138,7 +138,7 @@ class Door:
         else:
             del self._strangers[connection]
             self._admitted.setdefault((hello.token, hello.cluster), {})[connection] = None
-            _tell_of_halts([connection], self._admissions.halted_in(hello.cluster))
+            connection.tell_of_halts(self._admissions.halted_in(hello.cluster))
             if now := self.now():
                 self._begin(connection, now)
             else:
@@ -173,7 +173,8 @@ class Door:
         self._access.load(admissions.credentials)
         for (_, cluster), alike in list(self._admitted.items()):
             if (names := admissions.halted_in(cluster)) != last.halted_in(cluster):
-                _tell_of_halts(list(alike), names)
+                for connection in list(alike):
+                    connection.tell_of_halts(names)
         self._recheck()
 
     def _follow_health(self, port: Port) -> None:
@@ -233,10 +234,3 @@ class Door:
 
     def _all_admitted(self) -> list[Connection]:
         return [connection for alike in self._admitted.values() for connection in alike]
-
-
-def _tell_of_halts(connections: Iterable[Connection], names: tuple[str, ...]) -> None:
-    """The owner's next grant says the same, but the owner may be busy, or dead."""
-    for connection in connections if names else ():
-        if connection.hello.hears_halts:
-            connection.send(Halted(names))

@@ -20,6 +20,7 @@ from switchback.server.feed_messages import (
     NextCommit,
     Probe,
     Reply,
+    TellOfHalts,
 )
 from switchback.server.feed_writer import FeedWriter
 from switchback.timing import COMMIT_TICK_US
@@ -110,6 +111,10 @@ class Feed:
                 for message in frames.feed(data):
                     if isinstance(message, Reply) and (known := self._connections.get(message.number)):
                         known.take(message)
+                    elif isinstance(message, TellOfHalts) and (
+                        known := self._connections.get(message.number)
+                    ):
+                        known.tell_of_halts(message.names)
                     elif isinstance(message, NextCommit):
                         writer.gather_for(message.in_us / SECOND_US - _LEAD_S)
         except FormatError as error:

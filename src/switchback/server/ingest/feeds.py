@@ -22,6 +22,7 @@ from switchback.server.feed_messages import (
     NextCommit,
     Probe,
     Reply,
+    TellOfHalts,
 )
 from switchback.server.feed_writer import FeedWriter
 from switchback.server.ingest.senders import Sender
@@ -68,6 +69,9 @@ class Line:
             self._feed.writer.say(Reply(self._number, frames, ack, last))
         if last:
             self._feed.end_line(self._number)
+
+    def tell_of_halts(self, names: tuple[str, ...]) -> None:
+        self._feed.writer.say(TellOfHalts(self._number, names))
 
 
 class Feeds:

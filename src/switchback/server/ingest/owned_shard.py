@@ -30,6 +30,7 @@ from switchback.log.chain import LogWriter
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.edition import only_halts
 from switchback.server.feed_messages import AckSummary, AttachAgain
 from switchback.server.ingest import errands
 from switchback.server.ingest.errands import Errand, Stores
@@ -235,11 +236,21 @@ class OwnedShard:
             self._owner.pace.ask(self)
 
     def follow_catalog(self) -> bool:
-        """Return whether the cluster's experiments have changed. Every node then gets a new grant."""
+        """Return whether the cluster's experiments have changed. Every node then gets a new grant.
+
+        That of a mere halt waits for the next Ack, since the node's door tells it in fewer packets.
+        """
         last, self._edition = self._edition, self._owner.catalog.edition(cluster_of(self.name))
-        for sender in self.senders.by_stream.values() if last != self._edition else ():
-            self._send_grant(sender)
-        return last != self._edition
+        if last == self._edition:
+            return False
+        halts = only_halts(last, self._edition)
+        for sender in self.senders.by_stream.values():
+            if halts and sender.hello.hears_halts:
+                sender.wants_grant = True
+                self._lines[sender].tell_of_halts(halts)
+            else:
+                self._send_grant(sender)
+        return True
 
     def answer(self, ready: Ready, welcome: Welcome) -> None:
         """Call only after the step is committed."""
