@@ -32,6 +32,10 @@ The loser gives up everything that has no answer. I considered sending its later
 the two diverged, and the rows that were uncut at the snapshot are in both. A bound exists, but it would mean rewriting batches, to save
 a second or two of data unless the clone was also cut off.
 
+A Close is checked as a batch is. Without that, the heir of one clone could close the stream just after the other had continued it, and the
+survivor's next rows were in no seal and no missing span. The simulation found it once it judged clones by promise 5. Sending Close only after the last Ack
+would have cost a commit at each exit, and left a smaller window.
+
 ## The spool that was never adopted
 
 It happened once in 2,100 kills, so I read for causes. I cannot say which it was.
@@ -51,5 +55,4 @@ cut of 667 rows from 60 to 104 us of CPU (best of nine runs of 1,000 cuts, on ex
 ## The simulation
 
 It copies spools and clones nodes. Six of the first 500 seeds failed, all in the checkers: they took a courier for a registration,
-and did not know that a clone may date a row by its own clock. For a cloned stream they now check that nothing is stored twice and that
-all that is counted as acknowledged is logged, but not that each lost row is named.
+and did not know that a clone may date a row by its own clock.

@@ -10,7 +10,19 @@ from switchback.server.feed_messages import Introduce, Probe
 from switchback.server.ingest.feeds import FeedProtocol
 from switchback.server.placement.workers import Slot
 from switchback.wire.frames import encode_frame
-from switchback.wire.messages import Ack, Grant, Halted, Ping, Pong, Refuse, Renew, Send, Welcome
+from switchback.wire.messages import (
+    Ack,
+    Close,
+    Closed,
+    Grant,
+    Halted,
+    Ping,
+    Pong,
+    Refuse,
+    Renew,
+    Send,
+    Welcome,
+)
 from tests.server.clients import CLUSTER, RawClient, started
 from verification.simulation import meta
 from verification.simulation.clocks import true_us
@@ -66,7 +78,7 @@ async def test_a_halt_costs_a_node_one_message_until_its_next_ack(door_knows):
     await owner.server.core.catalog.halt("alpha")
     assert await client.next(within_s=0.5) == Halted(("alpha",))
     with pytest.raises(TimeoutError):
-        await client.next(within_s=1.5)
+        await client.next(within_s=1.5 if door_knows else 0.3)  # Later, its server is found to be down.
     client.say(client.batch(0))
     assert (await client.next(Grant)).experiments[0].halted
 
@@ -200,3 +212,15 @@ async def test_batches_that_can_wait_cross_a_feed_in_two_writes_a_tick_and_miss_
 
     await asyncio.gather(*(speak(client, turn) for turn, client in enumerate(clients)))
     assert len(writes) <= 35  # A write each tenth of a second would make over eighty.
+
+
+@pytest.mark.parametrize(("next_seq", "other_checksum"), [(1, False), (2, True), (2, False)])
+@simulated
+async def test_a_clone_cannot_close_a_stream_that_another_has_continued(next_seq, other_checksum):
+    _, _, _, client = await through_another_door()
+    client.say(client.batch(0), client.batch(1))
+    while (ack := await client.next(Ack)).next_seq < 2:
+        pass
+    client.say(Close(None, next_seq, ack.checksum ^ other_checksum))
+    last = await client.next(Closed | Refuse)
+    assert last == Closed() if (next_seq, other_checksum) == (2, False) else last.code == "forked"

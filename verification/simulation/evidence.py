@@ -71,6 +71,8 @@ class Client:
     """Another machine has had a copy of its spool."""
     clock_lied: bool = False
     """Its monotonic clock has been frozen or slewed."""
+    took_back_before: set[int] = field(default_factory=set)
+    """The batches before which it found its watermark ahead of fleet time, and lowered it."""
     lies: list[list[int]] = field(default_factory=list)
     """When each freeze or slew began, and ended."""
     fixes_us: list[int] = field(default_factory=list)

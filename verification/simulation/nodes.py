@@ -113,6 +113,12 @@ class _Spool(Spool):
         self.evidence.sent.append(batch.data)  # A copy of the spool may send it, with no witness.
         return batch
 
+    def see_fix(self, fix: Fix) -> None:
+        stated_us = self.progress.watermark_us
+        super().see_fix(fix)
+        if self.progress.watermark_us != stated_us:
+            self.client.took_back_before.add(self.progress.next_seq)
+
     def answer(self, ack: Ack) -> None:
         entries = [
             entry for entry in self.backlog.entries.values() if entry.seq < ack.next_seq and entry.count

@@ -92,6 +92,9 @@ class Close(Message, frozen=True, tag=5):
 
     lost_until_us: Instant | None = None
     """Set if measurements after the last watermark may be lost. That span is shown as missing."""
+    next_seq: int | None = None
+    follows: int | None = None
+    """As if it were a batch of that number. If the server has stored others, it refuses with `forked`."""
 
 
 class Welcome(Message, frozen=True, tag=16):

@@ -233,7 +233,8 @@ class Session:
             self._gap = not data
         if spool.progress.ended and self.acked and link.sender is not Sender.COURIER:
             lost = spool.progress.lost or self._gap
-            messages.append(wire.Close(link.fix.at(now_us).high_us if lost else None))
+            lost_until_us = link.fix.at(now_us).high_us if lost else None
+            messages.append(wire.Close(lost_until_us, spool.progress.next_seq, spool.progress.checksum))
             self._closing = True
 
     def _clock_terms(self, entry: Entry | None, fix: Fix, now_us: int) -> tuple[bool, int | None] | None:

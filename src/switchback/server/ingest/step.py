@@ -208,7 +208,10 @@ class StepBuilder:
         return True
 
     def _close(self, sender: Sender, close: Close, owed: _PendingAnswer) -> None:
-        if not owed.mark.closed and self._enrol(sender, owed):
+        seq, mark = close.next_seq, owed.mark
+        if seq is not None and (seq < mark.next_seq or _follows_another(seq, close.follows, mark)):
+            owed.last = Refuse("forked", "another process has continued the stream")
+        elif not mark.closed and self._enrol(sender, owed):
             self.apply(Leave(sender.hello.stream, close.lost_until_us))
         owed.last = owed.last or Closed()
 
@@ -305,10 +308,14 @@ class StepBuilder:
             self.apply(TotalsReported())
 
 
+def _follows_another(seq: int, follows: int | None, mark: DedupeMark) -> bool:
+    return seq == mark.next_seq and None not in (follows, mark.checksum) and follows != mark.checksum
+
+
 def _out_of_line(hello: Hello, send: Send, seq: int, mark: DedupeMark) -> Refuse | None:
     """A courier may skip nothing, since the stream's own process may still have what the copy lacks."""
     if seq > mark.next_seq and (hello.courier or not send.after_gap):
         return Refuse("protocol", f"batch {seq} came before batch {mark.next_seq}")
-    if seq == mark.next_seq and None not in (send.follows, mark.checksum) and send.follows != mark.checksum:
+    if _follows_another(seq, send.follows, mark):
         return Refuse("forked", f"batch {seq} follows another batch than the one that is stored")
     return None
