@@ -71,8 +71,8 @@ class Client:
     """Another machine has had a copy of its spool."""
     clock_lied: bool = False
     """Its monotonic clock has been frozen or slewed."""
-    took_back_before: set[int] = field(default_factory=set)
-    """The batches before which it found its watermark ahead of fleet time, and lowered it."""
+    lowered_watermarks_us: dict[int, int] = field(default_factory=dict)
+    """By the batch before which it found its watermark ahead of fleet time."""
     lies: list[list[int]] = field(default_factory=list)
     """When each freeze or slew began, and ended."""
     fixes_us: list[int] = field(default_factory=list)

@@ -117,7 +117,7 @@ class _Spool(Spool):
         stated_us = self.progress.watermark_us
         super().see_fix(fix)
         if self.progress.watermark_us != stated_us:
-            self.client.took_back_before.add(self.progress.next_seq)
+            self.client.lowered_watermarks_us[self.progress.next_seq] = self.progress.watermark_us or 0
 
     def answer(self, ack: Ack) -> None:
         entries = [

@@ -80,13 +80,10 @@ def _floored_times(evidence: Evidence, log: Log) -> Iterator[str]:
         if copy.groups and copy.copy_of in cut:
             exact = msgspec.msgpack.decode(cut[copy.copy_of], type=Batch)
             watermark_us = watermarks_us.get((copy.stream, copy.seq - 1), 0)
-            is_below = any(group.first_us < watermark_us for group in exact.groups)
-            if any(
-                client.clock_lied
-                and client.owns(copy.stream)
-                and (is_below or copy.seq in client.took_back_before)
-                for client in evidence.clients.values()
-            ):
+            liars = [each for each in evidence.clients.values() if each.clock_lied and each.owns(copy.stream)]
+            for client in liars:
+                watermark_us = client.lowered_watermarks_us.get(copy.seq, watermark_us)
+            if liars and any(group.first_us < watermark_us for group in exact.groups):
                 watermark_us = 0  # Its clock was ahead, so it has taken that watermark back.
             for row, was in zip(*(rows_of(batch, 0, 0, 1 << 62) for batch in (copy, exact)), strict=True):
                 if (
