@@ -76,7 +76,7 @@ def results_command(
         root = f"/v1/experiments/{segment(name)}"
         with ThreadPoolExecutor(1) as beside:
             asked = None if as_json else beside.submit(Client().get, f"{root}/standing")
-            results = Client().get(f"{root}/results", type=Results)
+            results = Client().get(f"{root}/results{query}", type=Results)
             standing = msgspec.convert(asked.result(), Standing) if asked else None
     else:
         from switchback.cli.html import read_overview, write_report  # It loads the templates.
