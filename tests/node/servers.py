@@ -215,6 +215,6 @@ class Session:
                 if not platform.lose_answers:
                     self._commit(self._ack(self._answered_seq), can_wait=message.can_wait)
             case wire.Close():
-                assert message.next_seq >= self.stream.next_seq
+                assert message.lost_until_us or message.next_seq == self.stream.next_seq
                 self.stream.close = wire.Close(message.lost_until_us)
                 self._commit(self._ack(self._answered_seq), wire.Closed())

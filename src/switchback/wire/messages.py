@@ -94,7 +94,8 @@ class Close(Message, frozen=True, tag=5):
     """Set if measurements after the last watermark may be lost. That span is shown as missing."""
     next_seq: int | None = None
     follows: int | None = None
-    """As if it were a batch of that number. If the server has stored others, it refuses with `forked`."""
+    """As if it were a batch of that number, when nothing is lost. If the server has stored others, it refuses
+    with `forked`."""
 
 
 class Welcome(Message, frozen=True, tag=16):

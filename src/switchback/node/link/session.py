@@ -232,9 +232,10 @@ class Session:
                 spool.discard(entry)
             self._gap = not data
         if spool.progress.ended and self.acked and link.sender is not Sender.COURIER:
-            lost = spool.progress.lost or self._gap
-            lost_until_us = link.fix.at(now_us).high_us if lost else None
-            messages.append(wire.Close(lost_until_us, spool.progress.next_seq, spool.progress.checksum))
+            if spool.progress.lost or self._gap:
+                messages.append(wire.Close(link.fix.at(now_us).high_us))
+            else:
+                messages.append(wire.Close(None, spool.progress.next_seq, spool.progress.checksum))
             self._closing = True
 
     def _clock_terms(self, entry: Entry | None, fix: Fix, now_us: int) -> tuple[bool, int | None] | None:
