@@ -115,7 +115,10 @@ async def measure(case: Case, name: str, folder: Path, seconds: int) -> str:
     port, steps, step = free_ports(()), seconds // EVERY_S + 1, 0
     scraped = case.way in ("scrape", "timestamps")
 
-    async def metrics(_: web.Request) -> web.Response:
+    read = set[str]()
+
+    async def metrics(request: web.Request) -> web.Response:
+        read.add(request.path)
         return web.Response(body=exposition(case, step, started_s), content_type="text/plain")
 
     async def push(session: aiohttp.ClientSession, body: bytes, source: int) -> None:
@@ -145,6 +148,9 @@ async def measure(case: Case, name: str, folder: Path, seconds: int) -> str:
     ]
     try:
         await asyncio.sleep(start_s + 2 - time.time())
+        while scraped and len(read) < case.sources:  # These pages count only from their first reading.
+            await asyncio.sleep(1)
+        await asyncio.sleep(EVERY_S * scraped)
         async with aiohttp.ClientSession(raise_for_status=True) as session:
             for step in range(1, steps + 1):
                 if step == 2:

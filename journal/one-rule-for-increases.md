@@ -94,6 +94,8 @@ cannot be told apart in one process.
 | One stream that counts the cluster's time | When its agent is scaled in, the others go on, and the sum is too high |
 | A row from each source at shared ticks | Chosen |
 
+The independent check found a tick with the next block's value: a slow scrape had begun in one block and ended in the next, and only its beginning was compared.
+
 The analysis divides by the number of ticks, and takes them out of the cluster's traffic, since fewer replicas would otherwise be fewer requests. Another experiment on the cluster
 still sees them as measurements, one for each source in 10 s.
 

@@ -29,3 +29,6 @@ At first the example let the truth lie 5% outside the interval. That passed the 
 The example has since become a Node service on a Valkey cluster, measured by scraping, with a rolling deploy and a failover. In two full runs the truth was inside the
 interval for both hit rate and latency. The first named nothing as missing, since each old pod outlived its listing by 3 s, and excluded 65,360 of 4.8 million
 measurements for the flips and the failover. Latency's agreement is weak evidence: its intervals were 13 and 6 ms wide, around an effect of 2.
+
+With a washout of 10 s, a later run agreed with the truth (+5.81 for +5.80) and was withheld for carry-over: the effect still swung by 9% of itself after the
+washout. With 16 s, two lifetimes of a fare, one run was flat and shipped, at +5.85 for +6.00. Its p90 went too, since its interval of ±25% could guard nothing.

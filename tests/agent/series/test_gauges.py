@@ -36,6 +36,13 @@ def test_a_block_has_only_its_own_samples(how):
     ]
 
 
+def test_a_slow_scrape_that_ends_in_the_next_block_gives_this_one_no_value():
+    bench = Bench(MEMORY)
+    for at_s, takes_s in (80, 0), (95, 8), (110, 0), (120, 0):
+        bench.scrape(at_s, f"memory_bytes {(at_s + takes_s) // 100}", takes_s=takes_s)
+    assert bench.included("memory", 0) == (15, 0) and bench.included("memory", 1) == (20, 20)
+
+
 def test_a_series_that_replaces_another_leaves_no_dip():
     bench = Bench(MEMORY)
     for at_s in range(0, 110, 10):

@@ -23,7 +23,13 @@ def create(rig, table, name="e", block="1s"):
 
 
 def results(rig, name="e", pairs=6):
-    found = until(lambda: (answer := rig.json("results", name))["pairs"] >= pairs and answer)
+    """Once there are numbers. On a busy machine, a slow scrape can cost a pair of these short blocks."""
+
+    def with_numbers():
+        answer = rig.json("results", name)
+        return answer["pairs"] >= pairs and answer["metrics"][0]["control"] is not None and answer
+
+    found = until(with_numbers)
     return {(row["metric"], row["statistic"]): row for row in found["metrics"]}, found
 
 

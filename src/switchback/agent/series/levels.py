@@ -35,7 +35,9 @@ class Level(NamedTuple):
 @dataclass
 class _Samples:
     times_us: list[int] = field(default_factory=list)
-    values: list[float] = field(default_factory=list)
+    """The earliest that each can have been taken."""
+    values: list[tuple[float, int]] = field(default_factory=list)
+    """Each with the latest that it can have been taken."""
     heard_us: int = 0
     """When the last arrived."""
     gap_us: int = 0
@@ -58,11 +60,14 @@ class Levels:
         for series, point in page.levels:
             if rules.gauge_uses(series) and page.is_gauge.get(series.name, True):
                 present.add(series)
-                samples, time_us = self._samples.setdefault(series, _Samples()), reading.span_of(point)[0]
+                samples, (time_us, high_us) = (
+                    self._samples.setdefault(series, _Samples()),
+                    reading.span_of(point),
+                )
                 if not samples.times_us or time_us > samples.times_us[-1] + 1000:
                     samples.gap_us = time_us - samples.times_us[-1] if samples.times_us else 0
                     samples.times_us.append(time_us)
-                    samples.values.append(point.total)
+                    samples.values.append((point.total, high_us))
                     samples.heard_us, samples.ended = reading.low_us, False
                     samples.longest_us = STALE_US if point.end_us and reading.whole else longest_us
         for series, samples in self._samples.items():
@@ -113,13 +118,18 @@ class Levels:
                 continue
             # The nearer of the samples on either side, unless only the other is under the same stamp.
             other_block, _, _, index = min(
-                (its[0] != period[0], its != period, abs(times_us[at] - time_us), at)
+                (
+                    any(its[0] != period[0] for its in ends),
+                    any(its != period for its in ends),
+                    abs(times_us[at] - time_us),
+                    at,
+                )
                 for at in (after - 1, after)
-                for its in [period_at(times_us[at])]
+                for ends in [(period_at(times_us[at]), period_at(samples.values[at][1]))]
             )
             for use in rules.gauge_uses(series):
                 if time_us % use.rule.tick_us == 0:
-                    values[use.rule].append(samples.values[index])
+                    values[use.rule].append(samples.values[index][0])
                     unsound |= {use.rule} if other_block else set()
         for rule, each in values.items():
             total = sum(each) * rule.scale
