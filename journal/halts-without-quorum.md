@@ -35,6 +35,12 @@ added to every refusal that says `unavailable`.
 servers killed and also with two paused. Part of that is the server's try to read the latest credentials. We kept that try, so that
 a revoked token halts nothing while etcd works.
 
+## During an election
+
+The independent check killed the server that led etcd, and halted 50 ms later. Nodes of the server that took the halt stayed on treatment for 1.0 s, which was
+that try's timeout, and nodes of the other for up to 1.9 s, since it learned only from the commit. A token that the server's copy knows now waits 0.2 s for the latest
+credentials, and a halt that is not committed within 0.15 s is passed to the other servers. Passing on every halt would have made each server write it again.
+
 ## Left open
 
 In an install that was made for a restore, a server process that crashes during an outage, while its launcher lives, waits for etcd before it

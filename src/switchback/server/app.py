@@ -28,6 +28,7 @@ from switchback.server.http import (
     metrics,
     pages,
     peer,
+    peer_halts,
     retention,
     shards,
     status,
@@ -97,6 +98,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
         survey = Survey(
             core.catalog, owners, reader, verdicts, forecaster, etcd_problems, core.time.wanted_jump
         )
+        pass_on_halt = functools.partial(peer_halts.pass_on, process.transport, membership)
         scans = ScanPool(segments, meta, keeper, settings.data / "segments")
         cleanup.push_async_callback(scans.close)
 
@@ -105,7 +107,8 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             *metrics.routes(core, meta, process.transport, segments.health, announcer.add_gauges),
             *time.routes(core),
             *pack_routes,
-            *experiments.routes(core.catalog, core.halts, halt_disk, forecaster),
+            *experiments.routes(core.catalog, core.halts, halt_disk, forecaster, pass_on_halt),
+            *peer_halts.routes(core.halts),
             *credentials.routes(core.catalog),
             *blocks.routes(core.catalog, reader, owners, scans),
             *retention.routes(core.catalog, keeper),

@@ -37,6 +37,8 @@ _CALLER = web.RequestKey("caller", Credential)
 _WORKS_OFFLINE = "works_offline"
 _OPEN_TO_HALT_ROLE = "open_to_halt_role"
 _PUBLIC = "public"
+_HALT_WAITS_S = 0.2
+"""For the latest credentials. An election in etcd takes longer than a halt may."""
 
 
 class Failure(msgspec.Struct, frozen=True):
@@ -143,11 +145,14 @@ class _Gate:
         return await handler(request)
 
     async def _check_user(self, request: web.Request, token: str) -> None:
-        access = self._catalog.access
+        access, handler = self._catalog.access, request.match_info.handler
+        offline = hasattr(handler, _WORKS_OFFLINE) and access.identify(token) is not None
+        halting = offline and hasattr(handler, _OPEN_TO_HALT_ROLE)
         try:
-            await self._read()
-        except UnavailableError:
-            if not (getattr(request.match_info.handler, _WORKS_OFFLINE, False) and access.identify(token)):
+            async with asyncio.timeout(_HALT_WAITS_S if halting else None):
+                await self._read()
+        except (UnavailableError, TimeoutError):
+            if not offline:
                 raise
         if (credential := access.identify(token)) is None:
             self._catalog.known_now()  # Without it a token in its grace fails here, but may work elsewhere.
@@ -158,7 +163,7 @@ class _Gate:
                 text="This needs a reader or admin credential, and the token is a node's."
             )
         if credential.role == "halt":
-            if not hasattr(request.match_info.handler, _OPEN_TO_HALT_ROLE):
+            if not hasattr(handler, _OPEN_TO_HALT_ROLE):
                 raise web.HTTPForbidden(text="This token can only halt. Use a reader or admin credential.")
         elif request.method not in ("GET", "HEAD"):
             require_admin(request)

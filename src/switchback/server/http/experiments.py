@@ -3,8 +3,8 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Collection
-from typing import Annotated
+from collections.abc import Callable, Collection, Coroutine
+from typing import Annotated, Any
 
 import msgspec
 from aiohttp import web
@@ -56,7 +56,11 @@ class _Window(msgspec.Struct, frozen=True):
 
 
 def routes(
-    catalog: Catalog, halts: Halts, disk: HaltDisk, forecaster: Forecaster | None = None
+    catalog: Catalog,
+    halts: Halts,
+    disk: HaltDisk,
+    forecaster: Forecaster | None = None,
+    pass_on: Callable[[str, AskedHalt], Coroutine[Any, Any, None]] | None = None,
 ) -> list[web.RouteDef]:
     def now_us() -> int:
         return catalog.known_now().middle_us
@@ -120,12 +124,18 @@ def routes(
         """Put every node on control, for good. With no quorum it holds on this server, which answers 503."""
         name, now = request.match_info["name"], catalog.now()
         rules.check_name("name", name)
-        halts.ask(name, AskedHalt(now.middle_us if now else time.time_ns() // 1000, caller(request).id))
+        asked = AskedHalt(now.middle_us if now else time.time_ns() // 1000, caller(request).id)
+        halts.ask(name, asked)
         saving = asyncio.create_task(disk.save())
+        is_known = name in halts.last_read.experiments
+        passing = asyncio.create_task(pass_on(name, asked)) if pass_on and is_known else None
         try:
             return Summary.of(await halts.commit(name), now_us())
         except UnavailableError:
             return _partial(name, halts.last_read.experiments, synced=await saving)
+        finally:
+            if passing:
+                passing.cancel()
 
     return [
         get("/v1/histories", histories),

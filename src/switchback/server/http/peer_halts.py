@@ -1,0 +1,47 @@
+"""Servers passing on a halt whose commit is slow, as it is while etcd chooses a leader."""
+
+import asyncio
+import contextlib
+
+import msgspec
+from aiohttp import web
+
+from switchback.errors import UnavailableError
+from switchback.segments.replicated.https import ROOT, HttpsTransport
+from switchback.segments.store import Peer
+from switchback.server.halting.halts import AskedHalt, Halts
+from switchback.server.http.base import read_json
+from switchback.server.placement.membership import Membership
+from switchback.service.http import json_response
+
+_COMMITS_WITHIN_S = 0.15
+"""A commit tells every server, so a quick one needs no help."""
+_ANSWERS_WITHIN_S = 1.0
+
+
+class PassedHalt(msgspec.Struct, frozen=True):
+    name: str
+    halt: AskedHalt
+
+
+def routes(halts: Halts) -> list[web.RouteDef]:
+    async def take(request: web.Request) -> web.Response:
+        passed = await read_json(request, PassedHalt)
+        halts.ask(passed.name, passed.halt)
+        return json_response(None)
+
+    return [web.post(ROOT + "/halts", take)]
+
+
+async def pass_on(transport: HttpsTransport, membership: Membership, name: str, halt: AskedHalt) -> None:
+    """Cancel it when the commit is done."""
+
+    async def tell(peer: Peer) -> None:
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(_ANSWERS_WITHIN_S):
+                await transport.call(peer, "POST", "halts", msgspec.json.encode(PassedHalt(name, halt)))
+
+    await asyncio.sleep(_COMMITS_WITHIN_S)
+    await asyncio.gather(
+        *(tell(peer) for peer in membership.peers() if peer.name != membership.identity.name)
+    )
