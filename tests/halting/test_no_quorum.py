@@ -5,11 +5,14 @@ import json
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
 import switchback
+from switchback.cli.client import Client, NoServerError
 from switchback.clock import SystemClock
+from switchback.config import load_config
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.server.core import admissions_of
 from switchback.server.door.door import Door
@@ -86,6 +89,29 @@ def test_the_last_server_halts_before_and_after_a_restart(install, cli, tmp_path
         until(lambda: all(node.stats().connected for node in nodes))
         assert everywhere("first", Status.HALTED) and everywhere("spared", Status.CONFIRMED)
         assert "Halted at" in cli("--config", pager, "halt", "spared").stdout
+
+
+def test_a_halt_that_cannot_be_committed_is_passed_to_the_other_servers(three_servers, cli, tmp_path):
+    start = (datetime.now(UTC) + timedelta(seconds=5)).isoformat()
+    (tmp_path / "file").write_text(FILE.format(name="eviction", clusters=json.dumps(CLUSTERS), start=start))
+    cli("create", tmp_path / "file")
+    config = load_config()
+    with ExitStack() as stack:
+        nodes = []
+        for cluster, address in zip(CLUSTERS, config.ingest, strict=False):
+            one = replace(config, ingest=(address,))
+            nodes.append(switchback.connect(cluster, config=one, spool_dir=tmp_path / "spool"))
+            stack.callback(nodes[-1].close, timeout=0)
+        until(lambda: all(status(node) is Status.CONFIRMED for node in nodes))
+        for process in psutil.process_iter(["name", "cmdline"]):
+            if process.info["name"] == "etcd" and str(tmp_path) in str(process.info["cmdline"]):
+                process.suspend()
+                stack.callback(process.resume)
+        with pytest.raises(NoServerError):
+            Client(replace(config, api=config.api[:1]), patience_s=0).call(
+                "POST", "/v1/experiments/eviction/halt"
+            )
+        until(lambda: all(status(node) is Status.HALTED for node in nodes))
 
 
 @simulated
