@@ -47,8 +47,12 @@ class Servers(servers.Servers):
         for _ in range(tries):
             done = self.run("halt", name, "--json")
             if done.stdout and (answer := json.loads(done.stdout))["state"] == "halted":
-                return answer
-        raise RuntimeError(f"switchback halt {name}: {done.stderr[-600:]} {done.stdout[:600]}")
+                if done.returncode == any(each["kind"] != "nodes" for each in answer["exposures"]):
+                    return answer
+                break
+        raise RuntimeError(
+            f"switchback halt {name} exited with {done.returncode}: {done.stderr[-600:]} {done.stdout[:600]}"
+        )
 
     def await_index(self, name: str, path: str) -> Any:
         """A server that is rebuilding its index may answer 503 for a while."""

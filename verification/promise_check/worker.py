@@ -78,7 +78,7 @@ class Worker:
             options["clock"] = LyingClock(self.folder / f"lag-{spec['number']}", *spec["slew"])
         if spec["cache"]:
             self.applied = dict.fromkeys(NAMES, 0)
-            options.update(role="cache", on_flip=self.apply, shared=False)
+            options.update(role="cache", on_flip=self.apply, shared=spec["shared"])
         if spec["small_spool"]:
             options["spool_bytes"] = 256 * 1024
         if spec["drains"]:
