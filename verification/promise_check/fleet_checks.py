@@ -142,11 +142,14 @@ def staying_connected(r: Record) -> Findings:
 
 def answers_go_on(r: Record) -> Findings:
     """While one door, owner or server is out, every node still gets its measurements acknowledged"""
+    alone = len({read["server"] for read in r.of("blocks")}) == 1  # So there may be no other owner.
+    stalls = [fault for fault in r.of("fault") if alone and fault["what"].startswith("owner paused")]
     for number in r.nodes:
         flushes = [flush for flush in r.of("flush") if flush["node"] == number]
         for flush in flushes:
             answered = min((f["at"] for f in flushes if f["ok"] and f["at"] >= flush["at"]), default=np.inf)
-            if (waited := answered - flush["since"]) > FAILOVER_US:
+            since = max([flush["since"], *(stall["at"] for stall in stalls if stall["since"] < answered)])
+            if (waited := answered - since) > FAILOVER_US:
                 yield f"node {number} waited {waited / SECOND:.1f} s from {flush['since']}"
                 break
 
