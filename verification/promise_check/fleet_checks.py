@@ -147,7 +147,8 @@ def answers_go_on(r: Record) -> Findings:
     for number in r.nodes:
         flushes = [flush for flush in r.of("flush") if flush["node"] == number]
         for flush in flushes:
-            answered = min((f["at"] for f in flushes if f["ok"] and f["at"] >= flush["at"]), default=np.inf)
+            later = (f for f in flushes if f["at"] >= flush["at"])
+            answered = min((f["at"] for f in later if f["acknowledged"] >= flush["before"]), default=np.inf)
             since = max([flush["since"], *(stall["at"] for stall in stalls if stall["since"] < answered)])
             if (waited := answered - since) > FAILOVER_US:
                 yield f"node {number} waited {waited / SECOND:.1f} s from {flush['since']}"
