@@ -39,7 +39,8 @@ a revoked token halts nothing while etcd works.
 
 The independent check killed the server that led etcd, and halted 50 ms later. Nodes of the server that took the halt stayed on treatment for 1.0 s, which was
 that try's timeout, and nodes of the other for up to 1.9 s, since it learned only from the commit. A token that the server's copy knows now waits 0.2 s for the latest
-credentials, and a halt that is not committed within 0.15 s is passed to the other servers. Passing on every halt would have made each server write it again.
+credentials, and the halt is passed to the other servers. We first passed on only a halt whose commit was slow, which took the worst of nine trials to 0.36 s. But with a
+follower paused the commit is quick, and a server that was watching that member heard after 1.5 s. Now every halt is passed on, and a server that sees it committed writes nothing.
 
 ## Left open
 

@@ -36,6 +36,9 @@ A Close is checked as a batch is. Without that, the heir of one clone could clos
 survivor's next rows were in no seal and no missing span. The simulation found it once it judged clones by promise 5. Sending Close only after the last Ack
 would have cost a commit at each exit, and left a smaller window.
 
+Two clones that both wanted only to close once put each other off for 37 s. Each Hello dismissed the other's connection before its Close was committed, and their
+joins kept commits half a second apart. The one that is dismissed now waits for one to three seconds. A node that has merely reconnected never hears that refusal.
+
 ## The spool that was never adopted
 
 It happened once in 2,100 kills, so I read for causes. I cannot say which it was.

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from switchback.clock import SECOND_US
+from switchback.server.ingest import pace
 from switchback.wire.batch import decode_batch
 from switchback.wire.messages import Ping, Send
 from switchback.wire.stamp import Status
@@ -131,3 +132,18 @@ async def test_in_long_blocks_the_check_of_the_clock_costs_almost_no_pings():
         await node.serve(600)
         assert len(world.heard_at_us(Send)) > 59
         assert len(set(world.heard_at_us(Ping)) - set(world.heard_at_us(Send))) < 8
+
+
+@simulated
+async def test_two_clones_that_both_exit_do_not_put_each_other_off_for_ever(monkeypatch):
+    monkeypatch.setattr(pace, "EARLY_GAP_US", SECOND_US)
+    monkeypatch.setattr(pace, "BUSY_GAP_US", SECOND_US)
+    world, node = await running(60, rate=0.001)
+    heal = world.network.cut(("cache-01",), ("s",))
+    clone = node.clone()
+    for each in node, clone:
+        each.close(30)
+    await asyncio.sleep(8)
+    heal()
+    await asyncio.sleep(23)
+    assert node.finished and clone.finished

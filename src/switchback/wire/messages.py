@@ -205,6 +205,8 @@ class Refuse(Message, frozen=True, tag=22):
     halted: tuple[str, ...] = ()
     """The cluster's halted experiments. A server with no quorum gives no grants, and tells of halts here.
     A halt is final, so it outranks every grant, earlier or later."""
+    contested: bool = False
+    """Another connection speaks for the stream. Wait a while, or the two may put each other off for ever."""
 
 
 class Halted(Message, frozen=True, tag=23):

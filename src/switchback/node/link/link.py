@@ -184,12 +184,17 @@ class Link(LinkState):
         self.acked_seq, self.checked_seq, self.awaited_seq = None, 0, 0
         self.dialer.set_redial(0)
 
+    async def _pause(self) -> None:
+        await asyncio.sleep(REFUSED_PAUSE_S * self.random.uniform(0.5, 1.5))
+
     async def _refused(self, refusal: wire.Refuse) -> None:
         self.take_halts(refusal.halted, self._clock.monotonic_us())
         self.dialer.problem = f"refused ({refusal.code}): {refusal.message!r}"
         self.dialer.call_soon()
         self.wary = True
         if refusal.code == "unavailable":
+            if refusal.contested:
+                await self._pause()
             return
         self.acked_seq = None
         token = self._read_token() if refusal.code == "denied" and self._read_token else ""
@@ -200,6 +205,6 @@ class Link(LinkState):
             self._warned = self.dialer.problem
             _log.warning("Node %r of %s was %s", self.spool.origin.node, self.cluster, self._warned)
         if refusal.code != "bad_batch":
-            await asyncio.sleep(REFUSED_PAUSE_S * self.random.uniform(0.5, 1.5))
+            await self._pause()
         elif refusal.seq is not None and (entry := self.spool.backlog.entries.get(refusal.seq)):
             self.spool.discard(entry)

@@ -107,7 +107,9 @@ class Halts:
             for name in list(self.uncommitted):
                 try:
                     with contextlib.suppress(UnavailableError):
-                        if name in self.uncommitted:
+                        if (known := self._catalog.histories.get(name)) and known.halted_us is not None:
+                            self._forget(name)  # Another server has committed it.
+                        elif name in self.uncommitted:
                             await self.commit(name)
                 except InputError as error:
                     log.warning("dropping the halt of %s: %s", name, error)

@@ -62,6 +62,8 @@ def routes(
     forecaster: Forecaster | None = None,
     pass_on: Callable[[str, AskedHalt], Coroutine[Any, Any, None]] | None = None,
 ) -> list[web.RouteDef]:
+    passing: set[asyncio.Task[None]] = set()
+
     def now_us() -> int:
         return catalog.known_now().middle_us
 
@@ -127,15 +129,13 @@ def routes(
         asked = AskedHalt(now.middle_us if now else time.time_ns() // 1000, caller(request).id)
         halts.ask(name, asked)
         saving = asyncio.create_task(disk.save())
-        is_known = name in halts.last_read.experiments
-        passing = asyncio.create_task(pass_on(name, asked)) if pass_on and is_known else None
+        if pass_on and name in halts.last_read.experiments:
+            passing.add(task := asyncio.create_task(pass_on(name, asked)))
+            task.add_done_callback(passing.discard)
         try:
             return Summary.of(await halts.commit(name), now_us())
         except UnavailableError:
             return _partial(name, halts.last_read.experiments, synced=await saving)
-        finally:
-            if passing:
-                passing.cancel()
 
     return [
         get("/v1/histories", histories),

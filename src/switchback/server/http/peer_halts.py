@@ -1,4 +1,4 @@
-"""Servers passing on a halt whose commit is slow, as it is while etcd chooses a leader."""
+"""Servers passing on a halt. Its commit would tell them too, but late if an etcd member has just failed."""
 
 import asyncio
 import contextlib
@@ -14,8 +14,6 @@ from switchback.server.http.base import read_json
 from switchback.server.placement.membership import Membership
 from switchback.service.http import json_response
 
-_COMMITS_WITHIN_S = 0.15
-"""A commit tells every server, so a quick one needs no help."""
 _ANSWERS_WITHIN_S = 1.0
 
 
@@ -34,14 +32,11 @@ def routes(halts: Halts) -> list[web.RouteDef]:
 
 
 async def pass_on(transport: HttpsTransport, membership: Membership, name: str, halt: AskedHalt) -> None:
-    """Cancel it when the commit is done."""
-
     async def tell(peer: Peer) -> None:
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(_ANSWERS_WITHIN_S):
                 await transport.call(peer, "POST", "halts", msgspec.json.encode(PassedHalt(name, halt)))
 
-    await asyncio.sleep(_COMMITS_WITHIN_S)
     await asyncio.gather(
         *(tell(peer) for peer in membership.peers() if peer.name != membership.identity.name)
     )

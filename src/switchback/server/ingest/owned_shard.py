@@ -47,7 +47,7 @@ _LOAD_MEMORY_US = 10 * SECOND_US
 _AFTER_FAULT_S = 5
 _FAULT_SHOWN_US = 60 * SECOND_US
 _RETRY_REPLAY_S = 0.5
-_CALLED_AGAIN = Refuse("unavailable", "the stream has connected again")
+_CALLED_AGAIN = Refuse("unavailable", "the stream has connected again", contested=True)
 
 log = logging.getLogger(__name__)
 
