@@ -133,6 +133,7 @@ def test_a_declared_time_longer_than_the_washout_is_allowed_for_sooner():
     table = World(noise=0.1).table(plan(days=1, settles_within_us=2 * HOUR_US))
     found = analyze(adding(table, lambda arms, share: 3 * lagged(arms, 0.5)))
     assert found.verdict == "worse" and found.low < 2 < found.high < 2.5
+    assert found.effect == pytest.approx(2, rel=0.1)
 
 
 @pytest.mark.parametrize(("coin", "settles_us"), [("staged", 0), ("matched", 0), ("staged", HOUR_US)])
