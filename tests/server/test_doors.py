@@ -224,3 +224,17 @@ async def test_a_clone_cannot_close_a_stream_that_another_has_continued(next_seq
     client.say(Close(None, next_seq, ack.checksum ^ other_checksum))
     last = await client.next(Closed | Refuse)
     assert last == Closed() if (next_seq, other_checksum) == (2, False) else last.code == "forked"
+
+
+@pytest.mark.parametrize(("servers", "stalled"), [(1, "door"), (3, "door"), (1, "server")])
+@simulated
+async def test_a_stall_is_not_taken_for_being_cut_off(servers, stalled):
+    world = await started(servers)
+    client = await RawClient.join(world)
+    server = world.install.machines["s1"].server
+    doors = [each.process for slot, each in server.workers.items() if slot.role == "door"]
+    for process in doors if stalled == "door" else [server.process]:
+        process.spend(8)
+    await asyncio.sleep(10)
+    client.say(client.batch(0))
+    assert isinstance(await client.next(Ack | Refuse), Ack)

@@ -61,11 +61,20 @@ class Door:
         """By address."""
         self._tasks = asyncio.TaskGroup()
         self._refusals: Counter[str] = Counter()
-        self._checked_us = self._oldest_heard_us = clock.monotonic_us()
+        self._cut_off = True
+        self._checked_us = self._oldest_heard_us = self._swept_us = clock.monotonic_us()
+        self._stalled_us = self._swept_us - _SWEEP_US
+        """When a sweep last came late."""
 
     @property
     def serving(self) -> bool:
-        return self._admissions.current and not self._health.is_cut_off()
+        return self._admissions.current and not self._cut_off
+
+    @property
+    def _is_behind(self) -> bool:
+        """Then the silence of others may only be what this door has not read yet."""
+        now_us = self.clock.monotonic_us()
+        return now_us - self._swept_us > 2 * _SWEEP_US or now_us - self._stalled_us < _SWEEP_US // 2
 
     def connection(self) -> Connection:
         """The protocol factory for the nodes' port."""
@@ -79,6 +88,9 @@ class Door:
         async def sweep() -> None:
             while True:
                 await asyncio.sleep(_SWEEP_US / SECOND_US)
+                last_us, self._swept_us = self._swept_us, self.clock.monotonic_us()
+                if self._swept_us - last_us > 2 * _SWEEP_US:
+                    self._stalled_us = self._swept_us
                 self._follow_health(port)
                 self._sweep()
 
@@ -178,6 +190,8 @@ class Door:
         self._recheck()
 
     def _follow_health(self, port: Port) -> None:
+        behind = self._is_behind
+        self._cut_off = self._health.is_cut_off() and (self._cut_off or not behind)
         if self.serving or self._admissions.halted:
             port.open()
         else:
@@ -187,7 +201,7 @@ class Door:
                 connection.refuse("unavailable", "this server is cut off from the others")
         for address, (feed, task) in list(self._feeds.items()):
             apart = feed.server in self._health.contact.apart
-            if feed.silent_us >= (_SWEEP_US if apart else UNREACHABLE_AFTER_US):
+            if not behind and feed.silent_us >= (_SWEEP_US if apart else UNREACHABLE_AFTER_US):
                 for connection in list(feed.numbers):
                     connection.refuse("unavailable", "this server cannot reach the shard's owner")
             if feed.numbers:

@@ -95,6 +95,8 @@ class HealthMonitor:
     def is_cut_off(self) -> bool:
         """Whether nodes would do better elsewhere. They would not while all servers lack the store alike."""
         contact = self.contact
+        if not self._peers_needed:  # There is no other server.
+            return contact.heartbeat_us is None
         all_answer = (
             contact.answered_us is not None
             and self._clock.monotonic_us() - contact.answered_us < CUT_OFF_AFTER_US
