@@ -105,7 +105,7 @@ workers for. The default stops at 8, since more workers would take a server past
 - **A worker that was slow to answer lost its shards,** in my first version, which was the old fault in a new place. Now the main process asks the kernel whether the worker is stopped.
   One that runs and says nothing is killed after 15 s.
 - **A busy door took its own lag for its server's silence,** and sent every node away. Its last briefing was old only because the newer ones were unread. The independent
-  check found that on a starved machine, where a lone server dropped 1,919 of 2,045 connections. A door now judges no silence just after a stall, and a lone server is never cut off.
+  check found that on a starved machine, where a lone server dropped 1,919 of 2,045 connections. A door now judges no silence just after a stall, and a lone server is cut off only if its heartbeat fails.
 - **A reader process for verdicts** looked like the way to keep reads from ingest. But owners and doors are already apart from the main process, where reads run.
 
 ## What is still wrong

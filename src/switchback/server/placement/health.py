@@ -48,6 +48,8 @@ class Contact(msgspec.Struct):
 
     heartbeat_us: int | None = None
     """When the last one that got through was sent, on the machine's monotonic clock."""
+    heartbeat_failed: bool = False
+    """Whether the latest did."""
     misses: dict[str, int] = {}
     """By server: how many calls in a row it has not answered."""
     alone: set[str] = set()
@@ -95,8 +97,8 @@ class HealthMonitor:
     def is_cut_off(self) -> bool:
         """Whether nodes would do better elsewhere. They would not while all servers lack the store alike."""
         contact = self.contact
-        if not self._peers_needed:  # There is no other server.
-            return contact.heartbeat_us is None
+        if not self._peers_needed and contact.heartbeat_us and not contact.heartbeat_failed:
+            return False  # The only server is merely slow.
         all_answer = (
             contact.answered_us is not None
             and self._clock.monotonic_us() - contact.answered_us < CUT_OFF_AFTER_US
@@ -148,12 +150,12 @@ class HealthMonitor:
         self.contact = contact
 
     def heartbeat_failed(self) -> None:
-        self._in_touch_since_us = math.inf
+        self._in_touch_since_us, self.contact.heartbeat_failed = math.inf, True
 
     def heartbeat_written(self, sent_us: int) -> None:
         if self.silent_us() >= DOWN_AFTER_US or self._in_touch_since_us == math.inf:
             self._in_touch_since_us = self._clock.monotonic_us()
-        self.contact.heartbeat_us = sent_us
+        self.contact.heartbeat_us, self.contact.heartbeat_failed = sent_us, False
 
     def saw(self, heartbeats: dict[str, tuple[Heartbeat, int]], fleet_us: int | None) -> None:
         """With their revisions, in a look that began at that fleet time."""
