@@ -55,7 +55,9 @@ class Core:
         self.halts = Halts(catalog, self._send_grants)
         self.placement = placement = Placement(membership, health, time, catalog, meta, segments, clock, pace)
         self.commits = CommitLoop(placement, time, catalog, meta, segments, pace, health, self.meters, clock)
-        self._admission = Admission(clock, time, catalog, self.halts, placement, self.meters, open_relay)
+        self._admission = Admission(
+            clock, health, time, catalog, self.halts, placement, self.meters, open_relay
+        )
         self._catalog_reads = asyncio.Queue[CatalogRead]()
 
     @property

@@ -8,6 +8,7 @@ from switchback.server.fleet_time import FleetTime
 from switchback.server.halting.halts import Halts
 from switchback.server.ingest.connection import Connection
 from switchback.server.metrics import Meters
+from switchback.server.placement.health import HealthMonitor
 from switchback.server.placement.placement import Placement
 from switchback.server.placement.relay import Opener, Relay
 from switchback.wire.messages import PROTOCOL, Hello
@@ -24,6 +25,7 @@ class Admission:
     def __init__(
         self,
         clock: Clock,
+        health: HealthMonitor,
         time: FleetTime,
         catalog: Catalog,
         halts: Halts,
@@ -32,6 +34,7 @@ class Admission:
         open_relay: Opener | None,
     ) -> None:
         self.clock = clock
+        self.behind_us = health.behind_us
         self._time = time
         self._catalog = catalog
         self._halts = halts

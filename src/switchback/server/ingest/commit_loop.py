@@ -45,6 +45,8 @@ _TRANSIT_US = 200_000
 """For a report to get here once it is cut."""
 _TIMER_ERROR_US = 2_000
 _RETRY_US = 100_000
+_SLICE_US = 30_000
+"""Steps run for this long before they yield. After each shard, a commit would queue behind every caller."""
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -119,7 +121,9 @@ class CommitLoop:
                 tick_us = began_us + COMMIT_TICK_US
             else:
                 shards = [owned for owned in shards if owned in asking]
+            self._health.cycle_began()
             left_over = await self._cycle(shards, worked_us)
+            self._health.cycle_ended()
             tick_us = min(tick_us, self._next_seal_us(shards))
             for owned in left_over:
                 self._pace.wake(owned)
@@ -156,6 +160,7 @@ class CommitLoop:
         """The shards share the budget equally. The least busy go first, and leave the rest to the others."""
         shards = sorted(shards, key=lambda owned: owned.senders.pending_bytes)
         steps, budget_bytes = [], limits.BUDGET_BYTES
+        yielded_us = self._clock.monotonic_us()
         for done, owned in enumerate(shards):
             now = self._time.now()
             assert now is not None
@@ -173,7 +178,9 @@ class CommitLoop:
             if ready and (ready.draft or ready.answers or ready.marks):
                 steps.append(_Taken(owned, shard, ready))
                 budget_bytes -= ready.cost_bytes
-                await asyncio.sleep(0)
+                if self._clock.monotonic_us() - yielded_us >= _SLICE_US:
+                    await asyncio.sleep(0)
+                    yielded_us = self._clock.monotonic_us()
         return steps
 
     def _answer(self, steps: list[_Taken]) -> None:

@@ -38,6 +38,8 @@ class Admitter(Protocol):
 
     def now(self) -> Interval | None: ...
 
+    def behind_us(self) -> int: ...
+
     def opened(self, connection: "Connection") -> None: ...
 
     def greet(self, connection: "Connection", hello: Hello) -> None: ...
@@ -206,4 +208,4 @@ class Connection(asyncio.Protocol):
         elif isinstance(message, Renew):
             self._replies += (host.grant(self.sender),)
         elif now := self._admitter.now():
-            self._replies += (Pong(message.sent_us, now.low_us, now.high_us),)
+            self._replies += (Pong(message.sent_us, now.low_us, now.high_us, self._admitter.behind_us()),)

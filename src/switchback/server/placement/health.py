@@ -17,6 +17,7 @@ import msgspec
 
 from switchback.clock import SECOND_US, Clock
 from switchback.server.placement.heartbeat import Heartbeat
+from switchback.timing import COMMIT_TICK_US
 
 HEARTBEAT_US = SECOND_US
 OVERDUE_US = HEARTBEAT_US * 5 // 4
@@ -72,6 +73,8 @@ class HealthMonitor:
         self._in_touch_since_us: float = math.inf
         self._storing_since_us: float = math.inf
         self._stored_us: float = -math.inf
+        self._cycle_began_us: float = math.inf
+        self._last_cycle_us = 0
 
     def own(self) -> Health:
         silent_us = self.silent_us()
@@ -153,6 +156,18 @@ class HealthMonitor:
         self.contact.misses = {name: count for name, count in self.contact.misses.items() if name in servers}
         self.contact.alone &= servers
         self.contact.given_up_by &= servers
+
+    def cycle_began(self) -> None:
+        self._cycle_began_us = self._clock.monotonic_us()
+
+    def cycle_ended(self) -> None:
+        self._last_cycle_us = int(self._clock.monotonic_us() - self._cycle_began_us)
+        self._cycle_began_us = math.inf
+
+    def behind_us(self) -> int:
+        """How long an answer takes, apart from the tick: the rest of one commit, and all of the next."""
+        cycle_us = int(max(self._last_cycle_us, self._clock.monotonic_us() - self._cycle_began_us))
+        return cycle_us + max(0, cycle_us - COMMIT_TICK_US)
 
     def store_began(self) -> None:
         self._storing_since_us = self._clock.monotonic_us()
