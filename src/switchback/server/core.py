@@ -102,6 +102,7 @@ class Core:
 
     async def _run_shards(self) -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.health.measure_lag())
             for loop in self.placement.run, self.commits.run, self._follow_catalog, self.sweep:
                 tasks.create_task(loop())
 

@@ -6,6 +6,9 @@ call that each other server makes for its time. And its own writes of segments f
 A heartbeat that stands still proves nothing while etcd chooses a leader, since none can move then. So it
 counts only if the server does not answer calls either, or for as long as our own heartbeats got through.
 Heartbeats are dated, so the first look after an election can already find a silent server dead.
+
+A slow loop is not a fault. Each process measures how late its timers ring, and says so. Every deadline grows
+with the lag of the judge and of the accused.
 """
 
 import asyncio
@@ -27,6 +30,12 @@ CUT_OFF_AFTER_US = 3 * SECOND_US
 _ELECTIONS_US = 5 * SECOND_US
 """The limit instead while other servers answer. A slow election must not send every node away."""
 _MISSES_OF_THE_LOST = 2
+LAG_SAMPLE_US = 100_000
+_LAG_HALVES_US = 10 * SECOND_US
+_USUAL_LAG_US = 30_000
+_TURNS_OF_A_CALL = 8
+_MOST_GRACE_US = 10 * SECOND_US
+WORKER_DOWN_AFTER_US = 5 * HEARTBEAT_US // 2
 
 
 class Health(IntEnum):
@@ -50,6 +59,8 @@ class Contact(msgspec.Struct):
     """Servers whose last answer was that they are cut off."""
     given_up_by: set[str] = set()
     """Those whose last answer was that this one has been found dead."""
+    grace_us: int = 0
+    """How much longer than usual its calls may take, since its loop is slow."""
 
 
 @dataclass
@@ -71,13 +82,28 @@ class HealthMonitor:
         self._peers_needed = copies_needed - 1
         self._sightings: dict[str, _Sighting] = {}
         self._in_touch_since_us: float = math.inf
-        self._storing_since_us: float = math.inf
+        self._failing_since_us: float = math.inf
         self._stored_us: float = -math.inf
+        self._lag_us = 0.0
         self._cycle_began_us: float = math.inf
-        self._last_cycle_us = 0
+        self._last_cycle_us = self._server_grace_us = 0
+
+    @property
+    def grace_us(self) -> int:
+        """For this process's own lag, or its server's."""
+        own_us = min(int(_TURNS_OF_A_CALL * max(0, self._lag_us - _USUAL_LAG_US)), _MOST_GRACE_US)
+        return max(own_us, self._server_grace_us)
+
+    async def measure_lag(self) -> None:
+        while True:
+            began_us = self._clock.monotonic_us()
+            await asyncio.sleep(LAG_SAMPLE_US / SECOND_US)
+            took_us = self._clock.monotonic_us() - began_us
+            self._lag_us = max(took_us - LAG_SAMPLE_US, self._lag_us * 0.5 ** (took_us / _LAG_HALVES_US))
+            self.contact.grace_us = self.grace_us
 
     def own(self) -> Health:
-        silent_us = self.silent_us()
+        silent_us = self.silent_us() - self.grace_us
         if silent_us < DOWN_AFTER_US:
             return self.of_store()
         limit_us = _ELECTIONS_US if self.contact.misses else CUT_OFF_AFTER_US
@@ -85,10 +111,13 @@ class HealthMonitor:
         return Health.DOWN if lost else Health.DOUBTED
 
     def of_store(self) -> Health:
-        """A busy peer may be too slow to tell the time, and still take segments."""
-        now_us = self._clock.monotonic_us()
-        has_peers = self._reaches_peers() or now_us - self._stored_us < DOWN_AFTER_US
-        return Health.UP if has_peers and now_us - self._storing_since_us < DOWN_AFTER_US else Health.UNABLE
+        """Only writes that have failed count, and never slow ones. An idle server goes by its calls."""
+        failing_us = self._clock.monotonic_us() - self._failing_since_us
+        idle_and_alone = not (self._reaches_peers() or self._stored_lately())
+        return Health.UNABLE if failing_us >= self.grace_us or idle_and_alone else Health.UP
+
+    def _stored_lately(self) -> bool:
+        return self._clock.monotonic_us() - self._stored_us < DOWN_AFTER_US + self.grace_us
 
     def of_server(self, name: str) -> Health:
         """As of our last look. One whose heartbeat we do not read is UP, unless we cannot look at all."""
@@ -97,19 +126,21 @@ class HealthMonitor:
         if seen:
             watched_us = (self.contact.heartbeat_us or 0) - max(seen.first_us, self._in_touch_since_us)
             still_us = max(watched_us, seen.age_us if silent else 0)
+            still_us -= max(self.grace_us, seen.heartbeat.grace_us)
             if seen.heartbeat.stopped or still_us >= DOWN_AFTER_US:
                 return Health.DOWN
             if still_us >= OVERDUE_US:
                 return Health.DOUBTED
-        if self.silent_us() >= (HEARTBEAT_US if silent else DOWN_AFTER_US):
+        if self.silent_us() - self.grace_us >= (HEARTBEAT_US if silent else DOWN_AFTER_US):
             return Health.DOUBTED
         return Health.UNABLE if seen and not seen.heartbeat.able else Health.UP
 
-    def of_worker(self, asked_us: int | None) -> Health:
+    def of_worker(self, asked_us: int | None, grace_us: int = 0) -> Health:
         """Given when its server sent the oldest briefing that it has not answered."""
         if asked_us is None:
             return Health.UP
-        return Health.DOUBTED if self._clock.monotonic_us() - asked_us < OVERDUE_US else Health.DOWN
+        silent_us = self._clock.monotonic_us() - asked_us - max(grace_us, self.grace_us)
+        return Health.DOUBTED if silent_us < WORKER_DOWN_AFTER_US else Health.DOWN
 
     def silent_us(self) -> float:
         sent_us = self.contact.heartbeat_us
@@ -124,13 +155,13 @@ class HealthMonitor:
 
     def follow(self, contact: Contact) -> None:
         """For a worker."""
-        self.contact = contact
+        self.contact, self._server_grace_us = contact, contact.grace_us
 
     def heartbeat_failed(self) -> None:
         self._in_touch_since_us = math.inf
 
     def heartbeat_written(self, sent_us: int) -> None:
-        if self.silent_us() >= DOWN_AFTER_US or self._in_touch_since_us == math.inf:
+        if self.silent_us() - self.grace_us >= DOWN_AFTER_US or self._in_touch_since_us == math.inf:
             self._in_touch_since_us = self._clock.monotonic_us()
         self.contact.heartbeat_us = sent_us
 
@@ -169,11 +200,11 @@ class HealthMonitor:
         cycle_us = int(max(self._last_cycle_us, self._clock.monotonic_us() - self._cycle_began_us))
         return cycle_us + max(0, cycle_us - COMMIT_TICK_US)
 
-    def store_began(self) -> None:
-        self._storing_since_us = self._clock.monotonic_us()
+    def store_failed(self) -> None:
+        self._failing_since_us = min(self._failing_since_us, self._clock.monotonic_us())
 
     def store_ended(self, stored: bool) -> None:
-        self._storing_since_us = math.inf
+        self._failing_since_us = math.inf
         if stored:
             self._stored_us = self._clock.monotonic_us()
 

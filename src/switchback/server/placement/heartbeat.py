@@ -82,6 +82,8 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):
     """Only from release 0.2."""
     full: bool = False
     """Only from release 0.2: it wants no more shards."""
+    grace_us: int = 0
+    """How much later than usual the next may come, since its loop is slow."""
 
     def member(self) -> Member:
         return Member(

@@ -192,6 +192,7 @@ class HeartbeatLoop:
             bookmark=self._time.bookmark(),
             workers=tuple(report.member for report in workers),
             most_processes=1 + self._workers.slots,
+            grace_us=self._health.grace_us,
         )
 
     def _see(self, outcome: Outcome, asked_us: int | None) -> None:

@@ -115,7 +115,11 @@ class Placement:
     def report(self) -> Report:
         able = self._health.of_store() is Health.UP and self._time.now() is not None
         shards = {name: self._load(name) for name in self.shards}
-        return Report(msgspec.structs.replace(self._membership.identity, able=able), shards)
+        return Report(
+            msgspec.structs.replace(self._membership.identity, able=able),
+            shards,
+            grace_us=self._health.grace_us,
+        )
 
     def obey(self) -> None:
         """Call after each heartbeat."""

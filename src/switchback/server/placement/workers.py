@@ -51,6 +51,7 @@ class Report(msgspec.Struct, frozen=True):
     member: Member
     shards: dict[str, ShardLoad]
     wants_briefing: bool = False
+    grace_us: int = 0
 
 
 class Worker(Protocol):
@@ -118,11 +119,14 @@ class Workers:
         return [
             each.report
             for _, each in sorted(self._running.items())
-            if each.report and self._health.of_worker(each.asked_us) > Health.DOWN
+            if each.report and self._health_of(each) > Health.DOWN
         ]
 
     def healths(self) -> list[Health]:
-        return [self._health.of_worker(each.asked_us) for each in self._running.values() if each.report]
+        return [self._health_of(each) for each in self._running.values() if each.report]
+
+    def _health_of(self, running: _Running) -> Health:
+        return self._health.of_worker(running.asked_us, running.report.grace_us if running.report else 0)
 
     def brief(self, briefing: Briefing) -> None:
         assignment = briefing.assignment
@@ -165,7 +169,7 @@ class Workers:
             async with asyncio.timeout(HUNG_AFTER_S) as patience:
                 running = self._running[slot] = _Running(worker, patience)
                 while report := await worker.receive():
-                    was_down = self._health.of_worker(running.asked_us) is Health.DOWN
+                    was_down = self._health_of(running) is Health.DOWN
                     last = running.report and running.report.member
                     if was_down or report.wants_briefing or report.member != last:
                         self.changed.set()
