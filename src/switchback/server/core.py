@@ -74,6 +74,10 @@ class Core:
         """The protocol factory for the nodes' port."""
         return Connection(self._admission)
 
+    def has_room(self) -> bool:
+        """For one more caller."""
+        return self._admission.has_room()
+
     async def work(self, briefings: AsyncIterator[Briefing], report: Callable[[Report], None]) -> None:
         """Run as a worker, until the briefings end."""
 

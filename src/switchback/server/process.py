@@ -102,7 +102,9 @@ class Process:
     def serve_nodes(self, core: Core) -> None:
         tls = self._settings.serving_tls()
         tls.num_tickets = 0  # nodes do not resume TLS sessions, and tickets would slow a stampede
-        ingest = Listener(self._settings.bind, self._settings.ingest_port, tls, core.connection)
+        ingest = Listener(
+            self._settings.bind, self._settings.ingest_port, tls, core.connection, core.has_room
+        )
         self._cleanup.callback(ingest.close)
 
 

@@ -15,6 +15,12 @@ from switchback.wire.messages import PROTOCOL, Hello
 
 MAX_STRANGERS = 10_000
 """Connections that have not shown a credential yet. Past this, the oldest is closed."""
+MOST_ENTERING = 512
+"""Callers that have been accepted and not yet welcomed. So the slower the commits, the fewer are accepted."""
+_ENTERS_WITHIN_US = 3 * SECOND_US
+"""After this a caller is not counted. It is idle, or its shard is being replayed."""
+_STARTS_WITHIN_US = 8 * SECOND_US
+"""Until it can serve them, a server leaves callers waiting. After this, it tells them why it cannot."""
 HELLO_WITHIN_US = 10 * SECOND_US
 QUIET_AFTER_US = 60 * SECOND_US
 RECHECK_EVERY_US = 2 * SECOND_US
@@ -45,7 +51,8 @@ class Admission:
         self._strangers: dict[Connection, None] = {}
         self._admitted: dict[tuple[str, str], dict[Connection, None]] = {}
         """By token and cluster."""
-        self._checked_us = self._oldest_heard_us = clock.monotonic_us()
+        self._entering: dict[Connection, int] = {}
+        self._started_us = self._checked_us = self._oldest_heard_us = clock.monotonic_us()
 
     def now(self) -> Interval | None:
         return self._time.now()
@@ -53,12 +60,28 @@ class Admission:
     def halted(self, hello: Hello) -> tuple[str, ...]:
         return self._halts.news_for(hello.token, hello.cluster)
 
+    def has_room(self) -> bool:
+        now_us = self.clock.monotonic_us()
+        if now_us - self._started_us < _STARTS_WITHIN_US and not (
+            self._placement.ready and self._catalog.revision
+        ):
+            return False
+        if len(self._entering) >= MOST_ENTERING:
+            self._entering = {
+                each: since_us
+                for each, since_us in self._entering.items()
+                if now_us - since_us < _ENTERS_WITHIN_US and not (each.host and each.sender.welcomed)
+            }
+        return len(self._entering) < MOST_ENTERING
+
     def opened(self, connection: Connection) -> None:
+        self._entering[connection] = connection.heard_us
         self._strangers[connection] = None
         if len(self._strangers) > MAX_STRANGERS:
             next(iter(self._strangers)).abort()
 
     def closed(self, connection: Connection) -> None:
+        self._entering.pop(connection, None)
         if connection in self._strangers:
             del self._strangers[connection]
         else:

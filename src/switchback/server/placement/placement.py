@@ -77,6 +77,12 @@ class Placement:
         return self._health.own() > Health.DOWN and self._time.now() is not None
 
     @property
+    def ready(self) -> bool:
+        """The assignment has taken notice of this process."""
+        me = self._membership.members.get(self._membership.name)
+        return self.serving and me is not None and me.able and me.pid == self._membership.identity.pid
+
+    @property
     def may_split(self) -> bool:
         """Release 0.2 knows one owner for each cluster, and would never find the others."""
         return not self._membership.assignment.upgrading
