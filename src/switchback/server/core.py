@@ -120,12 +120,14 @@ class Core:
 
     def _sweep(self) -> None:
         self.placement.dismiss_if_cut_off()
+        self.placement.handover.sweep()
         self._admission.sweep()
 
     def _now(self) -> Interval | None:
         return self.time.now()
 
     def _send_grants(self) -> None:
+        self.placement.handover.send_all_on(self._admission.halted)
         for shard in self.placement.shards.values():
             shard.send_grants()
 

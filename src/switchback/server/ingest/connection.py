@@ -150,6 +150,11 @@ class Connection(asyncio.Protocol):
     def taken_by(self, host: Host) -> None:
         self.host = host
 
+    def leave_host(self) -> None:
+        if self.host:
+            self.host.detach(self.sender)
+        self.host = None
+
     def divert(self, detour: Detour | None) -> None:
         self.detour = detour
 

@@ -17,9 +17,11 @@ from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.ingest.connection import Connection
+from switchback.server.ingest.handover import Handover
 from switchback.server.ingest.pace import Pace
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.shard import Ready, Shard, ShardView
+from switchback.server.ingest.step import MOVED
 from switchback.wire.messages import Close, Grant, Redirect, Refuse, Send, Welcome
 from switchback.wire.vouch import CacheQuestion
 
@@ -41,6 +43,7 @@ class OwnedShard:
         meta: MetaStore,
         segments: SegmentStore,
         pace: Pace,
+        handover: Handover,
     ) -> None:
         self.cluster = cluster
         self.held: Shard | None = None
@@ -60,6 +63,7 @@ class OwnedShard:
         self._restored_us: int | None = None
         """The last restore that the nodes with `on_flip` were told of."""
         self._catalog = catalog
+        self._handover = handover
         self._meta = meta
         self._segments = segments
         self._wake, self._hurry = partial(pace.wake, self), partial(pace.hurry, self)
@@ -86,7 +90,8 @@ class OwnedShard:
         self.fault, self.stopped = Fault(error, now_us), True
         self.give_up(_STOPPED)
 
-    def give_up(self, why: Redirect | Refuse) -> None:
+    def give_up(self, why: Redirect | Refuse | None) -> None:
+        """Without a `why`, its nodes are handed over gradually."""
         if self.held:
             self.held.stop()
         self.held = None
@@ -98,9 +103,9 @@ class OwnedShard:
                     UnavailableError("The shard changed owners before the mark was confirmed.")
                 )
 
-    def dismiss(self, why: Redirect | Refuse) -> None:
+    def dismiss(self, why: Redirect | Refuse | None) -> None:
         for connection in list(self._connections.values()):
-            connection.finish(why)
+            connection.finish(why) if why else self._handover.take(connection)
 
     def attach(self, connection: Connection) -> None:
         sender = connection.sender
@@ -144,7 +149,9 @@ class OwnedShard:
                 connection.send(welcome, answer.ack, self.grant(sender))
             else:
                 connection.send(answer.ack)
-            if answer.last:
+            if answer.last is MOVED:
+                self._handover.take(connection)
+            elif answer.last:
                 connection.finish(answer.last)
             if sender.queued_bytes < sender.credit_bytes:
                 connection.read_on(True)

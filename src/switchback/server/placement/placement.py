@@ -21,6 +21,7 @@ from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest.connection import Connection
+from switchback.server.ingest.handover import Handover
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.pace import Pace
 from switchback.server.placement.assignment import MAX_SHARDS
@@ -54,6 +55,7 @@ class Placement:
         pace: Pace,
     ) -> None:
         self.shards: dict[str, OwnedShard] = {}
+        self.handover = Handover(self._way_for)
         self.wants_briefing = asyncio.Event()
         """Set when it should not have to wait for the next heartbeat."""
         self._membership = membership
@@ -149,6 +151,7 @@ class Placement:
     def close_all(self) -> None:
         for name in list(self.shards):
             self._close(name)
+        self.handover.send_all_on(lambda _: ())
 
     @contextmanager
     def containing_faults(self, shard: OwnedShard) -> Iterator[None]:
@@ -193,8 +196,15 @@ class Placement:
         owner = self._membership.assignment.owner(name)
         return Redirect(owner.ingest_address) if owner and owner.name != self._membership.name else _NO_OWNER
 
+    def _way_for(self, hello: Hello) -> Redirect | Refuse:
+        """It may lead back here."""
+        owner = self._membership.assignment.owner(self.shard_of(hello))
+        return Redirect(owner.ingest_address) if owner else _NO_OWNER
+
     def _open(self, name: str) -> None:
-        self.shards[name] = OwnedShard(name, self._catalog, self._meta, self._segments, self._pace)
+        self.shards[name] = OwnedShard(
+            name, self._catalog, self._meta, self._segments, self._pace, self.handover
+        )
         self._meters[name] = LoadMeter(self._clock.monotonic_us())
         self._claims_due.set()
 
@@ -204,7 +214,7 @@ class Placement:
         del self._meters[name]
         if claim := self._claims.pop(shard, None):
             claim.cancel()
-        shard.give_up(self._directions(name))
+        shard.give_up(None)
 
     def _load(self, name: str) -> ShardLoad:
         shard, now_us = self.shards[name], self._clock.monotonic_us()
