@@ -20,6 +20,9 @@ from switchback.timing import NEWBORN_WAIT_US
 FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 0.7
 """Also how long a call has before another starts beside it."""
+HOME_RINGS_S = 1.3, 8.0
+"""After an outage of all, a call to the last owner that has rung for the first has reached its machine. No
+other is called until the second, since that one would only redirect us."""
 MOST_CALLS = 3
 """At once. A call that waits in a busy server's queue still takes a place there."""
 CROWD_S = 3.0
@@ -67,9 +70,10 @@ class Dialer:
         self._open_connection = open_connection
         self._random = random
         self._calls: dict[str, asyncio.Task[Connection]] = {}
-        self._owner = self._connected = ""
+        self._owner = self._connected = self._home = ""
+        self._outage, self._home_called_s = False, 0.0
         self._pause_s, self._backoff_s, self._patience_s = 0.0, FIRST_BACKOFF_S, MAX_BACKOFF_S
-        self._redirected = self._redirects = self._balanced = False
+        self._redirected = self._balanced = False
 
     async def connect(self) -> Connection:
         """Return a new connection, however long that takes."""
@@ -79,10 +83,11 @@ class Dialer:
             for address in [address for address, call in self._calls.items() if call.done()]:
                 if not (error := (call := self._calls.pop(address)).exception()):
                     self._connected, self._pause_s = address, self._back_off()
-                    self.hang_up(keep=self._owner if self._redirects else "")
+                    self.hang_up(keep=self._owner or self._home)
                     return call.result()
                 self._failed(address, error)
-                next_call_s = min(next_call_s, now_s() + self._back_off())
+                at_once = self._outage and address == self._home
+                next_call_s = min(next_call_s, now_s() + (0 if at_once else self._back_off()))
             if now_s() >= next_call_s:
                 self._call_next()
                 next_call_s = now_s() + self._patience_s * self._random.uniform(0.5, 1)
@@ -95,9 +100,18 @@ class Dialer:
     def _call_next(self) -> None:
         if self._calls:
             self._patience_s = MAX_BACKOFF_S
+        now_s = asyncio.get_running_loop().time()
+        if self._outage and self._home in self._calls and now_s - self._home_called_s < HOME_RINGS_S[1]:
+            if now_s - self._home_called_s > HOME_RINGS_S[0]:
+                self.hang_up(keep=self._home)
+            return
         address = next((each for each in self._order if each not in self._calls), None)
         if address and len(self._calls) < MOST_CALLS:
             self._order.sort(key=address.__eq__)
+            if address == self._home:
+                self._home_called_s = now_s
+            elif self._outage:
+                self._order.sort(key=self._home.__ne__)
             self._calls[address] = asyncio.create_task(self._open_connection(address))
 
     def _back_off(self) -> float:
@@ -107,6 +121,9 @@ class Dialer:
     def _failed(self, address: str, error: BaseException) -> None:
         self.problem = f"cannot reach {address}: {error!r}"
         _log.debug("%s", self.problem)
+        if self._home and address != self._home and not (self._outage or isinstance(error, BusyError)):
+            self._outage = True
+            self._order.sort(key=self._home.__ne__)
         if address != self._owner or isinstance(error, BusyError):
             self._owner, self._patience_s = "", MAX_BACKOFF_S
         self.unreachable, self._redirected = self._owner, False
@@ -129,7 +146,7 @@ class Dialer:
 
     def redirected(self, address: str) -> None:
         """It is followed at once, unless the last was too. A call that is still ringing keeps its place."""
-        self._balanced = False
+        self._balanced, self._outage = False, False
         self.turn_away()
         self._order = list(dict.fromkeys([address, *self._order]))
         self._patience_s = MAX_BACKOFF_S if address == self.unreachable else CROWD_S
@@ -137,7 +154,7 @@ class Dialer:
             self._pause_s = self._patience_s * self._random.uniform(0.5, 1)
         elif not self._redirected:
             self._pause_s = 0
-        self._owner, self._redirected, self._redirects = address, True, True
+        self._owner, self._redirected = address, True
 
     def welcomed(self, servers: Iterable[str]) -> None:
         """The servers come in the order in which they would take over.
@@ -145,12 +162,12 @@ class Dialer:
         Should this one hang up, its nodes scatter their calls: they have grants, and a new node has none.
         """
         others = list(servers)
-        self._balanced = bool(others) and self._connected in set(self._configured) - set(others)
-        if not self._redirects:  # Any server will do, so a dead one's nodes scatter evenly.
-            self._random.shuffle(others)
+        hosts = {address.rpartition(":")[0] for address in others}
+        self._balanced = bool(others) and self._connected.rpartition(":")[0] not in hosts
         others = [*self._configured, *others] if self._balanced else [*others, *self._configured]
         self._order = list(dict.fromkeys([self._connected, *others]))
-        self._owner, self._redirected = self._connected, False
+        self._owner = self._home = self._connected
+        self._redirected = self._outage = False
         self.problem = self.unreachable = ""
         self._pause_s = self._random.uniform(FIRST_BACKOFF_S, CROWD_S) / 2
         self._backoff_s, self._patience_s = FIRST_BACKOFF_S, CROWD_S

@@ -76,7 +76,9 @@ class Assigner:
         keepers = [heartbeat for heartbeat in live if heartbeat.since_revision and not heartbeat.worker_of]
         keeper = min(keepers, key=lambda each: (not each.has_time, each.since_revision), default=None)
         new = replace(last, assigner=self._name, time_keeper=keeper.name if keeper else "", members=members)
-        if self._is_starting(new, heartbeats[self._name], now_us):
+        whole = all(len(each.workers or ()) + 1 >= each.most_processes for each in live)
+        whole = whole and all(member.able for member in members.values())
+        if self._is_starting(new, heartbeats[self._name], now_us, whole):
             owners = last.owners if any(heartbeat.at_us for heartbeat in live) else {}
             return replace(
                 new, members={n: replace(m, able=False) for n, m in members.items()}, owners=owners
@@ -106,8 +108,9 @@ class Assigner:
         owners = {shard: plan.owners[shard].name for shard in sorted(plan.owners)}
         return replace(new, owners=owners, processes=plan.processes())
 
-    def _is_starting(self, new: Assignment, own: Heartbeat, now_us: int) -> bool:
-        if all(server.able for server in new.servers.values()):
+    def _is_starting(self, new: Assignment, own: Heartbeat, now_us: int, whole: bool) -> bool:
+        """`whole` once every process can take its shards back, which saves their nodes a Redirect."""
+        if whole:
             self._waits_until_us = 0
         elif own.at_us:
             self._waits_until_us = min(self._waits_until_us, now_us + STARTUP_WAIT_US)

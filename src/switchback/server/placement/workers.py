@@ -91,7 +91,8 @@ def slot_counts(ports: int, cores: int) -> tuple[int, int]:
     if (processes := _number_in(PROCESSES_VARIABLE, 1, ports + 1)) is not None:
         return processes - 1, processes - 1
     least = _number_in(LEAST_VARIABLE, 0, ports) or 0
-    return max(least, min(ports, cores - 1, MOST_PROCESSES - 1)), least
+    count = max(least, min(ports, cores - 1, MOST_PROCESSES - 1))
+    return count, count
 
 
 def _number_in(variable: str, least: int, most: int) -> int | None:
