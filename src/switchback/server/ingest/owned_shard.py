@@ -149,7 +149,7 @@ class OwnedShard:
                 connection.send(welcome, answer.ack, self.grant(sender))
             else:
                 connection.send(answer.ack)
-            if answer.last is MOVED:
+            if answer.last == Refuse("unavailable", MOVED):
                 self._handover.take(connection)
             elif answer.last:
                 connection.finish(answer.last)
