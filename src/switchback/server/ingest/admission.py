@@ -15,10 +15,10 @@ from switchback.wire.messages import PROTOCOL, Hello
 
 MAX_STRANGERS = 10_000
 """Connections that have not shown a credential yet. Past this, the oldest is closed."""
-MOST_ENTERING = 512
-"""Callers that have been accepted and not yet welcomed. So the slower the commits, the fewer are accepted."""
+MOST_ENTERING = 1024
+"""Callers that have said Hello and are not yet welcomed. So the slower the commits, the fewer are accepted."""
 _ENTERS_WITHIN_US = 3 * SECOND_US
-"""After this a caller is not counted. It is idle, or its shard is being replayed."""
+"""After this a caller is not counted. Its shard is being replayed."""
 _STARTS_WITHIN_US = 8 * SECOND_US
 """Until it can serve them, a server leaves callers waiting. After this, it tells them why it cannot."""
 HELLO_WITHIN_US = 10 * SECOND_US
@@ -75,7 +75,6 @@ class Admission:
         return len(self._entering) < MOST_ENTERING
 
     def opened(self, connection: Connection) -> None:
-        self._entering[connection] = connection.heard_us
         self._strangers[connection] = None
         if len(self._strangers) > MAX_STRANGERS:
             next(iter(self._strangers)).abort()
@@ -103,6 +102,7 @@ class Admission:
             connection.refuse("unavailable", "this install is waiting for `switchback restore` to finish")
         elif self._admit(connection):
             del self._strangers[connection]
+            self._entering[connection] = connection.heard_us
             self._admitted.setdefault((hello.token, hello.cluster), {})[connection] = None
             if self._open_relay and (owner := self._relay_address(hello)):
                 doubted = partial(self._placement.doubts_owner, self._placement.shard_of(hello))

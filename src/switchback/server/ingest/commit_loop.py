@@ -197,6 +197,7 @@ class CommitLoop:
         return False
 
     async def _store(self, steps: list[_Taken], period: _Period) -> list[tuple[_Taken, Move]]:
+        self._health.store_began()
         kind, drafts = steps[0].ready.kind, [step.ready.draft for step in steps if step.ready.draft]
         lanes = [lane for step, draft in zip(steps, drafts, strict=True) for lane in step.shard.lanes(draft)]
         raw, kept = await asyncio.gather(
@@ -291,5 +292,4 @@ class CommitLoop:
                 self._meters.segment_failures.inc()
                 if isinstance(error, DiskFullError):
                     raise
-                self._health.store_failed()
                 await asyncio.sleep(_RETRY_US / SECOND_US)

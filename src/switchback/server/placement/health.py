@@ -111,7 +111,7 @@ class HealthMonitor:
         return Health.DOWN if lost else Health.DOUBTED
 
     def of_store(self) -> Health:
-        """Only writes that have failed count, and never slow ones. An idle server goes by its calls."""
+        """A write has failed once it has hung for longer than the lag can explain."""
         failing_us = self._clock.monotonic_us() - self._failing_since_us
         idle_and_alone = not (self._reaches_peers() or self._stored_lately())
         return Health.UNABLE if failing_us >= self.grace_us or idle_and_alone else Health.UP
@@ -200,8 +200,8 @@ class HealthMonitor:
         cycle_us = int(max(self._last_cycle_us, self._clock.monotonic_us() - self._cycle_began_us))
         return cycle_us + max(0, cycle_us - COMMIT_TICK_US)
 
-    def store_failed(self) -> None:
-        self._failing_since_us = min(self._failing_since_us, self._clock.monotonic_us())
+    def store_began(self) -> None:
+        self._failing_since_us = self._clock.monotonic_us() + DOWN_AFTER_US
 
     def store_ended(self, stored: bool) -> None:
         self._failing_since_us = math.inf
