@@ -16,7 +16,7 @@ from switchback.wire.messages import PROTOCOL, Hello
 MAX_STRANGERS = 10_000
 """Connections that have not shown a credential yet. Past this, the oldest is closed."""
 MOST_ENTERING = 1024
-"""Callers that have said Hello and are not yet welcomed. So the slower the commits, the fewer are accepted."""
+"""Callers that have said Hello and are not yet welcomed. The slower the commits, the fewer are accepted."""
 _ENTERS_WITHIN_US = 3 * SECOND_US
 """After this a caller is not counted. Its shard is being replayed."""
 _STARTS_WITHIN_US = 8 * SECOND_US

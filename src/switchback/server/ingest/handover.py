@@ -25,9 +25,9 @@ class Handover:
         self._leavers: dict[Connection, _Leaver] = {}
 
     def take(self, connection: Connection) -> None:
-        """One that is waiting for an answer goes now. If its batch is in a commit, it soon sends a Ping."""
+        """One that is waiting for an answer goes now."""
         leaver = _Leaver(connection, self._directions)
-        if connection.sender.inbox or not connection.sender.welcomed:
+        if connection.sender.inbox or connection.sender.in_commit or not connection.sender.welcomed:
             return leaver.forward()
         connection.leave_host()
         connection.divert(leaver)

@@ -24,6 +24,8 @@ class Sender:
         self.queued_bytes = 0
         self.credit_bytes = BASE_BYTES
         self.welcomed = False
+        self.in_commit = False
+        """A step has taken a message of its, and not answered yet."""
         self.meter = Meter()
         self.groups: tuple[Group, ...] = ()
         """Of its latest batch."""
@@ -41,6 +43,7 @@ class Sender:
         return max(0, worked_us - self._parked_us[0]) if self._parked_us else 0
 
     def take(self) -> None:
+        self.in_commit = True
         del self._parked_us[:1]
         if isinstance(message := self.inbox.popleft(), Send):
             self.queued_bytes -= len(message.batch) + _MESSAGE_OVERHEAD_BYTES
@@ -49,7 +52,7 @@ class Sender:
         self.groups = groups
 
     def note_answer(self, welcomed: bool, credit_bytes: int | None) -> None:
-        self.welcomed |= welcomed
+        self.welcomed, self.in_commit = self.welcomed or welcomed, False
         self.credit_bytes = credit_bytes or self.credit_bytes
 
 
