@@ -178,6 +178,8 @@ class Grant(Message, frozen=True, tag=19):
     """When a node on another machine last put control back by itself.
 
     Treatment that was applied before then must be applied again."""
+    redial_us: Count = 0
+    """How far apart the node's calls should be while no server takes them. It grows with the fleet."""
 
 
 class Closed(Message, frozen=True, tag=20):

@@ -23,6 +23,8 @@ MAX_BACKOFF_S = 0.7
 HOME_RINGS_S = 1.3, 8.0
 """After an outage of all, a call to the last owner that has rung for the first has reached its machine. No
 other is called until the second, since that one would only redirect us."""
+HOME_TURNS = 3
+"""In an outage of all, one call in so many goes to another than the last owner."""
 MOST_CALLS = 3
 """At once. A call that waits in a busy server's queue still takes a place there."""
 CROWD_S = 3.0
@@ -71,6 +73,9 @@ class Dialer:
         self._random = random
         self._calls: dict[str, asyncio.Task[Connection]] = {}
         self._owner = self._connected = self._home = ""
+        self._outage_calls = 0
+        self.redial_s = 0.0
+        """Between rounds of calls in an outage of all."""
         self._outage, self._home_called_s = False, 0.0
         self._pause_s, self._backoff_s, self._patience_s = 0.0, FIRST_BACKOFF_S, MAX_BACKOFF_S
         self._redirected = self._balanced = False
@@ -86,11 +91,13 @@ class Dialer:
                     self.hang_up(keep=self._owner or self._home)
                     return call.result()
                 self._failed(address, error)
-                at_once = self._outage and address == self._home
-                next_call_s = min(next_call_s, now_s() + (0 if at_once else self._back_off()))
+                if not self._outage:
+                    next_call_s = min(next_call_s, now_s() + self._back_off())
             if now_s() >= next_call_s:
                 self._call_next()
-                next_call_s = now_s() + self._patience_s * self._random.uniform(0.5, 1)
+                next_call_s = now_s() + max(
+                    self._patience_s, self.redial_s * self._outage
+                ) * self._random.uniform(0.5, 1)
             timer = asyncio.create_task(asyncio.sleep(next_call_s - now_s()))
             try:
                 await asyncio.wait([timer, *self._calls.values()], return_when=asyncio.FIRST_COMPLETED)
@@ -101,17 +108,20 @@ class Dialer:
         if self._calls:
             self._patience_s = MAX_BACKOFF_S
         now_s = asyncio.get_running_loop().time()
-        if self._outage and self._home in self._calls and now_s - self._home_called_s < HOME_RINGS_S[1]:
-            if now_s - self._home_called_s > HOME_RINGS_S[0]:
-                self.hang_up(keep=self._home)
-            return
+        if self._outage:
+            self._outage_calls += 1
+            if self._home in self._calls:
+                if now_s - self._home_called_s > HOME_RINGS_S[0]:
+                    self.hang_up(keep=self._home)
+                if now_s - self._home_called_s < HOME_RINGS_S[1]:
+                    return
+            elif self._outage_calls % HOME_TURNS or self._calls:
+                self._order.sort(key=self._home.__ne__)
         address = next((each for each in self._order if each not in self._calls), None)
-        if address and len(self._calls) < MOST_CALLS:
+        if address and (len(self._calls) < MOST_CALLS or address == self._home):
             self._order.sort(key=address.__eq__)
             if address == self._home:
                 self._home_called_s = now_s
-            elif self._outage:
-                self._order.sort(key=self._home.__ne__)
             self._calls[address] = asyncio.create_task(self._open_connection(address))
 
     def _back_off(self) -> float:

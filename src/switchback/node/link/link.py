@@ -54,6 +54,8 @@ class Link(LinkState):
         """Send what has been cut. `hurry` asks the server not to wait for its commit tick."""
         if hurry:
             self.hurried_seq = self.spool.progress.next_seq
+        hurried = hurry or self.spool.progress.ended
+        self.dialer.redial_s = self.grant.redial_us / SECOND_US if self.grant and not hurried else 0
         if self._open:
             session, connection = self._open
             if messages := session.to_send(self._clock.monotonic_us()):

@@ -43,6 +43,7 @@ class TlsConnection:
         self._descriptor = plain.fileno()
         self._loop = asyncio.get_running_loop()
         self._ready = asyncio.Event()
+        self._corked = False
         self._unsent = bytearray()
         """The link's credit bounds this."""
         self._received: asyncio.Future[bytes] | None = None
@@ -55,6 +56,9 @@ class TlsConnection:
                 return
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wanted:
                 writing = isinstance(wanted, ssl.SSLWantWriteError)
+            self._cork(
+                True
+            )  # ClientHello has gone. Finished waits for the first write, and shares its packet.
             if time.monotonic() >= end_s:
                 raise BusyError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s")
             await _until_ready(self._descriptor, end_s, writing=writing)
@@ -85,6 +89,7 @@ class TlsConnection:
         self._unsent += data
         if self._is_open and not waiting and not self._send():
             self._loop.add_writer(self._descriptor, self._send_more)
+        self._cork(False)
 
     def has_unread(self) -> bool:
         taken = self._received is not None and self._received.done()
@@ -93,6 +98,12 @@ class TlsConnection:
     def has_undelivered(self) -> bool:
         """Only Linux can tell. Elsewhere a stalled server is left as soon as a dead one."""
         return sys.platform != "linux" or bool(self._unsent) or self._queued_bytes(termios.TIOCOUTQ) != 0
+
+    def _cork(self, wanted: bool) -> None:
+        if wanted != self._corked and self._is_open and sys.platform == "linux":
+            self._corked = wanted
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, wanted)
+            _delay_acknowledgements(self._socket)
 
     def _queued_bytes(self, request: int) -> int:
         return int.from_bytes(fcntl.ioctl(self._descriptor, request, bytes(4)), sys.byteorder)
@@ -165,6 +176,12 @@ async def _look_up(host: str, port: int) -> list[Any]:
     return found
 
 
+def _delay_acknowledgements(plain: Socket) -> None:
+    """A new connection confirms each packet with one of its own, though its next write would do that."""
+    if sys.platform == "linux":
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+
+
 async def _until_ready(descriptor: int, end_s: float, *, writing: bool) -> None:
     """Or until `end_s`. The caller then tries the socket either way, since this loop may have stalled."""
     loop, ready = asyncio.get_running_loop(), asyncio.Event()
@@ -179,6 +196,7 @@ async def _until_ready(descriptor: int, end_s: float, *, writing: bool) -> None:
 
 async def _connect(plain: Socket, address: Any) -> None:
     end_s = time.monotonic() + TCP_TIMEOUT_S
+    _delay_acknowledgements(plain)
     while (code := plain.connect_ex(address)) in (errno.EINPROGRESS, errno.EALREADY):
         if time.monotonic() >= end_s:
             raise TimeoutError

@@ -19,7 +19,7 @@ MOST_ENTERING = 1024
 """Callers that have said Hello and are not yet welcomed. The slower the commits, the fewer are accepted."""
 _ENTERS_WITHIN_US = 3 * SECOND_US
 """After this a caller is not counted. Its shard is being replayed."""
-_STARTS_WITHIN_US = 8 * SECOND_US
+_STARTS_WITHIN_US = 15 * SECOND_US
 """Until it can serve them, a server leaves callers waiting. After this, it tells them why it cannot."""
 HELLO_WITHIN_US = 10 * SECOND_US
 QUIET_AFTER_US = 60 * SECOND_US

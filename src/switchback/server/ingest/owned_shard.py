@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.errors import NotFoundError, UnavailableError
@@ -44,6 +46,7 @@ class OwnedShard:
         segments: SegmentStore,
         pace: Pace,
         handover: Handover,
+        redial_us: Callable[[], int],
     ) -> None:
         self.cluster = cluster
         self.held: Shard | None = None
@@ -64,6 +67,7 @@ class OwnedShard:
         """The last restore that the nodes with `on_flip` were told of."""
         self._catalog = catalog
         self._handover = handover
+        self._redial_us = redial_us
         self._meta = meta
         self._segments = segments
         self._wake, self._hurry = partial(pace.wake, self), partial(pace.hurry, self)
@@ -132,7 +136,8 @@ class OwnedShard:
             self._wake()
 
     def grant(self, sender: Sender) -> Grant | None:
-        return self.held.grant(sender, self._question) if self.held else None
+        grant = self.held.grant(sender, self._question) if self.held else None
+        return grant and replace(grant, redial_us=self._redial_us())
 
     def send_grants(self) -> None:
         for sender in list(self.senders.by_stream.values()):

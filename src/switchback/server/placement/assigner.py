@@ -28,6 +28,7 @@ from switchback.timing import seal_delay_us
 
 STARTUP_WAIT_US = 3 * SECOND_US
 """After a restart of all, for the other servers. Or the first to be ready would be given every shard."""
+WORKERS_WAIT_US = 12 * SECOND_US
 STEADY_AFTER_US = 20 * SECOND_US
 ROOM_US = FULL_US * 4 // 5
 """A process has room for a shard that leaves it below this. The margin stops moves to and fro."""
@@ -83,6 +84,7 @@ class Assigner:
             return replace(
                 new, members={n: replace(m, able=False) for n, m in members.items()}, owners=owners
             )
+        self._waits_until_us = 0
         able, were_able = ({m.server for m in each.members.values() if m.able} for each in (new, last))
         if were_able and able != were_able:
             self._steady_us = now_us + STEADY_AFTER_US
@@ -106,7 +108,9 @@ class Assigner:
             if not plan.has_moves:
                 plan.relieve(ready, 2 * FULL_US if sealing else FULL_US)
         owners = {shard: plan.owners[shard].name for shard in sorted(plan.owners)}
-        return replace(new, owners=owners, processes=plan.processes())
+        streams = sum(load.streams for load in self._loads.values())
+        redial_us = streams // (1500 * len(new.servers)) * SECOND_US
+        return replace(new, owners=owners, processes=plan.processes(), redial_us=redial_us)
 
     def _is_starting(self, new: Assignment, own: Heartbeat, now_us: int, whole: bool) -> bool:
         """`whole` once every process can take its shards back, which saves their nodes a Redirect."""
@@ -114,7 +118,11 @@ class Assigner:
             self._waits_until_us = 0
         elif own.at_us:
             self._waits_until_us = min(self._waits_until_us, now_us + STARTUP_WAIT_US)
-        return now_us < self._waits_until_us
+        # Once every server is back, only their workers are awaited, and those are sure to come.
+        servers_back = all(server.able for server in new.servers.values())
+        return now_us < self._waits_until_us + (
+            WORKERS_WAIT_US if servers_back and self._waits_until_us else 0
+        )
 
     def _weigh(self, shards: set[str], listed: Mapping[str, ShardLoad]) -> None:
         """A shard that has just moved weighs what it did before, and a new one what its cluster did."""

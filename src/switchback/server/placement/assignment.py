@@ -26,6 +26,7 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     time_keeper: str = ""
     processes: int = 1
     """How many each server should run, if it has the cores."""
+    redial_us: int = 0
     members: dict[str, Member] = {}
     owners: dict[str, str] = {}
 

@@ -203,7 +203,13 @@ class Placement:
 
     def _open(self, name: str) -> None:
         self.shards[name] = OwnedShard(
-            name, self._catalog, self._meta, self._segments, self._pace, self.handover
+            name,
+            self._catalog,
+            self._meta,
+            self._segments,
+            self._pace,
+            self.handover,
+            lambda: self._membership.assignment.redial_us,
         )
         self._meters[name] = LoadMeter(self._clock.monotonic_us())
         self._claims_due.set()

@@ -111,7 +111,7 @@ class Workers:
         self._health = health
         self._clock = clock
         self._start = slots.start
-        self._wanted = slots.least
+        self._wanted = slots.most
         self._more_wanted = asyncio.Event()
         self._running: dict[int, _Running] = {}
 
