@@ -116,6 +116,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Ten times Farepath](tenfold.md)
 - [Fiftyfold is not steady](fiftyfold.md) (since replaced)
 - [A rig that can tell a storm from a stalled sender](storm-rig.md)
+- [The race on separate machines](storm-runs.md)
 - [The guard against a stale etcd member](etcd-guard.md)
 - [Restarting while one member is dead](vacant-seats.md)
 - [etcd's settings](etcd-settings.md)

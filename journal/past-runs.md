@@ -525,3 +525,58 @@ One run each, on six cores of a busy 32-core virtual machine.
 A checkpoint holds at most about 150 kB of old dedupe marks. The rest cost 25 bytes a stream in the owner's memory, for ever.
 A node here sends one small batch a block. Real traffic adds a file for each 256 MiB until [retention](../docs/operations.md#store-less) deletes it.
 The run does not make two weeks of etcd revisions, which etcd compacts every minute.
+
+## Benchmarks of release 0.3.0
+
+The bulk sender then had no churn and no clock check, and stalled at a block's end. See [the rig](storm-rig.md).
+
+### Cost, against release 0.2
+
+Commit ff96bb5 and the release, eef2d6d, ran in turn, three times each. Each cell has all three runs, from best to worst.
+
+| Load | Command | Now | eef2d6d | Goal | Aim |
+|---|---|---|---|---|---|
+| Farepath | `scale.py --row farepath --seconds 62` | 0.120, 0.127, 0.128 | 0.280, 0.287, 0.319 | 0.10, **missed** | 0.05 |
+| The same traffic in 24,000 streams | `scale.py --row workers --seconds 62` | 0.345, 0.349, 0.352 | 1.24, 1.25, 1.37 | 0.25, **missed** | 0.10 |
+| Real SDK nodes, 10-second blocks | `main_job.py --seconds 70 --no-kill` | 0.288, 0.296, 0.303 | 0.376, 0.376, 0.414 | No worse, met | 0.12 |
+
+The first two rows have a steady window of 50 s, and ran at the same time on separate cores. The release cannot round values or begin an experiment
+in the past, so it got 30-second blocks: `--cores 2 --block 30`, and `--block 30 --nodes 24000 --ramp 30 --processes 8`, both with `--seconds 62 --settle 12`.
+The third row counts the whole run, with its handshakes, so it reads higher than a long run would.
+
+The savings cost time and some memory. These are from the same runs.
+
+| Load | Block end to readable: median, worst | With eef2d6d | Largest server | With eef2d6d | Bytes a measurement a copy |
+|---|---|---|---|---|---|
+| Farepath | 11.3 s, 11.8 s | 1.6 s, 1.7 s | 389 MB | 318 MB | 2.00 |
+| 24,000 streams | 11.6 s, **12.05 s** | 5.6 s, 8.4 s | 738 MB | 955 MB | **2.89** |
+| 10-second blocks | 4.3 s, **5.9 s** | 1.7 s, 3.2 s | 517 MB | 372 MB | 3.61, against 4.41 |
+
+A seal should take at most 5 s, or 1% of the block if that is longer, and the two worst cases in bold miss that. The goal of 2.5 bytes is met at Farepath,
+but missed when streams are many and quiet. With no `precision`, `stored_bytes.py` gives 3.74 bytes for float32 values and 7.25 for float64.
+
+`clickhouse.py --row farepath --seconds 42 --boundary 22` feeds ClickHouse's engine the same batches in the same run. It keeps one copy and pays for no
+network. In one run at d60ac47, Switchback cost 0.120 over a steady 30 s, or 0.251 with connecting and closing every node.
+ClickHouse cost 0.380 at 450 batches an insert, and 0.140 with 10 million presorted rows an insert.
+
+The commit tagged `baseline`, 4c2c7520c1d4075be365223123e3a1b46b8077d6, was not run against this code. [Past runs](#against-baseline) has the last comparison.
+
+### Larger loads
+
+These are single runs of `scale.py --row NAME` at d60ac47, with ten experiments in 400 clusters. The senders repeat their random rows, to leave the CPU to the servers.
+The fiftyfold rows have eight servers, and keep their data in memory with `TMPDIR=/dev/shm`.
+
+| Row | Offered a second | Window | Taken a second | Cost | Largest server | Block end to readable: median, worst |
+|---|---|---|---|---|---|---|
+| `tenfold`, on five servers | 20 million, 30,000 streams | 60 s | 20.1 million, steady | 0.108 | 1.2 GB | **14.1 s, 14.9 s** |
+| `fiftyfold` | 100 million, 100,000 streams | 40 s | **24 million** | 0.31 | **2.1 GB** | **49 s, 145 s** |
+| The same, `--processes 20 --ramp 75`, at ff96bb5 | The same | 40 s | **43 million** | 0.24 | **2.3 GB** | **33 s, 104 s** |
+| `fiftyfold-kill`, in which a server dies | The same | 50 s | **37 million** | 0.19 | **2.1 GB** | **117 s, 129 s** |
+
+Tenfold meets its goal of a steady 0.15, but its seals are later than 12 s. **Fiftyfold is not steady,** and passes the limit of 2 GB a server.
+The rate falls when a block ends, and answers wait for up to 191 s. Nothing was lost. [The journal](fiftyfold.md) has what is known.
+
+- **Catching up** on ten minutes of the busiest cluster took 8.1, 8.5 and 8.8 s, against a goal of 20 s and an aim of 10. `--row catch-up` squeezes those
+  minutes into a 30-second outage. The three runs were at d60ac47, at the same time on separate cores.
+- **Overload** should keep 90% of capacity at three times capacity, and **this is not shown.** With three servers on one core, `--row overload` took 16.5 million
+  a second of 40 offered, and 20.3 of 49.5, over 20 s each. Its first step was already overloaded, so it found no true capacity.

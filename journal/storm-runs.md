@@ -14,9 +14,13 @@ Each figure here is one run, and is the longest wait in seconds from a batch's c
 | B, 22fea3d | 3.2, 3.2 | 18.8 | 9.9 | 64 (1.0) | 79 |
 | B, 2645f63 | 3.5, 3.6 | 18.1 | 9.3 | 39 (1.0) | 15.5 |
 | B, 0bcd9f3 | | 13.0 | 10.2 | | |
+| B, 6e2129f | | 15.1 | 8.3 | 36 (1.0) | |
+| B, b82b9b0 | 3.2, 3.6 | 11.1 | 13.4 | 40 (1.0) | 10.0 |
+| The same again | 2.8, 3.5 | 14.7 | 7.0 | 41 (1.0) | 8.1 |
 
 The senders stalled for a second or more in all of b56996e's storms and in the first fiftyfold run of each design, so those figures show only that the run failed.
-Release 0.3.0 wrongly declared two servers down after the power cut, and three at fiftyfold. Neither design did so in any run.
+Release 0.3.0 wrongly declared two servers down after the power cut, and three at fiftyfold. Neither design did so to a server that had been running.
+Two runs of one commit on the same machines differ by up to a factor of two with 24,000 streams, so small steps in those columns show nothing.
 
 ## What each round showed
 
@@ -29,9 +33,14 @@ The commits between rounds held several changes each, so a round's gain belongs 
 - **With the owners even, one server still fell 79 s behind.** It led etcd, and its host kept up to 45% of its time. On the same machines, the next commit waited 15.5 s at worst.
   The host then kept only 12%, so we cannot say how much of that gain is ours.
 - **After a total outage, the calls cost more than the handshakes.** Nodes abandoned 13 calls each in B's first run, and 0.5 in its third, where the wait had halved.
-  What remains is 9 s to start a server, and about 400 handshakes a second on each.
-- **A reset was slower than silence.** A node took every reset for a hang-up on the whole fleet, and scattered its next call. Half of the gap was the machines, though:
+  What remains is 7 s to start a server, and about 400 handshakes a second on each.
+- **A reset was slower than silence.** A node took every reset for a hang-up on the whole fleet, and scattered its next call. Much of the gap was the machines, though:
   with the two faults swapped between the same two sets of machines, the power cut fell from 18.1 s to 13.0, and the other rose from 9.3 to 10.2.
+
+## What is left
+
+With 24,000 streams, both survivors are full for 12 s. Nodes find the loss at 800 a second, and the two servers finish about 600 handshakes a second between them. The halt that we call
+in the middle adds a burst of its own. We did not run the fault without the halt, or on machines with real network cards.
 
 ## Overload
 
@@ -41,6 +50,7 @@ The commits between rounds held several changes each, so a round's gain belongs 
 | B, 22fea3d | 36 and 100 million | 33 and 37 million, with none |
 | B, 22fea3d | 600 and 1,800 new streams a second | All 600; and 730, after 1,090 in the first ten seconds |
 | B, 0bcd9f3 | 3,000 new streams a second | 385 |
+| B, b82b9b0 | 1,000 and 3,000 new streams a second | 995 and 366 |
 
 The hop costs B about a sixth of the capacity in rows. A flood of new streams leaves connected nodes unharmed, but it does not keep its own rate. The callers that do not fit in the
-kernel's queue call again every second, and refusing 30,000 packets a second takes most of these machines. The senders stalled in both floods.
+kernel's queue call again every second, and refusing 30,000 packets a second takes most of these machines. The senders stalled in every flood of over 1,000 a second.
