@@ -89,7 +89,9 @@ The hop is nearly free, because a feed carries many batches in one write. In CPU
 | 24,000 streams | 0.61 to 0.64 | 0.57 to 0.71 |
 | The most that three 2-core servers take, in millions a second | 41 to 44 | 33 to 37 |
 
-So the peak rate is about a sixth lower. We did not profile that, but each byte is now encrypted and decrypted once more.
+On one quiet machine, in three runs each by turns, Farepath cost 0.180 to 0.202 against 0.169 to 0.197, and 24,000 streams 0.481 to 0.538 against 0.521 to 0.565.
+
+The peak rate is about a sixth lower. We did not profile that, but each byte is now encrypted and decrypted once more.
 
 An idle owner holds about 80 MB, most of it numpy. A door imports none, and an import contract keeps it so. `SWITCHBACK_PROCESSES` sets the cores to start
 workers for. The default stops at 8, since more workers would take a server past 2 GB.
@@ -114,4 +116,8 @@ workers for. The default stops at 8, since more workers would take a server past
   10 s of the outage and the start. The aim was 20 s in all.
 - **A flood of new streams wastes capacity.** A newborn node has had no grant, so it does not know that the fleet is large, and calls every server. At three times capacity those packets
   left about 40% of it. Connected nodes were not harmed, and the flood's end was the end of it. A newborn cannot simply back off, since sealing waits for it for only 3 s after a heal.
+- With 24,000 streams, the two survivors of a lost server finish about 600 connections a second while 800 arrive, so nodes queue for 7 to 15 s. A door's profile is flat after
+  TLS, which is 45% of it. A start takes about 10 s on those machines, as the launcher, the server and its workers import their code one after another.
+- An owner's steps and its writes take turns, so on a saturated machine it works for under half of the time. That is our guess for the slowest waits at fiftyfold.
+- While a door is paused, the kernel still gives it its share of new callers, until it is killed after 15 s. Its idle nodes hear of a halt only when they next speak.
 - A halt is one packet to each node, and one back. Two servers need over a second for 16,000 nodes on that network.
