@@ -38,10 +38,12 @@ def test_results_and_a_plan_come_from_sealed_blocks(
     (tmp_path / "eviction.toml").write_text(EXPERIMENT.format(start=start.isoformat()))
     cli("create", tmp_path / "eviction.toml")
     with switchback.connect("cache-01", spool_dir=tmp_path / "spool") as node:
+        due_s = time.time()
         while datetime.now(UTC) < start + timedelta(seconds=12):
             request = node.begin()
             request.record(latency_ms=8.0 if request.arm("eviction") == "treatment" else 10.0)
-            time.sleep(0.002)
+            due_s += 0.002  # A busy machine must not give one arm less traffic.
+            time.sleep(max(0, due_s - time.time()))
     while (found := json.loads(cli("results", "eviction", "--json").stdout))["pairs"] < 12:
         time.sleep(0.2)
 

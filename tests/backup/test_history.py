@@ -23,7 +23,7 @@ posix._exit(not all(node.wait_ready(60) for node in nodes))  # Unlike os._exit, 
 def test_every_act_is_recorded_once_with_its_author(one_server, cli, tmp_path, monkeypatch):
     cli("credentials", "issue", "admin", "--label", "Ada <ops>", "--out", tmp_path / "ada.toml")
     monkeypatch.setenv("SWITCHBACK_CONFIG", str(tmp_path / "ada.toml"))
-    experiment = create("eviction", {}, {}, block_us=60_000_000, blocks=600)
+    experiment = create("eviction", {}, {}, block_us=60_000_000, blocks=600, lead_us=300_000_000)
     subprocess.run([sys.executable, "-c", CRASH, tmp_path / "spool", one_server.config_path], check=True)
     cli("mark", "cache-01", "web-1")
     cli("mark", "cache-01", "<b>", "--gone")

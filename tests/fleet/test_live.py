@@ -37,11 +37,11 @@ def open_fleet(install, **options):
     return Fleet(spec, install.config, partial(read_histories, install.config))
 
 
-def create(name, control, treatment, block_us=1_000_000, blocks=4, weights=None, **more):
+def create(name, control, treatment, block_us=1_000_000, blocks=4, weights=None, lead_us=3_000_000, **more):
     experiment = Experiment(
         name=name,
         weights=weights or {"cache-01": 2, "cache-02": 1},
-        start_us=time.time_ns() // 1000 + 3_000_000,
+        start_us=time.time_ns() // 1000 + lead_us,
         block_us=block_us,
         washout_us=300_000,
         blocks=blocks,
