@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 from scipy.fft import rfft
-from scipy.signal import lfilter
+from scipy.linalg import solve_banded
 
 from switchback.analysis.intervals import Estimate
 from switchback.analysis.spectrum import SeriesFit
@@ -233,4 +233,7 @@ def daily_waves(series: Floats, day: float | None, min_days: float) -> list[Floa
 def unsettled(treated: Floats, lag: float) -> Floats:
     """The arm, smoothed over the past with this time constant in blocks, less the arm itself."""
     kept = math.exp(-1 / lag)
-    return np.asarray(lfilter([0, 1 - kept], [1, -kept], treated) - treated)
+    # `scipy.signal.lfilter` does the same, but its import would add half a second to every start of a server.
+    recurrence = np.repeat([[1.0], [-kept]], treated.shape[-1], axis=1)
+    before = np.insert(treated, 0, 0.0, axis=-1)[..., :-1]
+    return np.asarray(solve_banded((1, 0), recurrence, (1 - kept) * before.T).T - treated)
