@@ -118,6 +118,7 @@ workers for. The default stops at 8, since more workers would take a server past
   left about 40% of it. Connected nodes were not harmed, and the flood's end was the end of it. A newborn cannot simply back off, since sealing waits for it for only 3 s after a heal.
 - With 24,000 streams, the two survivors of a lost server finish about 600 connections a second while 800 arrive, so nodes queue for 7 to 15 s. A door's profile is flat after
   TLS, which is 45% of it. A start takes about 10 s on those machines, as the launcher, the server and its workers import their code one after another.
+- `scipy.signal` was half a second of each start, of 1.65 s of imports. It is gone, but that came after the last runs on those machines.
 - An owner's steps and its writes take turns, so on a saturated machine it works for under half of the time. That is our guess for the slowest waits at fiftyfold.
 - While a door is paused, the kernel still gives it its share of new callers, until it is killed after 15 s. Its idle nodes hear of a halt only when they next speak.
 - A halt is one packet to each node, and one back. Two servers need over a second for 16,000 nodes on that network.
