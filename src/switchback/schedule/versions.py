@@ -211,11 +211,6 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
         running = self.state(now_us) == "running"
         return tuple(each for each in self.suspensions if running and each.until_us is None)
 
-    def suspended_spans_us(self, cluster: str) -> list[tuple[int, int]]:
-        """One that was never lifted lasts to the end of the experiment."""
-        covering = (each for each in self.suspensions if each.covers(cluster))
-        return [(each.from_us, each.until_us or self.end_us) for each in covering]
-
     def suspicion(self) -> Suspension | None:
         """The latest harm that treatment may have caused. Nothing may ship while there is one."""
         return next((each for each in reversed(self.suspensions) if each.suspect), None)

@@ -15,9 +15,9 @@ from collections.abc import Sequence
 from random import Random
 
 from switchback.clock import SECOND_US
+from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.versions import Suspension
 
-MINUTE_US = 60 * SECOND_US
 ENOUGH = 7.0
 """To halt, for harm to the whole fleet. Harm to a tenth of the traffic has ten times the chances to occur."""
 PROMPT, SUSPICIOUS = 0.25, 1.5

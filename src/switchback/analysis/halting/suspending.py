@@ -16,11 +16,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from switchback.analysis.halting import evidence
-from switchback.analysis.halting.evidence import BLUR_US, MINUTE_US, MUCH_TRAFFIC
+from switchback.analysis.halting.evidence import BLUR_US, MUCH_TRAFFIC
 from switchback.analysis.halting.exposure import Exposure
 from switchback.analysis.halting.monitor import Monitor
 from switchback.analysis.halting.signals import Flags, Floats, signals_of
 from switchback.clock import SECOND_US
+from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.versions import History, Suspension, Trip, Version
 
 LEAST_HARM_US = 30 * SECOND_US
