@@ -141,7 +141,7 @@ def crashed(block_slice, errors, arm=1):
 def test_errors_that_a_crash_excluded_block_better_and_the_crash_is_named(block_slice):
     found, seal = crashed(block_slice, 78)
     assert (found.verdict, found.metrics[1].effect) == ("withheld", 0)
-    assert f"block {seal.plan.block} of {seal.cluster}, where the cache valkey-7 was down" in found.reasons[0]
+    assert f"block {seal.plan.block} of {seal.cluster}, where valkey-7 was down" in found.reasons[0]
 
 
 @pytest.mark.parametrize(("errors", "arm"), [(2, 1), (78, 0)])

@@ -255,7 +255,7 @@ class PartBuilder:
 
 def _exclusion_cause(seal: Seal) -> str:
     if seal.doubts and CACHE_UNCONFIRMED in seal.excluded:
-        return f"the cache {seal.doubts[0].cache} was down or unconfirmed"
+        return f"{seal.doubts[0].cache} was down or unconfirmed"
     reason = max(seal.excluded, key=lambda each: sum(seal.excluded[each]), default="")
     return reason and f"requests were excluded as `{reason}`"
 

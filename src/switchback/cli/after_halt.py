@@ -19,7 +19,7 @@ def still_exposed(client: Client, name: str, token: str) -> list[Exposure]:
             path = f"/v1/experiments/{segment(name)}/exposure"
             found: list[Exposure] = client.call("GET", path, type=list[Exposure], token=token)
         except SwitchbackError as error:
-            text = f"The servers did not say which caches are back on control: {error}"
+            text = f"The servers did not say what is back on control: {error}"
             found = [Exposure("cluster", "", "", text, pending=not isinstance(error, NotFoundError))]
         if not any(each.pending for each in found) or time.monotonic() > deadline_s:
             return found

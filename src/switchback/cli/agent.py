@@ -36,8 +36,8 @@ TOKEN_VARIABLE = "SWITCHBACK_AGENT_TOKEN"
 
 
 @click.command()
-@click.option("--cluster", required=True, help="The cluster that the cache or the app belongs to.")
-@click.option("--name", help="Names the cache, and must stay the same across restarts. [default: HOST:PORT]")
+@click.option("--cluster", required=True, help="The cluster that the service or the app belongs to.")
+@click.option("--name", help="Names what it drives. Keep it the same across restarts. [default: HOST:PORT]")
 @click.option("--valkey", "--redis", "url", metavar="URL", help="The server, as valkey://HOST:PORT.")
 @click.option("--valkey-cluster", "seed", metavar="URL", help="Any server of a cluster. All are then driven.")
 @click.option("--sentinel", metavar="URL", help="A Sentinel. Its primary and replicas are then driven.")
@@ -71,11 +71,11 @@ TOKEN_VARIABLE = "SWITCHBACK_AGENT_TOKEN"
     metavar="TIME",
     help="Between readings. [default: 100ms for one Valkey, 500ms for several, else 1s]",
 )
-@click.option("--timeout", metavar="TIME", default="3s", show_default=True, help="For one call to the cache.")
+@click.option("--timeout", metavar="TIME", default="3s", show_default=True, help="For one call or command.")
 @click.option(
     "--state-dir", type=Path, help="Should outlive the agent. [default: $SWITCHBACK_SPOOL, /var/tmp]"
 )
-@click.option("--retire", is_flag=True, help="Say that the cache --name is gone for good, and exit.")
+@click.option("--retire", is_flag=True, help="Say that what --name names is gone for good, and exit.")
 def agent(
     cluster: str,
     name: str | None,
@@ -99,7 +99,7 @@ def agent(
     state_dir: Path | None,
     retire: bool,
 ) -> None:
-    """Drive a cache's settings, read the metrics that apps export, or serve apps in any language."""
+    """Drive a service's settings, read the metrics that apps export, or serve apps in any language."""
     check_cluster_name(cluster)
     for option, text in (("--name", name), ("--hits", hits), *(("--setting", each) for each in settings)):
         if text is not None:
@@ -120,7 +120,7 @@ def agent(
     scraping = _scraping(scrape, discover, match, scrape_every)
     if not (target or listen or scraping or otlp or (retire and name)):
         raise InputError(
-            "Give --name of the cache to retire, as `switchback status` shows it."
+            "Give --name of what to retire, as `switchback status` shows it."
             if retire
             else "The agent has nothing to do. Give --valkey, or --apply and --read, or --listen, "
             "--scrape, --discover or --otlp."
@@ -132,7 +132,7 @@ def agent(
     config = load_config(None)
     if retire:
         asyncio.run(send_notice(CacheName(config, cluster, name), CacheState(0, "down"), retire=True))
-        return say(f"From now on, {cluster} needs no agent to vouch for a cache named {name}.")
+        return say(f"From now on, {cluster} needs no agent to vouch for {name}.")
     poll_us = _duration_us(
         "--poll", poll or ("500ms" if seed or sentinel else "100ms" if url else "1s"), 10_000
     )

@@ -211,7 +211,7 @@ def _print_story(story: Story) -> None:
         ("GONE NODE", "STREAM", "SINCE"): [
             (g.node, g.stream, format_instant(g.since_us)) for g in story.detail.gone
         ],
-        ("UNCONFIRMED CACHE", "FROM", "TO"): [
+        ("UNCONFIRMED CACHE OR SERVICE", "FROM", "TO"): [
             (d.cache, format_instant(d.from_us), format_instant(d.to_us)) for d in story.detail.doubts
         ],
         ("LATE NODE", "STREAM", "MEASUREMENTS"): [

@@ -45,7 +45,7 @@ COMMANDS = {
     "set-aside": ("set_aside", "Leave an unrelated incident's hours out of the analysis."),
     "page": ("page", "Open the web page, with no certificate warning."),
     "analyze": ("analyze", "Analyze a finished experiment from a CSV file."),
-    "agent": ("agent", "Drive a cache's settings, or serve apps in other languages."),
+    "agent": ("agent", "Drive a service's settings, or serve apps in other languages."),
     "fleet": ("fleet", "Run a stand-in fleet against the servers."),
 }
 OTHER_WORDS = {"start": ["create", "up"], "stop": ["halt", "down"], "delete": ["halt"], "update": ["edit"]}

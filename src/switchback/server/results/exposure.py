@@ -67,7 +67,7 @@ def exposures(
     """`running` are the other experiments that run now, which may have taken a setting over."""
     clusters = history.clusters()
     for cluster in sorted(unserved):
-        text = f"No working owner answered for {cluster}, so nothing is known of its nodes and caches."
+        text = f"No working owner answered for {cluster}, so nothing is known of its nodes and agents."
         yield Exposure("cluster", cluster, cluster, text, pending=True)
     for reach in sorted(reaches, key=lambda each: each.cluster):
         if (cluster := reach.cluster) not in clusters:
