@@ -9,6 +9,7 @@ from switchback.clock import SECOND_US
 from switchback.ledger.caches import CacheTrouble
 from switchback.schedule.forecast import DiskForecast
 
+WAITS_FOR_QUORUM = "This server waits for a quorum of etcd. Until then it only takes halts."
 JUMP_US = SECOND_US
 """Wall clocks that are this close to fleet time agree with it."""
 

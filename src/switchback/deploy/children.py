@@ -19,11 +19,15 @@ log = logging.getLogger(__name__)
 
 @asynccontextmanager
 async def child(
-    command: Sequence[str], grace_s: float, env: Mapping[str, str] | None = None, timer_slack_ns: int = 0
+    command: Sequence[str],
+    grace_s: float,
+    env: Mapping[str, str] | None = None,
+    timer_slack_ns: int = 0,
+    stdin: int = asyncio.subprocess.DEVNULL,
 ) -> AsyncIterator[asyncio.subprocess.Process]:
     """The process has ended by the time that the block is left."""
     with _timer_slack(timer_slack_ns):
-        process = await asyncio.create_subprocess_exec(*command, stdin=asyncio.subprocess.DEVNULL, env=env)
+        process = await asyncio.create_subprocess_exec(*command, stdin=stdin, env=env)
     try:
         yield process
     finally:

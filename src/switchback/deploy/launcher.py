@@ -30,7 +30,6 @@ from switchback.deploy.state import State
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
-from switchback.server.settings import HALTS_FILE, STANDBY_VARIABLE
 from switchback.service.http import json_response
 from switchback.service.sockets import bind
 
@@ -49,6 +48,7 @@ class Launcher:
         self._serving_tls = bundle.tls(ssl.Purpose.CLIENT_AUTH)
         self._fingerprint = bundle.fingerprint()
         self._server_failures = 0
+        self._still_member = False
         self._settings = bundle.settings(data / "server", bind)
         self._guard: Guard | None = None
         self._vacancies: Vacancies | None = None
@@ -129,26 +129,25 @@ class Launcher:
                 return await admin.check_not_removed(via, self._me.name)
             await asyncio.sleep(POLL_S)
 
-    async def _stand_by(self) -> None:
-        """Take halts until cancelled, if this server has run before. A quorum that is up answers sooner."""
-        while True:
-            await asyncio.sleep(RESTART_PAUSE_S)
-            if (self._data / "server" / HALTS_FILE).exists():
-                command, env = processes.server_command(self._bundle), {**os.environ, STANDBY_VARIABLE: "1"}
-                async with child(command, grace_s=1.0, env=env) as process:
-                    await process.wait()
+    async def _let_serve(self, server: asyncio.subprocess.Process, admin: EtcdAdmin) -> None:
+        """One heartbeat would make a removed server part of the install again, so it stands by till then."""
+        if self._members and not self._still_member:
+            await first(*(self._check_not_removed(admin, member) for member in self._members))
+            self._still_member = True
+        assert server.stdin
+        with suppress(ConnectionError):
+            server.stdin.write(b"\n")
+        await asyncio.Event().wait()
 
     async def _keep_server(self, admin: EtcdAdmin) -> None:
-        if self._members:  # One heartbeat would make a removed server part of the install again.
-            await first(
-                self._stand_by(), *(self._check_not_removed(admin, member) for member in self._members)
-            )
-        folder = self._data / "server"
+        folder, command = self._data / "server", processes.server_command(self._bundle)
         while True:
             self._check_data()
             began_s = time.monotonic()
-            async with child(processes.server_command(self._bundle), grace_s=5.0) as process:
-                code = await first(process.wait(), displaced(folder), self._renewed())
+            async with child(command, grace_s=5.0, stdin=asyncio.subprocess.PIPE) as process:
+                code = await first(
+                    process.wait(), displaced(folder), self._renewed(), self._let_serve(process, admin)
+                )
             failed = code is not None and code > 0 and time.monotonic() < began_s + SETTLED_S
             self._server_failures = self._server_failures + 1 if failed else 0
             log.warning("the server ended with status %s", code)

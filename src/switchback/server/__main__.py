@@ -17,29 +17,30 @@ import uvloop
 
 from switchback.errors import SwitchbackError
 from switchback.segments.replicated.heap import keep_freed_buffers
-from switchback.server.settings import STANDBY_VARIABLE, ServerSettings
+from switchback.server.placement.workers import slots_for
+from switchback.server.settings import ServerSettings
+from switchback.server.worker_link import started_early, to_server
 from switchback.service.logs import add_fields, start_logging
+from switchback.service.processes import usable_cores
 
 
 async def _play_role(settings: ServerSettings) -> None:
     """Each imports only what it needs. Some load numpy, which must follow the settings in `main`."""
-    if STANDBY_VARIABLE in os.environ:
-        from switchback.server.standby import stand_by
-
-        return await stand_by(settings)
     match sys.argv[2:]:
         case ["door", _]:
             from switchback.server.door.process import keep_door
-            from switchback.server.worker_link import to_server
 
             return await keep_door(settings, *await to_server())
         case ["owner", number]:
             from switchback.server.owner_process import own
 
             return await own(settings, int(number))
-    from switchback.server.app import serve
+    command = [sys.executable, "-m", "switchback.server", sys.argv[1]]
+    async with started_early(command, slots_for(usable_cores())) as start_worker:
+        from switchback.server.app import serve
 
-    await serve(settings, [sys.executable, "-m", "switchback.server", sys.argv[1]])
+        gc.freeze()
+        await serve(settings, start_worker)
 
 
 async def _serve_until_signalled(settings: ServerSettings) -> None:

@@ -35,7 +35,7 @@ from switchback.server.http import (
     time,
     totals,
 )
-from switchback.server.placement.workers import slots_for
+from switchback.server.placement.workers import StartWorker, slots_for
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.results.disk_forecast import Forecaster
 from switchback.server.results.owners import LocalShards, Owners
@@ -44,7 +44,7 @@ from switchback.server.results.survey import Survey
 from switchback.server.results.verdicts import Verdicts
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
-from switchback.server.worker_link import start_worker
+from switchback.server.standby import HeldEtcd
 from switchback.service.processes import usable_cores
 from switchback.service.sockets import bind
 
@@ -54,13 +54,12 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 
-async def serve(settings: ServerSettings, command: list[str]) -> None:
-    """Run until cancelled. If any part fails, the whole server does: the others take over its shards.
-
-    `command`, followed by a slot's role and number, starts a worker.
-    """
+async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
+    """Run until cancelled. If any part fails, the whole server does: the others take over its shards."""
     async with contextlib.AsyncExitStack() as cleanup:
-        process = Process(settings, identity(settings), cleanup)
+        process = Process(
+            settings, identity(settings), cleanup, HeldEtcd(settings) if settings.etcd else None
+        )
         meta, membership = process.meta, process.membership
         if settings.await_restore:
             await backup.await_restore(meta)
@@ -81,7 +80,7 @@ async def serve(settings: ServerSettings, command: list[str]) -> None:
             settings.first_tokens,
             functools.partial(time.ask_time, process.transport),
             slots_for(usable_cores()),
-            functools.partial(start_worker, command),
+            start_worker,
         )
         halt_disk = HaltDisk(core.halts, settings.data)
         reader = Reader(meta, segments)

@@ -8,8 +8,6 @@ import msgspec
 from switchback.config import TLS_CURVE
 from switchback.segments.bucket import Bucket
 
-STANDBY_VARIABLE = "SWITCHBACK_STANDBY"
-"""The launcher sets it to run `server.standby` in the server's place."""
 HALTS_FILE = "halts.json"
 """In `data_dir`."""
 

@@ -1,37 +1,28 @@
-"""A server that only takes halts, and tells nodes of them.
+"""A server keeps away from etcd until its launcher says that the machine is still part of the install.
 
-Its launcher runs this while no quorum can say whether the machine is still part of the install. So it never
-touches etcd, and sends no heartbeat.
+One heartbeat would enrol a removed server again, and only a quorum can tell. Meanwhile the server starts, and
+behaves as any that has no quorum: it takes halts, and tells nodes of them. The launcher's word is a line on
+standard input.
 """
 
 import asyncio
-import contextlib
+import os
+import sys
 from collections.abc import AsyncIterator, Mapping, Sequence
 
-from aiohttp import web
-
-from switchback.api.status import ServerStatus
+from switchback.api.status import WAITS_FOR_QUORUM
 from switchback.errors import UnavailableError
+from switchback.metadata.etcd import TIMEOUT_S, EtcdMeta
 from switchback.metadata.store import Outcome
-from switchback.segments.replicated.https import ROOT
-from switchback.server.core import Core, admissions_of
-from switchback.server.door.process import keep_door
-from switchback.server.halting.halt_store import HaltDisk
-from switchback.server.http import experiments
-from switchback.server.http.base import public
-from switchback.server.placement.briefing import Briefing
-from switchback.server.placement.heartbeat import Member
-from switchback.server.process import Process, identity
-from switchback.server.results.owners import SelfReport
 from switchback.server.settings import ServerSettings
-from switchback.service.http import json_response
-from switchback.service.sockets import bind
-
-_BRIEF_EVERY_S = 0.1
-_WAITING = "This server waits for a quorum of etcd. Until then it only takes halts."
 
 
-class _NoMeta:
+class HeldEtcd(EtcdMeta):
+    def __init__(self, settings: ServerSettings) -> None:
+        super().__init__(settings.etcd, settings.calling_tls())
+        self._released = asyncio.Event()
+        asyncio.get_running_loop().add_reader(sys.stdin.fileno(), self._hear)
+
     async def transact(
         self,
         *,
@@ -40,53 +31,23 @@ class _NoMeta:
         delete: Sequence[str] = (),
         read: Sequence[str] = (),
     ) -> Outcome:
-        raise UnavailableError(_WAITING)
+        await self._await_release()
+        return await super().transact(expect=expect, put=put, delete=delete, read=read)
 
-    def watch(self, key: str) -> AsyncIterator[None]:
-        raise UnavailableError(_WAITING)
+    async def watch(self, key: str) -> AsyncIterator[None]:
+        await self._await_release()
+        async for _ in super().watch(key):
+            yield
 
-    async def close(self) -> None:
-        pass
+    def _hear(self) -> None:
+        """A launcher that ends without a word leaves the server held, until the next one ends it."""
+        asyncio.get_running_loop().remove_reader(sys.stdin.fileno())
+        if os.read(sys.stdin.fileno(), 1):
+            self._released.set()
 
-
-@public
-async def _refuse(_: web.Request) -> web.Response:
-    raise UnavailableError(_WAITING)
-
-
-def _status_route(me: Member) -> web.RouteDef:
-    """So that the other servers do not call this one down."""
-    server = ServerStatus(
-        name=me.name,
-        up=False,
-        dir=me.data_dir,
-        pids=[],
-        api=me.api_url,
-        problem=_WAITING,
-        waits_for_quorum=True,
-    )
-
-    async def status(_: web.Request) -> web.Response:
-        return json_response(SelfReport(server))
-
-    return web.get(ROOT + "/status", status)
-
-
-async def stand_by(settings: ServerSettings) -> None:
-    async with contextlib.AsyncExitStack() as cleanup:
-        process = Process(settings, identity(settings), cleanup, _NoMeta())
-        core = Core(*process.core_parts(process.remote_segments()))
-        disk = HaltDisk(core.halts, settings.data)
-        routes = [
-            *experiments.routes(core.catalog, core.halts, disk),
-            _status_route(identity(settings)),
-            web.route("*", "/{path:.*}", _refuse),
-        ]
-        await process.serve_api(core, routes, bind(settings.bind, settings.api_port))
-        await asyncio.gather(keep_door(settings, _briefings(core), lambda _: None), disk.keep_saved())
-
-
-async def _briefings(core: Core) -> AsyncIterator[Briefing]:
-    while True:
-        yield Briefing(core.health.contact, None, None, {}, None, admissions_of(core.catalog, core.halts))
-        await asyncio.sleep(_BRIEF_EVERY_S)
+    async def _await_release(self) -> None:
+        if not self._released.is_set():
+            try:
+                await asyncio.wait_for(self._released.wait(), TIMEOUT_S)
+            except TimeoutError:
+                raise UnavailableError(WAITS_FOR_QUORUM) from None

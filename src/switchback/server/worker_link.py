@@ -4,18 +4,34 @@ import asyncio
 import contextlib
 import socket
 import sys
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 
 import msgspec
 import psutil
 
 from switchback.server.placement.briefing import Briefing, Report
-from switchback.server.placement.workers import Slot, Worker
+from switchback.server.placement.workers import Slot, StartWorker, Worker
 from switchback.service.processes import end
 
 _LONGEST_LINE_BYTES = 16 << 20
 _END_GRACE_S = 1
+
+
+@contextlib.asynccontextmanager
+async def started_early(command: list[str], slots: Sequence[Slot]) -> AsyncIterator[StartWorker]:
+    """Start these at once, so that they import their code while the server imports its own."""
+    early: dict[Slot, Worker] = {}
+
+    async def start(slot: Slot) -> Worker:
+        return early.pop(slot, None) or await start_worker(command, slot)
+
+    try:
+        for slot in slots:
+            early[slot] = await start_worker(command, slot)
+        yield start
+    finally:
+        await asyncio.gather(*(worker.end() for worker in early.values()))
 
 
 async def start_worker(command: list[str], slot: Slot) -> Worker:

@@ -148,6 +148,7 @@ class _Gate:
         access, handler = self._catalog.access, request.match_info.handler
         offline = hasattr(handler, _WORKS_OFFLINE) and access.identify(token) is not None
         halting = offline and hasattr(handler, _OPEN_TO_HALT_ROLE)
+        offline = halting or (offline and self._catalog.revision > 0)  # Or there is no last copy to show.
         try:
             async with asyncio.timeout(_HALT_WAITS_S if halting else None):
                 await self._read()

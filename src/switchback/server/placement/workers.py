@@ -31,7 +31,7 @@ _RESTART_AFTER_S = 0.5
 
 log = logging.getLogger(__name__)
 
-Role = Literal["door", "owner"]
+Role = Literal["door", "owner", "reader"]
 
 
 class Slot(NamedTuple):

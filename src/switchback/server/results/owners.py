@@ -21,7 +21,7 @@ import psutil
 
 from switchback.api.blocks import Marked, MarkRequest, Node, WaitingBlock
 from switchback.api.checks import CheckRequest, ClusterCheck
-from switchback.api.status import ServerStatus, Storage
+from switchback.api.status import WAITS_FOR_QUORUM, ServerStatus, Storage
 from switchback.clock import boot_id
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.http_client import NotSentError
@@ -130,14 +130,16 @@ class LocalShards:
         folder, pids = self.identity.data_dir, [self.identity.pid]
         if not self.identity.worker_of:
             folder, pids = await asyncio.to_thread(_footprint, folder)
-        now = self._core.time.now()
+        now, waits = self._core.time.now(), self._core.health.contact.heartbeat_us is None
+        problem = "" if self._core.healthy else "it lacks the metadata store or fleet time"
         server = ServerStatus(
             name=self.identity.name,
-            up=True,
+            up=not waits,
+            waits_for_quorum=waits,
             dir=folder,
             pids=pids,
             api=self.identity.api_url,
-            problem="" if self._core.healthy else "it lacks the metadata store or fleet time",
+            problem=WAITS_FOR_QUORUM if waits else problem,
             shards=shards,
             load_bytes_per_s=int(load),
             streams=streams,
