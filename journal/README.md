@@ -73,6 +73,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [The design that lost: back pressure, with nodes connected to the owner](back-pressure.md)
 - [One shipper for a machine's processes](one-shipper.md)
 - [Closing a stream when the process stops](orderly-stop.md)
+- [Forks from C, and the GIL](forks-from-c.md)
 - [Short-lived workers](short-lived-workers.md)
 - [Living beside gevent and eventlet](green-threads.md)
 - [Two nodes whose `on_flip` drives one setting](shared-on-flip.md)

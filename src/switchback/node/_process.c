@@ -1,4 +1,4 @@
-/* What a process does that Python cannot watch: a fatal signal, C's exit, and a fork from C.
+/* What a process does that Python cannot watch: a fatal signal, and C's exit.
  * Also the one question about a file system that Python cannot ask.
  * _process.pyi documents the calls, and exits.py says how they fit together.
  */
@@ -174,52 +174,6 @@ static PyObject *unwatch(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothin
     Py_RETURN_NONE;
 }
 
-/* Forks from C */
-
-static pid_t forking_pid;
-static pthread_t forking_thread;
-static _Thread_local bool python_is_forking, running_hooks;
-static _Thread_local PyGILState_STATE state_before_fork;
-
-static void before_fork(void) {
-    running_hooks = forking_pid == getpid() && pthread_equal(forking_thread, pthread_self()) &&
-                    !python_is_forking && Py_IsInitialized();
-    if (running_hooks) {
-        state_before_fork = PyGILState_Ensure();
-        PyOS_BeforeFork();
-    }
-    python_is_forking = false;
-}
-
-static void after_fork_in_parent(void) {
-    if (running_hooks) {
-        PyOS_AfterFork_Parent();
-        PyGILState_Release(state_before_fork);
-    }
-}
-
-static void after_fork_in_child(void) {
-    if (running_hooks) {
-        PyOS_AfterFork_Child();
-        PyGILState_Release(state_before_fork);
-    }
-}
-
-static PyObject *hook_c_forks(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    if (!forking_pid && (errno = pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child))) {
-        return PyErr_SetFromErrno(PyExc_OSError);
-    }
-    forking_pid = getpid();
-    forking_thread = pthread_self();
-    python_is_forking = false;
-    Py_RETURN_NONE;
-}
-
-static PyObject *note_python_fork(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    python_is_forking = true;
-    Py_RETURN_NONE;
-}
-
 /* File systems */
 
 static PyObject *copies_on_write(PyObject *Py_UNUSED(module), PyObject *args) {
@@ -248,8 +202,6 @@ static PyMethodDef methods[] = {
     {"stop_if_dying", stop_if_dying, METH_NOARGS, NULL},
     {"watch", watch, METH_VARARGS, NULL},
     {"unwatch", unwatch, METH_NOARGS, NULL},
-    {"hook_c_forks", hook_c_forks, METH_NOARGS, NULL},
-    {"note_python_fork", note_python_fork, METH_NOARGS, NULL},
     {0},
 };
 

@@ -25,11 +25,5 @@ def is_dying() -> bool:
 def stop_if_dying() -> None:
     """Never return if a signal is being delayed. Other threads go on."""
 
-def hook_c_forks() -> None:
-    """From now on, run Python's fork hooks whenever this thread of this process forks without them."""
-
-def note_python_fork() -> None:
-    """Say that this thread's next fork runs Python's hooks already."""
-
 def copies_on_write(descriptor: int, /) -> bool:
     """Whether the file is on Btrfs, ZFS or bcachefs, where a write over old data needs new space."""

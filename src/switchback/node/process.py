@@ -6,7 +6,7 @@ import os
 from pathlib import Path
 from typing import Protocol
 
-from switchback.node import _process, _request, unpatched
+from switchback.node import _forks, _request, unpatched
 from switchback.node.exits import EXIT_TIMEOUT_S, ExitWatch
 from switchback.node.runtime import Runtime
 from switchback.node.uwsgi import adapt_to_uwsgi, keeps_the_gil
@@ -68,7 +68,7 @@ class NodeProcess:
             return self._runtime
 
     def _before_fork(self) -> None:
-        _process.note_python_fork()
+        _forks.note_python_fork()
         if keeps_the_gil():  # This process's streams would fall silent, and its children's with them.
             nodes = list(self.nodes)
             self._close_streams()

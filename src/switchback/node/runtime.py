@@ -14,13 +14,13 @@ import ssl
 import threading
 from collections import Counter
 from collections.abc import Callable, Coroutine
-from math import inf
+from math import ceil, inf
 from pathlib import Path
 from time import monotonic
 from typing import Any, TypeVar
 
 from switchback.config import ClientConfig
-from switchback.node import _process, unpatched
+from switchback.node import _forks, _process, unpatched
 from switchback.node.green_log import GreenLog
 from switchback.node.halt_file import POLL_S, HaltFile
 from switchback.node.link import tls
@@ -61,7 +61,8 @@ class _Selector(unpatched.DefaultSelector):
                         if halt_file.present() != halt_file.seen:
                             asyncio.get_running_loop().call_soon(self.tell, halt_file)
                             end_s = now_s
-                events = super().select(min(end_s, self._look_s) - now_s)
+                wait_ms = max(0, ceil(1000 * (min(end_s, self._look_s) - now_s)))
+                events = super().select(0) if _forks.sleep_until_readable(self.fileno(), wait_ms) else []
                 if events or (now_s := monotonic()) >= end_s:
                     return events
         finally:

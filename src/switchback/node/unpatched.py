@@ -16,6 +16,8 @@ import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, TypeVar
 
+from switchback.node import _forks
+
 T = TypeVar("T")
 
 GREEN_POLL_S = 0.005
@@ -65,9 +67,18 @@ def is_green() -> bool:
 
 def start_thread(work: Callable[[], object]) -> None:
     """It does not keep the process alive, and takes none of the signals that are meant for the app."""
+
+    def run() -> None:
+        _forks.uncount_at_end()
+        work()
+
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SENT_SIGNALS)
+    _forks.count_thread(1)
     try:
-        _thread.start_new_thread(work, ())
+        _thread.start_new_thread(run, ())
+    except RuntimeError:
+        _forks.count_thread(-1)
+        raise
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 

@@ -6,7 +6,7 @@ import signal
 import sys
 from types import ModuleType
 
-from switchback.node import _process
+from switchback.node import _forks, _process
 
 CHECK_S = 0.5
 
@@ -23,10 +23,8 @@ def adapt_to_uwsgi(loop: asyncio.AbstractEventLoop) -> None:
     uwsgi = sys.modules.get("uwsgi")
     if not uwsgi or not hasattr(uwsgi, "worker_id"):
         return
-    if (
-        uwsgi.worker_id() == 0
-    ):  # It forks without the GIL. If our thread had it just then, the worker would hang.
-        _process.hook_c_forks()
+    if uwsgi.worker_id() == 0:  # With the hooks, its workers can run under the master's grant.
+        _forks.hook_c_forks()
     if keeps_the_gil():
         _log.warning("This uWSGI runs the node only during requests, so it will lag. Add --enable-threads.")
     loop.call_soon_threadsafe(_guard_handlers, loop, uwsgi)
