@@ -25,6 +25,7 @@ import psutil
 import switchback
 from benchmarks import bulk, scale
 from switchback.config import CONFIG_VARIABLE
+from switchback.deploy import processes
 from switchback.deploy.bundle import Server
 from switchback.deploy.install import Install
 
@@ -56,6 +57,7 @@ def accepted_at(server: Server) -> float:
 def start_once(options: argparse.Namespace, install: Install, logs: Path) -> dict[str, float]:
     """Seconds from the command. The node is in the busiest cluster, and is born as a door opens."""
     servers, prefixes = install.manifest().servers, scale.pinned(options.cores)
+    bundle = install.bundle(servers[0].name)
     connect, began_s = switchback.connect, time.time()
     with (logs / "log").open("w") as log, ThreadPoolExecutor() as pool:
         for server in servers:
@@ -68,8 +70,10 @@ def start_once(options: argparse.Namespace, install: Install, logs: Path) -> dic
     if not node.flush(timeout=_PATIENCE_S):
         sys.exit("The node got no Ack.")
     acknowledged_s = time.time()
-    pids = [pid for server in install.servers() for pid in server.pids]
-    cpu_s = sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids) / len(servers)
+    used_s = {
+        process: (" ".join(process.cmdline()[4:]) if role == "worker" else role, sum(process.cpu_times()[:2]))
+        for process, role in processes.find([bundle])[bundle].items()
+    }
     node.close()
     time.sleep(3)
     install.kill(*(server.name for server in servers))
@@ -82,7 +86,7 @@ def start_once(options: argparse.Namespace, install: Install, logs: Path) -> dic
         "doors accept": max(accepts_s) - began_s,
         "first Ack": acknowledged_s - began_s,
         "last shard": max(at_s for at_s, line in events if line["msg"].startswith("owning the shard")),
-        "CPU-s a server": cpu_s,
+        **{f"CPU of {name}": cpu_s for name, cpu_s in used_s.values()},
     }
 
 

@@ -32,6 +32,7 @@ TOYS = {
     "main_job": "--clusters 2 --nodes 4 --rate 1000 --seconds 5 --block 2 --cache-keys 1000 --no-kill",
     "quiet_reads": "--clusters 10 --seconds 2",
     "reports": "--clusters 2 --blocks 8",
+    "restart": f"{LOAD} --starts 1",
     "scale": f"{LOAD} --settle 1 --redeploy 3",
     "sdk": "--seconds 0.2 lone",
     "segments": "--megabytes-per-s 0.1 --seconds 1",

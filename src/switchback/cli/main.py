@@ -18,7 +18,7 @@ COMMANDS = {
     "down": ("deploy", "Stop the servers that `up` started."),
     "bundle": ("deploy", "Make the folders that a real deployment's machines start from."),
     "kubernetes": ("deploy", "Make an install for the Helm chart, and print its Secrets."),
-    "server": ("deploy", "Run one machine of a real deployment."),
+    "server": ("server", "Run one machine of a real deployment."),
     "wait": ("maintain", "Wait until the install can spare a server."),
     "remove": ("maintain", "Take a server out of an install, once its data is safe."),
     "rotate": ("maintain", "Replace the servers' certificates or their token."),

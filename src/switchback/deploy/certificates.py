@@ -25,6 +25,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from switchback.config import TLS_NAME
 from switchback.errors import InputError
+from switchback.wire.addresses import is_ip
 
 
 class Identity(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -91,14 +92,6 @@ def check_own_certificate(certificate: Path, key: Path, authority: Path, host: s
             f"Cannot use {certificate} with {key}: {error}. It needs the names {TLS_NAME} and {host}, no "
             "common name, both server and client authentication, and an authority that was given as --trust."
         ) from error
-
-
-def is_ip(host: str) -> bool:
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        return False
-    return True
 
 
 def _name(organization: str) -> x509.Name:

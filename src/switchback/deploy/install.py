@@ -23,7 +23,6 @@ import msgspec
 from switchback.config import ClientConfig, load_config
 from switchback.deploy import processes
 from switchback.deploy.bundle import AWAIT_RESTORE, Bundle, Server, read_toml
-from switchback.deploy.certificates import is_ip
 from switchback.deploy.claims import check_not_copies, is_claimed
 from switchback.deploy.etcd.program import find_etcd
 from switchback.deploy.manifest import MAX_SERVERS, Manifest, check_count
@@ -34,6 +33,7 @@ from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
 from switchback.segments.bucket import Bucket
 from switchback.service.logs import message_of
+from switchback.wire.addresses import is_ip
 
 READY_TIMEOUT_S = 120.0
 _STATUS_TIMEOUT_S = 0.5

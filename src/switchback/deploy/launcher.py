@@ -18,7 +18,6 @@ from aiohttp import web
 
 from switchback.deploy import processes
 from switchback.deploy.bundle import Bundle, Server
-from switchback.deploy.certificates import check_own_certificate
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.claims import claim
 from switchback.deploy.etcd.admin import EtcdAdmin
@@ -158,6 +157,8 @@ class Launcher:
         certificate, key = self._bundle.own_files
         if not certificate.is_symlink():
             await asyncio.Event().wait()
+        from switchback.deploy.certificates import check_own_certificate  # slow to import
+
         while True:
             try:
                 if (found := (certificate.read_bytes(), key.read_bytes())) != self._own_identity:

@@ -6,11 +6,11 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from switchback.deploy.bundle import PORTS_PER_SERVER, Server
-from switchback.deploy.certificates import is_ip
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest, check_count
 from switchback.errors import InputError
 from switchback.segments.bucket import Bucket
+from switchback.wire.addresses import is_ip
 
 DEFAULT_PORT = 7400
 _SERVER = re.compile(
