@@ -24,7 +24,7 @@ from verification.calibration.suites.halting_world import (
 
 Incidents = Callable[[Fleet, np.random.Generator], list[Incident]]
 ALL = slice(None)
-THREE_HOURS = 3 * HOUR_S, 3 * HOUR_S
+THREE_HOURS, FIVE_MINUTES = (3 * HOUR_S, 3 * HOUR_S), (5 * MINUTE_S, 5 * MINUTE_S)
 
 
 def _none(fleet: Fleet, random: np.random.Generator) -> list[Incident]:
@@ -83,6 +83,27 @@ def _clockwork(fleet: Fleet, random: np.random.Generator) -> list[Incident]:
     return [Incident(at_s, at_s + length_s, ALL, 0.2) for at_s in starts_s]
 
 
+def _swings(fleet: Fleet, random: np.random.Generator) -> list[Incident]:
+    """Three times a day to the fleet, and once to each cluster, traffic jumps or drops up to threefold."""
+    found = []
+    for clusters, per_day in (ALL, 3), *((slice(row, row + 1), 1) for row in range(fleet.clusters)):
+        for from_s in _times_s(fleet, per_day, random):
+            to_s = from_s + 5 * MINUTE_S * random.lognormal(0, 1.2)
+            found.append(Incident(from_s, to_s, clusters, traffic=3 ** random.uniform(-1, 1)))
+    return found
+
+
+def _bad_day(fleet: Fleet, random: np.random.Generator) -> list[Incident]:
+    """A dependency fails for about five minutes every two hours or so, until it is mended a day later."""
+    starts_s = random.uniform(0, fleet.days * DAY_S) + random.uniform(0, DAY_S, random.poisson(12))
+    return [Incident(at_s, at_s + 5 * MINUTE_S * random.lognormal(0, 0.3), ALL, 0.2) for at_s in starts_s]
+
+
+def _few(fleet: Fleet, random: np.random.Generator) -> list[Incident]:
+    """About six in the first four days, and then none. So few may well all fall on treatment."""
+    return [Incident(at_s, at_s + 10 * MINUTE_S, ALL, 0.2) for at_s in random.uniform(0, 4 * DAY_S, 6)]
+
+
 def _trial(fleet: Fleet, incidents: Incidents, random: np.random.Generator) -> Outcome:
     return run(fleet, incidents(fleet, random), random)
 
@@ -99,8 +120,9 @@ def _harmful(harm: Harm | None, outcomes: Sequence[Outcome]) -> list[Figure]:
     def slow(values: list[float]) -> float:
         return float(np.quantile(values, 0.95, method="higher"))
 
-    first_s = 120 if harm and harm.does == "hang" else None
-    in_all_s = None if harm and harm.does == "slow" else HOUR_S  # A washout is allowed to be slow.
+    first_s = 120 if harm and harm.does == "hang" and not harm.ramp_s else None
+    # These take most of their hour to reach the bar, and all that time counts as harm.
+    in_all_s = None if harm and harm.ramp_s and harm.does != "fail" else HOUR_S
     harm_s = [each.harm_minutes * MINUTE_S for each in outcomes]
     return [
         Figure("halted", share(each.halted for each in outcomes), least=0.95),
@@ -114,6 +136,8 @@ def _harmful(harm: Harm | None, outcomes: Sequence[Outcome]) -> list[Figure]:
 
 def _cases(fleet: Fleet) -> list[Case]:
     limited, meltdown = replace(fleet, limit=0.05), Harm(after_s=THREE_HOURS, shared=True)
+    known = replace(fleet, minutes_before=26 * 60)
+    unsteady = replace(meltdown, after_s=(2 * HOUR_S, 5 * HOUR_S))
     harmless: dict[str, tuple[Fleet, Incidents]] = {
         "one-incident": (fleet, _one),
         "one-incident-limit": (limited, _one),
@@ -125,29 +149,46 @@ def _cases(fleet: Fleet) -> list[Case]:
         "blips-limit": (limited, _blips),
         "flapping-limit": (limited, _flapping),
         "clockwork": (fleet, _clockwork),
+        "few-incidents": (fleet, _few),
+        "bad-day": (fleet, _bad_day),
+        "traffic-swings": (fleet, _swings),
+        "restless-traffic": (replace(known, traffic_noise=0.15, night=0.05), _none),
         "rare-errors": (replace(fleet, requests_per_s=50, error_rate=2e-5), _none),
         "near-the-limit": (replace(limited, error_rate=0.045, requests_per_s=20), _none),
         "wild-noise": (replace(fleet, noise=1), _none),
         "cold-caches": (replace(fleet, cold=20), _none),
         "restarts": (replace(fleet, restart_s=2 * MINUTE_S), _none),
     }
+    creeping_hang = replace(meltdown, does="hang", ramp_s=HOUR_S)
     harms = {
         "meltdown-shared": meltdown,
         "meltdown-own": replace(meltdown, shared=False),
         "meltdown-busiest": replace(meltdown, shared=False, busiest_only=True),
-        "meltdown-in-2-to-5-hours": replace(meltdown, after_s=(2 * HOUR_S, 5 * HOUR_S)),
-        "meltdown-slow-to-heal": replace(meltdown, heals_s=5 * MINUTE_S),
-        "meltdown-very-slow-to-heal": replace(meltdown, heals_s=15 * MINUTE_S),
-        "meltdown-without-pattern": replace(meltdown, after_s=(2 * HOUR_S, 5 * HOUR_S), heals_s=5 * MINUTE_S),
+        "meltdown-in-2-to-5-hours": unsteady,
+        "meltdown-slow-to-heal": replace(meltdown, heals_s=FIVE_MINUTES),
+        "meltdown-very-slow-to-heal": replace(meltdown, heals_s=(15 * MINUTE_S, 15 * MINUTE_S)),
+        "meltdown-without-pattern": replace(unsteady, heals_s=FIVE_MINUTES),
+        "meltdown-without-any-pattern": replace(unsteady, heals_s=(MINUTE_S, 10 * MINUTE_S)),
+        "meltdown-soon-without-pattern": replace(meltdown, after_s=(600, 2400), heals_s=(MINUTE_S, 600)),
+        "meltdown-fading": replace(unsteady, heals_s=(10 * MINUTE_S, 10 * MINUTE_S), fades=True),
         "meltdown-creeping": replace(meltdown, ramp_s=HOUR_S),
         "meltdown-wear-stays": replace(meltdown, wear_stays=True),
         "meltdown-hangs": replace(meltdown, does="hang", size=1),
         "failing": Harm(),
         "hangs": Harm("hang", 1),
+        "half-hangs": Harm("hang", 0.5),
+        "half-hangs-later": replace(meltdown, does="hang"),
+        "half-hangs-busiest": replace(meltdown, does="hang", shared=False, busiest_only=True),
+        "hangs-creeping": replace(creeping_hang, size=1),
         "three-times-slower": Harm("slow", 3),
+        "three-times-slower-later": replace(meltdown, does="slow", size=3),
+        "three-times-slower-creeping": replace(meltdown, does="slow", size=3, ramp_s=HOUR_S),
     }
     harmful: dict[str, tuple[Fleet, Incidents]] = {
         **{name: (replace(fleet, harm=harm), _none) for name, harm in harms.items()},
+        "half-hangs-known": (replace(known, harm=harms["half-hangs"]), _none),
+        "failing-new-fleet": (replace(fleet, harm=Harm(), minutes_before=0), _none),
+        "half-hangs-creeping": (replace(known, harm=creeping_hang), _none),
         "meltdown-among-incidents": (replace(fleet, harm=meltdown), _daily),
         "meltdown-takeover": (replace(fleet, harm=meltdown, takeover=True), _none),
         "meltdown-limit": (replace(limited, harm=meltdown), _none),
@@ -171,6 +212,9 @@ _EVERYWHERE = (
     "meltdown-own",
     "meltdown-hangs",
     "hangs",
+    "half-hangs",
+    "half-hangs-later",
+    "three-times-slower",
 )
 _ALSO_ON_40 = *_EVERYWHERE, "daily-incidents", "daily-incidents-limit", "meltdown-among-incidents"
 

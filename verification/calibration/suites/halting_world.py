@@ -8,6 +8,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.recent import RecentBlocks
 from switchback.analysis.halting.suspending import Suspender
 from switchback.clock import SECOND_US
@@ -46,8 +47,10 @@ class Harm:
     shared: bool = False
     """It needs most of the traffic on treatment, and then hits every cluster."""
     busiest_only: bool = False
-    heals_s: float = 0
-    """It goes on for this long without treatment."""
+    heals_s: tuple[float, float] = (0, 0)
+    """It goes on for this long without treatment. That too is drawn each time."""
+    fades: bool = False
+    """Meanwhile it falls steadily."""
     ramp_s: float = 0
     wear_stays: bool = False
     """Time off treatment only undoes as much time on it."""
@@ -68,6 +71,12 @@ class Fleet:
     """Just after a flip to treatment, how many times over latency rises. That halves every minute."""
     restart_s: float = 0
     """Any flip stops a cluster's traffic for this long."""
+    traffic_noise: float = 0
+    """The standard deviation of the logarithm of each cluster's traffic, which wanders over ten minutes."""
+    night: float = 0.25
+    """The day's least traffic, as a share of its most."""
+    minutes_before: int = 1
+    """How long its nodes have reported when the experiment starts."""
     harm: Harm | None = None
     takeover: bool = False
     """Another server takes over the watch whenever harm has lasted 20 s."""
@@ -97,6 +106,7 @@ class _Wear:
         self._harm, self._shares, self._random = harm, shares, random
         self._age_s, self._off_s, self._felt = np.zeros((3, len(shares)))
         self._due_s = np.full(len(shares), random.uniform(*harm.after_s))
+        self._heals_s = np.full(len(shares), random.uniform(*harm.heals_s))
         self._driven = np.zeros(len(shares), bool)
 
     def felt(self, treated: np.ndarray) -> Floats:
@@ -105,16 +115,17 @@ class _Wear:
         self._driven[1:] &= not harm.busiest_only
         over_s = self._age_s - self._due_s
         rising = ((over_s + 1e-3) / max(harm.ramp_s, 1e-3)).clip(0, 1) * self._driven
-        self._felt = np.maximum(rising, self._felt * (self._driven | (self._off_s < harm.heals_s)))
-        return np.asarray(self._felt)
+        self._felt = np.maximum(rising, self._felt * (self._driven | (self._off_s < self._heals_s)))
+        return np.asarray(self._felt * (1 - harm.fades * self._off_s / self._heals_s.clip(1)))
 
     def next_change_s(self) -> float:
-        waits_s = np.where(self._driven, self._due_s - self._age_s, self._harm.heals_s - self._off_s)
+        waits_s = np.where(self._driven, self._due_s - self._age_s, self._heals_s - self._off_s)
         return float(waits_s[waits_s > 0].min(initial=math.inf))
 
     def advance(self, passed_s: float) -> None:
         left_s = (self._age_s - passed_s).clip(0) * self._harm.wear_stays
         self._due_s[~self._driven] = self._random.uniform(*self._harm.after_s)
+        self._heals_s[self._driven] = self._random.uniform(*self._harm.heals_s)
         self._age_s = np.where(self._driven, self._age_s + passed_s, left_s)
         self._off_s = np.where(self._driven, 0, self._off_s + passed_s)
 
@@ -129,7 +140,7 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
     wear = fleet.harm and _Wear(fleet.harm, shares, random)
     edges_s = sorted({edge for each in incidents for edge in each[:2]} | {math.inf})
     base = np.exp(random.normal(0, ((0.5,), (0.3,)), (2, count))) * ((fleet.error_rate,), (10,))
-    wander = np.zeros((2, count))
+    wander, swell = np.zeros((2, count)), np.zeros(count)
     treated, flipped_s = np.zeros(count, bool), np.full(count, -math.inf)
     shown = calm = np.array([np.zeros(count), np.ones(count), np.ones(count)])
     now_s = changed_s = harm_s = spell_s = first_s = suspended_s = 0.0
@@ -138,6 +149,23 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
     def outcome(halted: bool) -> Outcome:
         suspect = history.suspicion() is not None
         return Outcome(halted, harm_s / MINUTE_S, first_s or spell_s, suspended_s / now_s, suspect)
+
+    def measure(at_s: float, step_s: float) -> dict[str, tuple[np.ndarray, np.ndarray]]:
+        kept = math.exp(-step_s / (10 * MINUTE_S))
+        swell[:] = kept * swell + random.normal(0, fleet.traffic_noise * math.sqrt(1 - kept**2), count)
+        daily = 1 + (1 - fleet.night) / (1 + fleet.night) * math.sin(2 * math.pi * at_s / DAY_S)
+        counts = random.poisson(fleet.requests_per_s * step_s * daily * shares * shown[2] * np.exp(swell))
+        usual = base * np.exp(wander)
+        errors = random.binomial(counts, (usual[0] + shown[0]).clip(0, 1))
+        latency = random.gamma(counts, usual[1] * shown[1] * (0.7 + 0.3 * daily))
+        return {"latency_ms": (counts, latency), "error": (counts, errors)}
+
+    before = Before(count, suspender.signals, 0, 0)
+    for minute in range(-fleet.minutes_before, 0):
+        totals = measure(minute * MINUTE_S, MINUTE_S)
+        for row in range(count):
+            before.add(row, minute, {name: (n[row], sums[row]) for name, (n, sums) in totals.items()})
+    suspender.monitor.recall_before(before)
 
     while now_s < plan.blocks * block_s:
         if block != (block := int(now_s // block_s)):
@@ -174,12 +202,8 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
             wear.next_change_s() if wear else math.inf,
         )
         step_s = max(min(step_s, next_s), 1)
-        daily = 1 + 0.6 * math.sin(2 * math.pi * now_s / DAY_S)
-        counts = random.poisson(fleet.requests_per_s * step_s * daily * shares * shown[2])
-        usual = base * np.exp(wander)
-        errors = random.binomial(counts, (usual[0] + shown[0]).clip(0, 1))
-        latency = random.gamma(counts, usual[1] * shown[1] * (0.7 + 0.3 * daily))
-        totals = {"latency_ms": (counts, latency), "error": (counts, errors)}
+        shown = shown if now_s else state  # The watch gets no report from before the start.
+        totals = measure(now_s, step_s)
         read = [each.read(totals, np.full(count, step_s)) for each in suspender.signals]  # type: ignore[arg-type]
         reading: Floats = np.array(read, np.float64)
         if into_s >= washout_s:
@@ -194,7 +218,7 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
         now_us = min(int(now_s * SECOND_US), plan.end_us - 1)
         if fleet.takeover and spell_s - step_s < 20 <= spell_s:
             suspender = Suspender(version, now_us)
-            suspender.monitor.bars.recall(recent.typical())
+            suspender.monitor.recall(recent.typical())
             continue
         suspensions, trip = suspender.look(history, reading.transpose(1, 2, 0), now_us)
         history = replace(history, suspensions=suspensions)

@@ -1,6 +1,6 @@
 """What is usual for each signal of each cluster, and so where its bar stands.
 
-The bar is the user's limit, or twice as bad as usual, or a quarter of the usual traffic. The usual level is
+The bar is the user's limit, or twice as bad as usual, or what `traffic` says. The usual level is
 learned only from calm looks, and twelve times more slowly under treatment, so harm cannot creep up on it.
 
 Arrays are by cluster and signal, and NaN stands for what is not known. A reading has one such array for each
@@ -9,23 +9,20 @@ part that `Signal.read` gives.
 
 import numpy as np
 
-from switchback.analysis.halting.signals import Flags, Floats, Signal
+from switchback.analysis.halting.signals import Flags, Floats, Signal, over
+from switchback.analysis.halting.traffic import Traffic
 
-FACTOR, TRAFFIC_FACTOR, GRAVE_FACTOR = 2, 4, 10
+FACTOR, GRAVE_FACTOR = 2, 10
 LEAST_SHARE_CHANGE = 0.01
 """Errors that go from 0.01% to 0.03% are twice as bad, but no emergency."""
 LEAST_MEASUREMENTS = 20
-"""To know a level, or to miss the traffic."""
-USUAL_S, USUAL_TRAFFIC_S = 3600, 600
+"""To know a level."""
+USUAL_S = 3600
 TREATED_WEIGHT = 1 / 12
 LIMIT_CLEARANCE = 0.1
 """A limit within this share of the usual level would be crossed by chance, so it moves by up to as much."""
 SLACK_PER_SPELL = 0.25
 """Each recent bad spell that treatment did not cause adds this to the logarithm of the factor."""
-
-
-def over(top: Floats, bottom: Floats) -> Floats:
-    return np.divide(top, bottom, out=np.full_like(top, np.nan), where=bottom > 0)
 
 
 class Bars:
@@ -49,13 +46,6 @@ class Bars:
         return np.asarray(self._sums[2] > 0)
 
     @property
-    def requests_per_s(self) -> Floats:
-        """By cluster. NaN where traffic is not watched or not known."""
-        if not self.traffic.any():
-            return np.full(len(self.bar), np.nan)
-        return over(*self._sums[:2, :, self.traffic.argmax()])
-
-    @property
     def grave_bar(self) -> Floats:
         return np.where(np.isnan(self.limit), self._times_as_bad(self.usual, GRAVE_FACTOR), self.bar)
 
@@ -66,23 +56,24 @@ class Bars:
         self._only_treated &= ~known.any(axis=1)
         self._note_kinds(typical)
 
-    def set_for(self, reading: Floats, treated: Flags, calm: Flags, spells: Floats) -> None:
+    def set_for(self, reading: Floats, treated: Flags, calm: Flags, spells: Floats, traffic: Traffic) -> None:
         """`treated` is by cluster."""
         self._note_kinds(reading)
         self._only_treated &= treated
         total, divisor, count, squares = self._sums
-        usual = over(total, divisor * ((count >= LEAST_MEASUREMENTS) | self.traffic))
+        usual = over(total, divisor * (count >= LEAST_MEASUREMENTS))
+        usual[:, self.traffic] = traffic.usual[:, None]
         noise = np.sqrt(np.maximum(squares, self._is_share * np.minimum(total, divisor - total).clip(1)))
         lenient = np.where(self.traffic, usual, usual + self.sign * 2 * over(noise, divisor))
         self._factor = np.minimum(FACTOR * np.exp(SLACK_PER_SPELL * spells.clip(0, 100)), GRAVE_FACTOR)
-        self._factor[:, self.traffic] = TRAFFIC_FACTOR
+        self._factor[:, self.traffic] = traffic.factor[:, None]
         usual, bar = self._against_peers(usual, self._times_as_bad(lenient.clip(0), self._factor))
         bar[self._signed] = np.nan
         too_near = self.sign * (lenient - self.limit) + LIMIT_CLEARANCE * np.abs(lenient)
         moved = np.minimum(np.fmax(too_near, 0), LIMIT_CLEARANCE * np.abs(self.limit))
         bar = np.where(np.isnan(self.limit), bar, self.limit + self.sign * moved)
         # A spell that began with only the peers to go by keeps that bar through its suspension.
-        kept = np.isnan(bar) & ~calm & ~self._signed
+        kept = np.isnan(bar) & ~calm & ~self._signed & ~self.traffic
         self._set(np.where(kept, self.usual, usual), np.where(kept, self.bar, bar))
 
     def accept(self, levels: Floats) -> None:
@@ -102,13 +93,13 @@ class Bars:
         self._sums[:, bad & self._by_peers] = 0
         distance = self.sign * (reading[0] - self.usual * reading[1])
         distance = np.fmin(distance, np.fmax(2 * self.gap * reading[1], 3 * self._event(reading)))
-        slowly = treated[:, None] & ~self.traffic & (self._sums[2] >= LEAST_MEASUREMENTS)
+        slowly = treated[:, None] & (self._sums[2] >= LEAST_MEASUREMENTS)
         weight = np.where(slowly, TREATED_WEIGHT, 1)
         self._pending[:3] += weight * reading
         self._pending[3] += weight * np.where(np.isnan(self.usual), 0, distance) ** 2
-        self._pending[:, bad & ~self.traffic] = 0
-        kept = np.exp(-weight * passed_s / np.where(self.traffic, USUAL_TRAFFIC_S, USUAL_S))
-        fades = calm & ((self._sums[2] > 10 * LEAST_MEASUREMENTS) | self.traffic)
+        self._pending[:, bad] = 0
+        kept = np.exp(-weight * passed_s / USUAL_S)
+        fades = calm & (self._sums[2] > 10 * LEAST_MEASUREMENTS)
         self._sums = self._sums * np.where(fades, kept, 1) + self._pending * calm
         self._pending[:, calm] = 0
 

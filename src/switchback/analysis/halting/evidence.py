@@ -4,7 +4,7 @@ An unrelated incident takes no notice of us. So the evidence is coincidence, in 
 
 - The harm ended just after treatment was withdrawn, though it had lasted much longer before.
 - It came back just after treatment did, or after the same time on treatment as the last time.
-- Failing those, it has come many times, and only ever under treatment.
+- Failing those, it has come several times, and never in a much longer time without treatment.
 
 One such coincidence is common in a fortnight, so evidence adds up over suspensions that look alike. To make
 each worth more, the waits grow with the evidence, and are drawn at random so that no clockwork can keep step.
@@ -37,6 +37,12 @@ SLOWEST_RECOVERY_US = 30 * MINUTE_US
 LATELY_US = 24 * 60 * MINUTE_US
 LOOK_BACK = 4
 """Suspensions, for one that is alike."""
+FLIP_US = 5 * MINUTE_US
+"""Harm that begins this soon may come from the flip itself, as from a rolling restart."""
+APART_US = 60 * MINUTE_US
+LEAST_EXPOSED_SHARE = 0.15
+SPELLS_TO_REST, HARM_TO_REST_US = 3, 10 * MINUTE_US
+REST_PER_AGE, LONGEST_REST_US = 4, 24 * 60 * MINUTE_US
 LAST_CALM_US, LONGEST_TEST_US = 5 * MINUTE_US, 36 * 60 * MINUTE_US
 
 
@@ -92,12 +98,23 @@ def after_recovery(
     return max(own + max(other.evidence + recurred, 0), 0)
 
 
-def of_numbers(seen: Sequence[Suspension], treated_share: float) -> float:
-    """For harm that has never been seen without treatment. It is slow, but needs no timing at all.
+def of_numbers(seen: Sequence[Suspension], exposed_share: float) -> float:
+    """For harm that has only ever begun in this share of the time. It is slow, but needs no timing at all.
 
-    Incidents come in bursts, so only one after a calm hour counts, and as one toss of a coin at most.
+    Incidents come in bursts, so only one after a calm hour counts, and only for so much.
     """
-    return -math.log(max(treated_share, 0.5)) * sum(age_us(one) >= 60 * MINUTE_US for one in seen)
+    ends_us = [-math.inf, *(one.recovered_us or one.until_us or math.inf for one in seen)]
+    apart = sum(one.harmed_us - end_us >= APART_US for one, end_us in zip(seen, ends_us, strict=False))
+    return -math.log(max(exposed_share, LEAST_EXPOSED_SHARE)) * apart
+
+
+def rest_us(seen: Sequence[Suspension]) -> float:
+    """How long to give such harm to come without treatment. That evidence costs time, but no failures."""
+    harm_us = sum(one.recovered_us - one.harmed_us for one in seen if one.recovered_us)
+    if len(seen) < SPELLS_TO_REST or harm_us < HARM_TO_REST_US:
+        return 0
+    wanted_us = max(REST_PER_AGE * sum(map(age_us, seen)) / len(seen), 2 * APART_US)
+    return wanted_us if wanted_us <= LONGEST_REST_US else 0
 
 
 def is_suspect(total: float, share: float, explained: int) -> bool:
@@ -106,14 +123,15 @@ def is_suspect(total: float, share: float, explained: int) -> bool:
     return total >= least + math.log(1 + explained)
 
 
-def patience_us(earlier: Sequence[Suspension], returned: float, washout_us: int, draw: Random) -> float:
+def patience_us(
+    one: Suspension, earlier: Sequence[Suspension], returned: float, washout_us: int, draw: Random
+) -> float:
     """How long harm that has been seen before must last, so that a passing spell shows itself as one."""
     if not earlier:
         return 0
     if returned >= PROMPT_RETURN:
-        return min(
-            1.5 * lag_us(earlier[-1]), washout_us
-        )  # Any flip may hurt for as long as the last one did.
+        # Any flip may hurt for as long as the last one did.
+        return min(1.5 * lag_us(earlier[-1]), washout_us) if age_us(one) < FLIP_US else 0
     quick = [other.evidence for other in earlier[-LOOK_BACK:] if lag_us(other) <= MINUTE_US]
     if not any(quick):
         return 0

@@ -10,11 +10,13 @@ Arrays are by cluster and signal, and times are in seconds.
 
 import numpy as np
 
-from switchback.analysis.halting.bars import LEAST_MEASUREMENTS, Bars, over
-from switchback.analysis.halting.signals import Flags, Floats, Signal
+from switchback.analysis.halting.bars import Bars
+from switchback.analysis.halting.before import Before
+from switchback.analysis.halting.signals import Flags, Floats, Signal, over
+from switchback.analysis.halting.traffic import Traffic
 
-FULL_S, TRAFFIC_FULL_S = 17, 45
-"""Two reports of a node, wherever the looks fall, and more than an agent's 30 s between scrapes."""
+FULL_S = 17
+"""Two reports of a node, wherever the looks fall."""
 MOST_CREDIT_S = 10
 """For one look, so that one bad moment is not enough."""
 FULL_EVENTS = 10
@@ -27,15 +29,14 @@ HABIT_SPELLS, HABIT_S, LONGEST_HABIT_S = 3, 6 * 3600, 240
 """This many short bad spells that passed by themselves, in this long, are a habit."""
 TESTED_S = 600
 """A bad level that lasted this long without treatment is accepted until it ends. Any other, for this long."""
-
-CATCH_UP_S = 120
-"""After an outage of ours, nodes deliver a backlog, which must not be learned as their usual traffic."""
+LONG_S = 3600
+"""On treatment without a break."""
 
 
 class Monitor:
     def __init__(self, clusters: int, signals: list[Signal], now_s: float, takes_over: bool) -> None:
         shape = clusters, len(signals)
-        self.bars = Bars(clusters, signals)
+        self.bars, self.traffic = Bars(clusters, signals), Traffic(clusters, takes_over)
         self.bad = np.zeros(shape, bool)
         self.began_s, self.last_bad_s = np.full(shape, now_s), np.full(shape, now_s)
         self.unaided = np.zeros(shape, bool)
@@ -43,13 +44,11 @@ class Monitor:
         self.spells = np.zeros(shape)
         """How many such spells there were in the last `SPELLS_S` or so."""
         self.ever_unaided = np.zeros(shape, bool)
-        self.since_s, self.treated_s = now_s, np.zeros(clusters)
-        """When it began to look, and how long each cluster has run treatment since."""
-        self._full_s = np.where(self.bars.traffic, TRAFFIC_FULL_S, FULL_S)
+        self.since_s, self.treated_s, self.long_treated_s = now_s, np.zeros(clusters), np.zeros(clusters)
+        """When it began to look, and each cluster's time on treatment since: in all, and past `LONG_S`."""
+        self._full_s = np.full(shape, float(FULL_S))
         self._looked_s = now_s
         self._score_s, self._quiet_s = np.zeros(shape), np.full(shape, MOST_CREDIT_S, float)
-        self._steady_s = np.full(shape, 0.0 if takes_over else 2.0 * CATCH_UP_S)
-        """It grows while a cluster's shards work, and falls three times as fast while they do not."""
         self._recent = np.zeros((2, *shape))
         self._level, self._worst = np.full(shape, np.nan), np.zeros(shape)
         """Of late, and at its furthest from usual in this spell."""
@@ -70,8 +69,8 @@ class Monitor:
 
     @property
     def suffering(self) -> Flags:
-        """Bad, or well on the way."""
-        return np.asarray(self.bad | (self._score_s >= self._full_s / 3))
+        """Bad, or well on the way. Traffic goes some of the way between any two reports."""
+        return np.asarray(self.bad | (self._score_s >= self._full_s * (1 + self.bars.traffic) / 3))
 
     @property
     def grave(self) -> Flags:
@@ -81,6 +80,10 @@ class Monitor:
     @property
     def fading(self) -> Flags:
         return np.asarray(self._beyond(self.bars.usual) < 0.9 * self._worst)
+
+    @property
+    def healing(self) -> Flags:
+        return np.asarray(self._beyond(self.bars.usual) < 0.6 * self._worst)
 
     @property
     def habit_s(self) -> Floats:
@@ -93,8 +96,17 @@ class Monitor:
         total, divisor = self._recent[:, rows, column].sum(axis=1)
         return bool(self.bars.sign[column] * (total - self.bars.limit[column] * divisor) > 0)
 
+    def recall(self, typical: Floats, is_fresh: bool = False) -> None:
+        """Take a reading from the past as what is usual."""
+        self.bars.recall(typical)
+        self.traffic.recall(over(*self._of_traffic(typical[:2])), is_fresh)
+
+    def recall_before(self, before: Before) -> None:
+        self.recall(before.typical(), before.is_fresh)
+        self.traffic.recall_bins(before.bins())
+
     def assume_bad(self, row: int, column: int, began_s: float) -> None:
-        self.bad[row, column], self._score_s[row, column] = True, self._full_s[column]
+        self.bad[row, column], self._score_s[row, column] = True, self._full_s[row, column]
         self.began_s[row, column], self.last_bad_s[row, column] = began_s, self._looked_s
 
     def look(self, reading: Floats, now_s: float, treated: Flags, flipped_s: Floats) -> None:
@@ -102,14 +114,18 @@ class Monitor:
         passed_s, self._looked_s = max(now_s - self._looked_s, 0), now_s
         heard = reading[2] > 0
         self.treated_s += passed_s * treated
+        self.long_treated_s += (now_s - flipped_s - LONG_S).clip(0, passed_s) * treated
         self._inherit(treated[:, None] & (self._bad_untreated_s > 0))
         self._quiet_s += passed_s
         self._recent *= np.where(heard, np.exp(-self._quiet_s.clip(0, 600) / RECENT_S), 1)
         self._recent += reading[:2]
         self._level = over(*self._recent)
-        self.bars.set_for(reading, treated, self.calm, self.spells)
+        self.bars.set_for(reading, treated, self.calm, self.spells, self.traffic)
         self._accept()
 
+        requests, worked_s = self._of_traffic(reading[:2])
+        self.traffic.hear(requests, worked_s)
+        self._full_s = np.where(self.bars.traffic & ~self.bad, self.traffic.score_s[:, None], self._full_s)
         self._score_s = (self._score_s + self._credit_s(reading)).clip(0, self._full_s)
         self._quiet_s[heard] = 0
         full, calm, was_bad = self._score_s >= self._full_s, self.calm, self.bad
@@ -118,9 +134,12 @@ class Monitor:
         self._worst = np.where(calm, 0, np.fmax(self._worst, self._beyond(self.bars.usual)))
         self._note_spells(was_bad, treated[:, None], flipped_s[:, None], passed_s)
         self.began_s[calm] = now_s
-        self._steady_s = (self._steady_s + 4 * reading[1] - 3 * passed_s).clip(0, 2 * CATCH_UP_S)
-        steady = ~self.bars.traffic | (self._steady_s >= CATCH_UP_S)
-        self.bars.learn(reading * steady, treated, calm & steady, self.bad, passed_s)
+        self.bars.learn(reading, treated, calm, self.bad, passed_s)
+        self.traffic.learn(requests, worked_s, passed_s, *self._of_traffic(np.array([calm, self.bad])) > 0)
+
+    def _of_traffic(self, values: Floats | Flags) -> Floats:
+        """Its column, or zeros if it is not watched."""
+        return np.asarray(values[..., self.bars.traffic].sum(axis=-1), float)
 
     def _beyond(self, bar: Floats) -> Floats:
         return np.asarray(self.bars.sign * (self._level - bar))
@@ -129,9 +148,9 @@ class Monitor:
         bars, most_s = self.bars, np.minimum(self._quiet_s, MOST_CREDIT_S)
         credit_s = (FULL_S / FULL_EVENTS * bars.events_beyond(reading)).clip(-most_s, most_s)
         # Traffic arrives in batches, and one batch makes up for all the silence before it.
-        silent_s = reading[1] - over(reading[0], bars.bar)
-        telling = np.minimum(1, bars.usual * TRAFFIC_FULL_S / LEAST_MEASUREMENTS)
-        credit_s = np.where(bars.traffic, silent_s * telling, credit_s)
+        missing_s = reading[1] - over(reading[0], bars.bar)
+        missing_s += self._full_s * self.traffic.silent[:, None]
+        credit_s = np.where(bars.traffic, missing_s, credit_s)
         return np.where(np.isnan(credit_s) | (reading[2] <= 0), 0, credit_s)
 
     def _note_spells(self, was_bad: Flags, treated: Flags, flipped_s: Floats, passed_s: float) -> None:
@@ -152,9 +171,11 @@ class Monitor:
 
     def _inherit(self, cells: Flags) -> None:
         if cells.any():
-            tested = self._bad_untreated_s[cells] >= TESTED_S
+            tested = self._bad_untreated_s >= TESTED_S
             self._accepted[cells], self._accepted_from_s[cells] = self._level[cells], self.began_s[cells]
-            self._accepted_until_s[cells] = np.where(tested, np.inf, self._looked_s + TESTED_S)
+            self._accepted_until_s[cells] = np.where(tested[cells], np.inf, self._looked_s + TESTED_S)
+            self._accepted[relearned := cells & tested & self.bars.traffic] = np.nan
+            self.traffic.forget(relearned.any(axis=1))
             self.bad[cells], self._score_s[cells], self.began_s[cells] = False, 0, self._looked_s
 
     def _accept(self) -> None:

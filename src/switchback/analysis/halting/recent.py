@@ -10,9 +10,10 @@ its errors excluded.
 import numpy as np
 from numpy.typing import NDArray
 
-from switchback.analysis.halting.bars import FACTOR, TRAFFIC_FACTOR
+from switchback.analysis.halting.bars import FACTOR
 from switchback.analysis.halting.comparisons import RECENT_BLOCKS, KeptWindows, follows_the_coin
 from switchback.analysis.halting.signals import Floats, Signal, Totals, signals_of
+from switchback.analysis.halting.traffic import VANISHED_FACTOR
 from switchback.clock import SECOND_US
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import Trip, Version
@@ -84,7 +85,7 @@ class RecentBlocks:
 
 def _harms(signal: Signal, windows: KeptWindows) -> bool:
     if signal.limit is None:
-        return follows_the_coin(windows, signal.sign, TRAFFIC_FACTOR if signal.is_traffic else FACTOR)
+        return follows_the_coin(windows, signal.sign, VANISHED_FACTOR if signal.is_traffic else FACTOR)
     excess = signal.sign * (windows.sums - signal.limit * windows.counts)
     control, treatment = (excess[:, -4:][windows.arms[:, -4:] == arm].sum() for arm in Arm)
     beyond = windows._replace(sums=windows.counts * (excess > 0))

@@ -15,6 +15,10 @@ Totals = Mapping[str, tuple[float, float]]
 """By recorded metric: a count and a sum."""
 
 
+def over(top: Floats, bottom: Floats) -> Floats:
+    return np.divide(top, bottom, out=np.full_like(top, np.nan), where=bottom > 0)
+
+
 class Signal(NamedTuple):
     trip: Trip
     sign: int

@@ -18,8 +18,9 @@ from msgspec.structs import replace
 from switchback.analysis.halting import evidence
 from switchback.analysis.halting.evidence import BLUR_US, MUCH_TRAFFIC
 from switchback.analysis.halting.exposure import Exposure
-from switchback.analysis.halting.monitor import Monitor
+from switchback.analysis.halting.monitor import LONG_S, Monitor
 from switchback.analysis.halting.signals import Flags, Floats, signals_of
+from switchback.analysis.halting.traffic import SILENCE_S
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.versions import History, Suspension, Trip, Version
@@ -30,7 +31,7 @@ LEAST_LOCAL_HARM_US = 75 * SECOND_US
 """For harm to less than `MUCH_TRAFFIC` of what is on treatment, or harm inside a washout."""
 MOST_PATIENCE_FOR_TRAFFIC_US = 90 * SECOND_US
 FIRST_MINUTES_US = 3 * MINUTE_US
-LONGEST_WAIT_US, LONGEST_GRAVE_WAIT_US = 15 * MINUTE_US, 6 * 60 * MINUTE_US
+LONGEST_WAIT_US, LONGEST_HEALING_US, LONGEST_GRAVE_WAIT_US = (each * MINUTE_US for each in (15, 60, 360))
 """For harm to end. A meltdown may be slow to drain, and must not get its cause back meanwhile."""
 
 
@@ -91,9 +92,9 @@ class Suspender:
 
     def _traffic(self) -> Floats:
         """Each cluster's share, as measured, or else as the file has it."""
-        measured = self.monitor.bars.requests_per_s
+        measured = np.nan_to_num(self.monitor.traffic.usual)
         weights = np.array([self._experiment.weights[name] for name in self._clusters])
-        chosen = measured if measured.sum() > 0 else weights
+        chosen = measured if measured.all() else weights
         return np.asarray(chosen / chosen.sum())
 
     def _share(self, one: Suspension) -> float:
@@ -121,7 +122,8 @@ class Suspender:
             return replace(_refuted(one), until_us=now_us), False
         if monitor.bad[cell]:
             grave = monitor.grave[cell] and monitor.bars.learned[cell]
-            if now_us - one.from_us < (LONGEST_GRAVE_WAIT_US if grave else LONGEST_WAIT_US):
+            wait_us = LONGEST_HEALING_US if monitor.healing[cell] else LONGEST_WAIT_US
+            if now_us - one.from_us < (LONGEST_GRAVE_WAIT_US if grave else wait_us):
                 return one, False
             return replace(one, until_us=now_us, suspect=False), False
         earlier, share = self._earlier(before, one.trip, one.witness), self._share(one)
@@ -135,24 +137,29 @@ class Suspender:
         assert one.recovered_us is not None
         if self._broke_limit_from_the_start(one, cell[1]):
             return one, True
-        enough = max(one.evidence, self._of_numbers([*earlier, one], cell)) >= evidence.ENOUGH - math.log(
-            share
-        )
+        seen = self._only_under_treatment([*earlier, one], cell)
+        needed, rest_us = evidence.ENOUGH - math.log(share), evidence.rest_us(seen)
         # A relapse may be beginning. But a witness that falls silent must not keep treatment off for ever.
         calm_us = now_us - one.recovered_us - (0 if monitor.calm[cell] else LONGEST_WAIT_US)
-        if enough:
+        if one.evidence >= needed:
             return one, calm_us >= evidence.calm_to_halt_us(one, earlier, block_us)
-        resumes = calm_us >= evidence.calm_to_resume_us(one, self._draw(one.from_us))
+        if evidence.of_numbers(seen, self._exposed_share(seen, cell[0], now_us)) >= needed:
+            return one, calm_us >= max(evidence.calm_to_halt_us(one, earlier, block_us), rest_us)
+        resumes = calm_us >= max(evidence.calm_to_resume_us(one, self._draw(one.from_us)), rest_us)
         return replace(one, until_us=now_us if resumes else None), False
 
-    def _of_numbers(self, suspensions: list[Suspension], cell: tuple[int, int]) -> float:
+    def _only_under_treatment(self, suspensions: list[Suspension], cell: tuple[int, int]) -> list[Suspension]:
         """Only this server knows what it has seen without treatment, so only what it saw counts."""
+        if self.monitor.ever_unaided[cell]:
+            return []
+        return [one for one in suspensions if one.harmed_us >= self.monitor.since_s * SECOND_US]
+
+    def _exposed_share(self, seen: list[Suspension], row: int, now_us: int) -> float:
+        """Of the time watched. Harm that always took an hour to build had no chance in any first hour."""
         monitor = self.monitor
-        seen = [one for one in suspensions if one.harmed_us >= monitor.since_s * SECOND_US]
-        if monitor.ever_unaided[cell] or not seen:
-            return 0
-        watched_s = seen[-1].from_us / SECOND_US - monitor.since_s
-        return evidence.of_numbers(seen, monitor.treated_s[cell[0]] / max(watched_s, 1))
+        builds = all(evidence.age_us(one) >= LONG_S * SECOND_US for one in seen)
+        exposed_s = (monitor.long_treated_s if builds else monitor.treated_s)[row]
+        return float(exposed_s / max(now_us / SECOND_US - monitor.since_s, 1))
 
     def _broke_limit_from_the_start(self, one: Suspension, column: int) -> bool:
         """An experiment starts only once, so harm that comes with it and goes with it is no coincidence."""
@@ -218,22 +225,30 @@ class Suspender:
         earlier = self._earlier(suspensions, one.trip, one.witness)
         returned = self._returned(earlier, one.witness, one.harmed_us)
         draw = self._draw(earlier[-1].from_us + 1 if earlier else 0)
-        wait_us = evidence.patience_us(earlier, returned, washout_us, draw)
+        wait_us = evidence.patience_us(one, earlier, returned, washout_us, draw)
         habit_us = 1.5 * float(monitor.habit_s[cell]) * SECOND_US
         least_us = LEAST_HARM_US if reach >= MUCH_TRAFFIC else LEAST_LOCAL_HARM_US
+        in_washout = one.from_us < one.treated_us + washout_us
         if signal.is_traffic:
-            wait_us = (
-                wait_us if returned >= evidence.PROMPT_RETURN else min(wait_us, MOST_PATIENCE_FOR_TRAFFIC_US)
-            )
-            return max(wait_us, habit_us, least_us)
-        if signal.limit is not None:
+            least_us = max(least_us, SILENCE_S * SECOND_US)
+            if returned < evidence.PROMPT_RETURN:
+                wait_us = min(wait_us, MOST_PATIENCE_FOR_TRAFFIC_US)
+            if in_washout and monitor.healing[cell] and not monitor.grave[cell]:
+                return math.inf
+        elif signal.limit is not None:
             least_us = 0
-        elif one.from_us < one.treated_us + washout_us:
+        elif in_washout:
             # A cold cache is what a washout is for. It is bad at first, and then steadily less so.
             least_us = LEAST_LOCAL_HARM_US
-            if monitor.fading[cell] or not monitor.grave[cell]:
+            lasts = any(each.trip == one.trip and _outlasted(each, washout_us) for each in suspensions)
+            if monitor.fading[cell] or not (monitor.grave[cell] or lasts):
                 return math.inf
         return max(wait_us, habit_us, least_us)
+
+
+def _outlasted(one: Suspension, washout_us: int) -> bool:
+    """Whether its harm was given a washout to pass, and then went only with treatment."""
+    return one.harmed_us < one.treated_us + washout_us <= one.from_us and one.evidence >= evidence.SUSPICIOUS
 
 
 def _refuted(one: Suspension) -> Suspension:

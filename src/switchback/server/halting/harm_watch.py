@@ -12,11 +12,14 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.recent import RecentBlocks
 from switchback.analysis.halting.signals import signals_of
 from switchback.analysis.halting.suspending import Suspender
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
+from switchback.ledger.shards import cluster_of
+from switchback.log.totals import read_totals
 from switchback.schedule.versions import History, Trip
 from switchback.server.core import Core
 from switchback.server.halting.growth import Differences, Growth, TotalsSource
@@ -122,10 +125,24 @@ class HarmWatch:
         async with _contained(name):
             news = await self._add_seals(watched, now_us)
             if not watched.recalled:
-                watched.suspender.monitor.bars.recall(await asyncio.to_thread(watched.recent.typical))
+                watched.suspender.monitor.recall(await asyncio.to_thread(watched.recent.typical))
+                if watched.recent.version.experiment.block_at(now_us) < 2:
+                    watched.suspender.monitor.recall_before(await self._read_before(watched, now_us))
                 watched.recalled = True
             if news and (trip := await asyncio.to_thread(watched.recent.trip, now_us)):
                 self._halt(name, trip, now_us)
+
+    async def _read_before(self, watched: _Watched, now_us: int) -> Before:
+        experiment, rows = watched.recent.version.experiment, watched.suspender.exposure.rows
+        before = Before(len(rows), watched.suspender.signals, experiment.start_us, now_us)
+        heads, _ = await self._reader.follower.snapshot(experiment.name, experiment.weights)
+        for shard, head in heads.items():
+            async for minutes in read_totals(self._reader.store, head, before.since_us):
+                for number, minute in minutes.items():
+                    totals = {name: (total.count, total.sum) for name, total in minute.metrics.items()}
+                    before.add(rows[cluster_of(shard)], number, totals)
+                await asyncio.sleep(0)  # The looks must go on.
+        return before
 
     async def _add_seals(self, watched: _Watched, now_us: int) -> bool:
         """Return whether there were any. Nothing is asked until a block has ended."""
