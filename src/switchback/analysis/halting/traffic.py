@@ -37,8 +37,7 @@ CATCH_UP_S = 120
 
 class Traffic:
     def __init__(self, clusters: int, takes_over: bool) -> None:
-        self.usual, self.factor = np.full(clusters, np.nan), np.full(clusters, FACTOR)
-        """The bar is the one over the other."""
+        self.usual, self._factor = np.full(clusters, np.nan), np.full(clusters, FACTOR)
         self._bins = np.full((clusters, KEPT_BINS), np.nan)
         """The latest comes first."""
         self._next = np.full(clusters, np.nan)
@@ -53,10 +52,16 @@ class Traffic:
         """It grows while a cluster's shards work, and falls three times as fast while they do not."""
 
     @property
+    def factor(self) -> Floats:
+        """The bar is what is usual over this. After an outage of ours, nodes are slow to come back."""
+        return np.where(self._steady_s >= CATCH_UP_S, self._factor, VANISHED_FACTOR)
+
+    @property
     def score_s(self) -> Floats:
         """So many seconds' worth are never missing by chance."""
         for_lumps_s = np.minimum(LEAST_SCORE_S + 1.5 * self._lumps_s, SILENCE_S)
-        return np.fmax(for_lumps_s, over(np.full_like(self.usual, LEAST_SCORE_REQUESTS), self.usual))
+        for_chance_s = over(np.full_like(self.usual, LEAST_SCORE_REQUESTS), self.usual)
+        return np.asarray(np.fmax(for_lumps_s, for_chance_s))
 
     @property
     def silent(self) -> Flags:
@@ -69,7 +74,7 @@ class Traffic:
     def recall_bins(self, bins: Floats) -> None:
         self._bins = np.where(np.isnan(bins), self._bins, bins)
         known = (expected := self._expected()) > 0
-        self.usual[known], self._binned[known], self.factor = expected[known], True, self._factor()
+        self.usual[known], self._binned[known], self._factor = expected[known], True, self._by_noise()
 
     def forget(self, clusters: Flags) -> None:
         """Their traffic has changed for good."""
@@ -108,7 +113,7 @@ class Traffic:
         self._bins[:, :bins] = np.where(sound, over(*self._open), np.nan)[:, None]
         self._binned |= sound
         self._open[:, self._binned] = self._was_calm[:] = self._was_bad[:] = False
-        self._next, self.factor = np.where(sound, self._expected(), self._next), self._factor()
+        self._next, self._factor = np.where(sound, self._expected(), self._next), self._by_noise()
 
     def _expected(self) -> Floats:
         def level(first: int, bins: int) -> Floats:
@@ -118,17 +123,17 @@ class Traffic:
         moved = over(level(DAY - RECENT, 2 * RECENT), level(DAY + HOUR, HOUR))
         moved[np.isnan(moved)] = STEEPEST_FALL
         lately = (HOURLY_RISE * hour).clip(recent / 3, recent)
-        return np.fmax(lately, CREEP_ALLOWANCE * before * np.minimum(moved, STEEPEST_RISE))
+        return np.asarray(np.fmax(lately, CREEP_ALLOWANCE * before * np.minimum(moved, STEEPEST_RISE)))
 
-    def _factor(self) -> Floats:
-        """From how far traffic wanders in ten minutes, apart from its trend."""
+    def _by_noise(self) -> Floats:
+        """The factor, from how far traffic wanders in ten minutes, apart from its trend."""
         bends = np.diff(np.log(self._bins[:, 1::5].clip(1e-9)), 2)
         sigma = 0.8 * _median(np.abs(bends))
         sigma[np.count_nonzero(bends == bends, axis=1) < LEAST_BENDS] = 0
-        return np.exp((RESTLESS_SIGMAS * sigma).clip(np.log(FACTOR), np.log(VANISHED_FACTOR)))
+        return np.asarray(np.exp((RESTLESS_SIGMAS * sigma).clip(np.log(FACTOR), np.log(VANISHED_FACTOR))))
 
 
 def _median(rows: Floats) -> Floats:
     """The lower one, of what is known."""
     known = np.count_nonzero(rows == rows, axis=1)
-    return np.sort(rows, axis=1)[np.arange(len(rows)), (known - 1) // 2]
+    return np.asarray(np.sort(rows, axis=1)[np.arange(len(rows)), (known - 1) // 2])

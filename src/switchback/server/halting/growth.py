@@ -26,6 +26,7 @@ from switchback.server.placement.heartbeat import Member
 _WORKER_TIMEOUT_S = 1.5
 _TIMEOUT_S = 2
 _PATH = "running-totals"
+_SLOWER_WHEN_BEHIND = 3
 
 log = logging.getLogger(__name__)
 
@@ -36,6 +37,8 @@ class ShardTotals(msgspec.Struct, frozen=True, array_like=True):
     worked_us: int
     """It stands still while the shard cannot take batches, so an outage of ours is no silence of theirs."""
     totals: RunningTotals
+    is_behind: bool = False
+    """Most of its nodes are waiting for it. Their traffic is only late, so its time counts less."""
 
 
 class Growth(NamedTuple):
@@ -58,7 +61,9 @@ class Differences:
                 continue
             self._last[new.shard], cluster = new, cluster_of(new.shard)
             if old and _continues(old, new):
-                worked_us[cluster] += new.worked_us - old.worked_us
+                worked_us[cluster] += (new.worked_us - old.worked_us) // (
+                    _SLOWER_WHEN_BEHIND if new.is_behind else 1
+                )
                 for name, (count, parts) in new.totals.items():
                     old_count, old_parts = old.totals.get(name, (0, []))
                     others = totals[cluster].get(name, (0, 0))
@@ -101,7 +106,13 @@ class TotalsSource:
 
     def _of_process(self) -> list[ShardTotals]:
         return [
-            ShardTotals(name, shard.epoch, held.ledger.state.worked_us, held.ledger.running_totals())
+            ShardTotals(
+                name,
+                shard.epoch,
+                held.ledger.state.worked_us,
+                held.ledger.running_totals(),
+                len(shard.senders.waiting()) > len(shard.senders.by_stream) / 2,
+            )
             for name, shard in self._core.shards.items()
             if (held := shard.held)
         ]

@@ -1,0 +1,89 @@
+"""Harm that shows only as less traffic, harm that is slow to heal, and harm inside a washout."""
+
+import numpy as np
+import pytest
+
+from switchback.analysis.halting.before import Before
+from switchback.analysis.halting.signals import signals_of
+from switchback.server.halting.growth import Differences, ShardTotals
+from tests.halting.test_suspending import PLAIN, from_second, live
+from tests.schedule.world import S, experiment
+
+
+def steady(*_):
+    return 20
+
+
+@pytest.mark.parametrize("every_s", [5, 10, 30])
+@pytest.mark.parametrize("onset_s", [600, 685])
+def test_a_hang_of_half_the_traffic_is_back_on_control_within_two_minutes(every_s, onset_s):
+    run = live(PLAIN, steady, 3600, from_second(onset_s, 100, 50), every_s=every_s)
+    assert onset_s < run.spans_s[0][0] <= onset_s + 120 + 30 * (every_s == 30)
+    assert run.trip.rule == "traffic_vanished"
+
+
+@pytest.mark.parametrize("every_s", [10, 30])
+@pytest.mark.parametrize(
+    "requests",
+    [
+        lambda second, *_: 300 if 3600 <= second < 4800 else 100,
+        lambda second, *_: 100 * 0.6 ** (second / 3600),
+        lambda second, *_: 80 if second >= 600 else 100,
+        lambda second, *_: 100 * (second >= 300),
+        lambda *_: 0.5,
+    ],
+    ids=["a-spike-ends", "evening", "a-fifth-less", "nodes-start-late", "quiet"],
+)
+def test_traffic_that_is_never_suspended(requests, every_s):
+    assert not live(PLAIN, steady, 6000, requests, every_s=every_s).spans_s
+
+
+@pytest.mark.parametrize("every_s", [10, 30])
+def test_traffic_that_halves_for_good_is_suspended_only_once(every_s):
+    run = live(PLAIN, steady, 6000, lambda second, *_: 55 if second >= 600 else 100, every_s=every_s)
+    ((_, ended_s),) = run.spans_s
+    assert ended_s < 1800 and run.history.suspicion() is None
+
+
+def test_the_time_of_a_shard_that_is_behind_counts_less():
+    differences = Differences()
+    differences.take([ShardTotals("a", 1, 0, {})])
+    assert differences.take([ShardTotals("a", 1, 6 * S, {}, is_behind=True)])["a"].seconds == 2
+
+
+def test_a_slowdown_gets_only_one_washout():
+    def latency(second, age_s, _):
+        return 30 if age_s is not None and second >= 300 else 10
+
+    run = live(PLAIN, latency, 7200, washout_us=1800 * S)
+    assert run.spans_s[0][0] == 1800 and run.trip and 5 * len(run.treated_s) <= 2100
+
+
+def test_harm_that_is_slow_to_heal_and_keeps_no_time_is_halted_after_a_few_spells():
+    random, failed_s = np.random.default_rng(0), []
+    state = {"due_s": 900, "until_s": 0}
+
+    def errors(second, age_s, _):
+        if age_s == 0:
+            state["due_s"] = random.uniform(400, 1500)
+        if age_s is not None and age_s >= state["due_s"]:
+            state["until_s"] = second + random.uniform(200, 500)
+        failed_s.extend([second] * (second < state["until_s"]))
+        return 0.5 if second < state["until_s"] else 0.01
+
+    run = live(PLAIN, errors, 80_000)
+    assert run.trip and 5 * len(failed_s) < 3600
+
+
+def test_what_came_before_the_start_is_usual_unless_the_cluster_had_fallen_silent():
+    signals = signals_of(experiment(metrics={"x": PLAIN}, primary="x"))
+    before = Before(2, signals, 6030 * S, 6032 * S)
+    for minute in range(80, 101):
+        for _shard in range(2):
+            count = 150 if minute == 100 else 300
+            before.add(0, minute, {"x": (count, 20 * count)})
+        before.add(1, minute - 5, {"x": (600, 600)})
+    total, divisor, _ = before.typical()
+    assert (total[0] / divisor[0]).tolist() == [20, 10] and not divisor[1].any()
+    assert np.nanmin(before.bins()[0]) == np.nanmax(before.bins()[0]) == 10
+    assert np.isnan(before.bins()[1]).all()
