@@ -76,3 +76,23 @@ def test_a_server_that_states_no_terms_gets_only_the_first_format(monkeypatch):
         assert later and {batch.format for batch in later} == {1} and node.stream.stats().dropped == 0
 
     run()
+
+
+@pytest.mark.parametrize("ahead_s", [3, 600])
+def test_a_row_from_the_future_is_exact_if_it_arrives_during_an_exact_experiment(ahead_s):
+    @simulated
+    async def run():
+        world = await started()
+        exact = world.experiment("beta", [CLUSTER], start_us=true_us() // 1000 * 1000 + SECOND_US, blocks=4)
+        rough = world.experiment("alpha", [CLUSTER], start_us=exact.end_us, blocks=400, metrics=ROUGH)
+        assert await world.users.write("create", exact) and await world.users.write("create", rough)
+        node = world.node(CLUSTER, rate=0)
+        await asyncio.sleep((exact.end_us - true_us()) / SECOND_US - 2.5)
+        node.clock.hold_back(-ahead_s * SECOND_US)
+        node.record(20)
+        assert await node.stream.flush(2)
+        rows = Stored(world.install).logs[CLUSTER].rows
+        assert len(rows) == 20 and all(row.time_us < exact.end_us for row in rows)
+        assert [row.value for row in rows] == [world.evidence.requests[row.n].value for row in rows]
+
+    run()

@@ -23,6 +23,7 @@ from switchback.wire.packing import is_allowed, smaller_copy
 from switchback.wire.rounding import EXACT_BITS, Rounding, Use
 from tests.ledger.driver import BLOCK, T0, S, stamp
 
+LATER = 2 * T0
 TENTH_OF_A_PERCENT = Metric("lower", precision_percent=0.1).kept_bits
 COLUMNS = st.one_of(
     st.tuples(st.just("B"), st.lists(st.integers(0, 1), min_size=1, max_size=300)),
@@ -40,10 +41,12 @@ def use(bits, from_us=T0, to_us=T0 + 2 * BLOCK):
 
 def sent(times_us, column, *uses, watermark_us=0, seq=0):
     data = encode_batch("a", seq, T0, [Rows((), times_us, {"x": column})])
-    copy = smaller_copy(data, Rounding(0, uses), watermark_us)
+    copy = smaller_copy(data, Rounding(0, uses), watermark_us, LATER)
     batch = decode_batch(copy)
     assert (
-        batch.format == 2 and checksum_of(batch, copy) == crc32(data) and is_allowed(batch, Rounding(0, uses))
+        batch.format == 2
+        and checksum_of(batch, copy) == crc32(data)
+        and is_allowed(batch, Rounding(0, uses), LATER)
     )
     return batch, runs_of(batch, unpack_payload(batch), 0, 2 * T0)
 
@@ -128,10 +131,18 @@ def test_the_fold_reads_a_copy_as_an_export_does(column, first_us, cuts_us, step
 
 def test_a_copy_is_not_allowed_once_another_experiment_needs_more_of_its_rows():
     batch, _ = sent([T0 + 10, T0 + S], array("d", [0.1, 0.2]), use(7))
-    assert is_allowed(batch, Rounding(0, (use(7), use(EXACT_BITS, from_us=T0 + 2 * S))))
-    assert not is_allowed(batch, Rounding(0, (use(7), use(8, from_us=T0 + S))))
-    assert not is_allowed(batch, Rounding(0, (use(7), use(7, from_us=T0 + 5))))
-    assert not is_allowed(batch, Rounding(T0 + S, (use(7),)))
+    assert is_allowed(batch, Rounding(0, (use(7), use(EXACT_BITS, from_us=T0 + 2 * S))), LATER)
+    assert not is_allowed(batch, Rounding(0, (use(7), use(8, from_us=T0 + S))), LATER)
+    assert not is_allowed(batch, Rounding(0, (use(7), use(7, from_us=T0 + 5))), LATER)
+    assert not is_allowed(batch, Rounding(T0 + S, (use(7),)), LATER)
+
+
+def test_a_row_that_may_arrive_before_its_time_suits_the_experiment_that_it_would_arrive_in():
+    rounding = Rounding(0, (use(EXACT_BITS, from_us=T0 - 2 * BLOCK, to_us=T0), use(7)))
+    data = encode_batch("a", 0, T0, [Rows((), [T0 + S], {"x": array("d", [0.1])})])
+    exact, rough = (decode_batch(smaller_copy(data, rounding, 0, now_us)) for now_us in (T0 - 1, T0))
+    assert is_allowed(exact, rounding, T0 - 1) and is_allowed(rough, rounding, T0)
+    assert not is_allowed(rough, rounding, T0 - 1)
 
 
 @pytest.mark.parametrize(("bits", "most_bytes"), [(TENTH_OF_A_PERCENT, 2.0), (EXACT_BITS, 7.3)])
@@ -143,5 +154,5 @@ def test_the_size_of_a_latency_and_two_flags(bits, most_bytes):
         "error": array("B", (random.random(count) < 0.002).tolist()),
     }
     rows = Rows((stamp(0),), np.sort(random.integers(T0, T0 + 10 * S, count)).tolist(), columns)
-    copy = smaller_copy(encode_batch("a" * 32, 0, T0, [rows]), Rounding(0, (use(bits),)), 0)
+    copy = smaller_copy(encode_batch("a" * 32, 0, T0, [rows]), Rounding(0, (use(bits),)), 0, LATER)
     assert len(copy) < most_bytes * count

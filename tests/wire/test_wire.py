@@ -101,7 +101,9 @@ def test_a_payload_that_would_swell_is_refused_unread(count, payload_bytes, caus
 
 
 @settings(max_examples=3000)
-@given(mutations(BATCH) | mutations(smaller_copy(BATCH, Rounding(), 0)), st.integers(-(2**53) + 1, 2**53 - 1))
+@given(
+    mutations(BATCH) | mutations(smaller_copy(BATCH, Rounding(), 0, 0)), st.integers(-(2**53) + 1, 2**53 - 1)
+)
 def test_whatever_passes_the_checks_can_be_tallied_sealed_and_checkpointed(data, shift_us):
     try:
         batch = decode_batch(data)

@@ -12,6 +12,7 @@ from array import array
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import accumulate, groupby, islice, pairwise
+from math import inf
 from zlib import crc32
 
 import msgspec
@@ -33,7 +34,7 @@ from switchback.wire.limits import MAX_COLUMNS, MAX_GROUPS, MAX_METRICS
 from switchback.wire.rounding import EXACT_BITS, TICK_US, Rounding, floor_us
 
 
-def is_allowed(batch: Batch, rounding: Rounding) -> bool:
+def is_allowed(batch: Batch, rounding: Rounding, arrived_us: int) -> bool:
     """The batch has passed `unpack_payload`."""
     for group in batch.groups:
         if group.packing:
@@ -42,30 +43,43 @@ def is_allowed(batch: Batch, rounding: Rounding) -> bool:
                 first_us < rounding.since_us or any(rounding.ragged_edges_us(first_us, last_us))
             ):
                 return False
-            for column, bits in enumerate(rounding.kept_bits(group.metrics, first_us, last_us), 1):
+            for column, bits in enumerate(_kept_bits(group, rounding, arrived_us), 1):
                 if group.packing[column].kept_bits < bits:
                     return False
     return True
 
 
-def smaller_copy(data: bytes, rounding: Rounding | None, watermark_us: int) -> bytes:
-    """What to send for the batch `data`. `watermark_us` is that of the batch before."""
+def _kept_bits(group: Group, rounding: Rounding, earliest_arrival_us: float) -> list[int]:
+    """A row that is dated after its arrival is stored at its arrival, perhaps in another experiment."""
+    as_dated = rounding.kept_bits(group.metrics, group.first_us, group.last_us)
+    if earliest_arrival_us >= group.first_us:
+        return as_dated
+    return list(map(max, as_dated, rounding.kept_bits(group.metrics, earliest_arrival_us, group.last_us)))
+
+
+def smaller_copy(data: bytes, rounding: Rounding | None, watermark_us: int, now_us: int) -> bytes:
+    """What to send for the batch `data`.
+
+    `watermark_us` is that of the batch before, and `now_us` a lower bound of fleet time.
+    """
     if rounding is None:
         return data
     batch = decode_batch(data)
     if batch.format > 1 or not batch.groups or batch.watermark_us is None:
         return data
-    copy = pack(batch, own_planes(batch), rounding, watermark_us, seed=(checksum := crc32(data)))
+    copy = pack(batch, own_planes(batch), rounding, watermark_us, checksum := crc32(data), now_us)
     return msgspec.msgpack.encode(replace(copy, copy_of=checksum))
 
 
-def pack(batch: Batch, planes: bytes, rounding: Rounding, watermark_us: int, seed: int) -> Batch:
+def pack(
+    batch: Batch, planes: bytes, rounding: Rounding, watermark_us: int, seed: int, now_us: float = inf
+) -> Batch:
     """From format 1, whose payload has been unpacked as `planes`, to format 2."""
     groups: list[Group] = []
     pieces: list[tuple[int, bytes]] = []  # Neighbours with the same number share a zstd block.
     for group, true_first_us, data, at in _floored(batch, planes, rounding, watermark_us):
         count, tick_us = group.count, group.tick_us
-        kept_bits = rounding.kept_bits(group.metrics, group.first_us, group.last_us)
+        kept_bits = _kept_bits(group, rounding, now_us)
         columns = [_columns.pack_times(data, at, count, true_first_us % tick_us, tick_us)]
         at += count * TIME_BYTES
         for letter, bits in zip(group.types, kept_bits, strict=True):

@@ -51,7 +51,7 @@ class Rounding(msgspec.Struct, frozen=True, array_like=True):
             if use.from_us <= until_us and after_us < use.to_us and use.is_ragged:
                 yield from use.ragged_edges_us(after_us, until_us)
 
-    def kept_bits(self, metrics: Sequence[str], first_us: int, last_us: int) -> list[int]:
+    def kept_bits(self, metrics: Sequence[str], first_us: float, last_us: int) -> list[int]:
         """The fewest for each metric. One that no experiment uses stays exact."""
         wanted = [0] * len(metrics)
         for use in self.uses if first_us >= self.since_us else ():

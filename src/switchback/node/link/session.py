@@ -221,7 +221,7 @@ class Session:
             data = spool.backlog.read(entry) if entry else None
             self.next_seq += 1
             if entry and data:
-                data = smaller_copy(data, self._rounding, entry.floor_us)
+                data = smaller_copy(data, self._rounding, entry.floor_us, link.fix.at(now_us).low_us)
                 self._flying.append((entry.seq, len(data)))
                 self._flying_bytes += len(data)
                 blocks = self._flying_bytes >= self._credit_bytes and self.next_seq < spool.progress.next_seq

@@ -247,7 +247,7 @@ class StepBuilder:
         if refusal := _out_of_line(hello, send, seq, mark):
             owed.last = refusal
             return len(send.batch)
-        if seq >= mark.next_seq and not is_allowed(batch, self._rounding):
+        if seq >= mark.next_seq and not is_allowed(batch, self._rounding, self._ledger.state.at_us):
             owed.last = Refuse("unavailable", f"batch {seq} is rounded more than an experiment now allows")
             return len(send.batch)
         if not self._owe_answers(sender, owed, seq):
