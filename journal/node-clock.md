@@ -34,6 +34,22 @@ Pings for 2,400 batches, from one node on virtual time. The second row is the sa
 - A slew does not show between two quick pings, so the node also compares with a fix that is at least four seconds old.
 - A clock that ran ahead left a watermark in the future, and later rows were raised to it. It is now lowered once a round trip disproves it.
 
+## A watermark that is taken back
+
+Lowering the watermark broke its promise that nothing earlier will follow. One simulated run in about a thousand showed it. A node's
+clock gained 0.3 s while its shard had no owner, and it spooled a watermark past a block's end. A round trip corrected it before that end, so
+its next batch had rows of the block. The first batch sealed the block, and those rows were late, with nobody named. The ledger holds a
+watermark to its time of arrival, which had hidden this: it helps only if the batch arrives at once.
+
+| Option | Outcome |
+|---|---|
+| Keep the false watermark until its batch is answered, and exclude the rows that are raised to it | It needs no new field, but misdates every row of an outage after the clock is known to be right. |
+| Declare the span in the next batch | That comes too late, like the rows. |
+| Hang up and send the batches again | A small step in fleet time would make the whole fleet call at once. |
+| Send an upper bound beside the batch, whose bytes may not change | Chosen. The node gives one for the batches in its spool. For a batch that had already left, the door gives its own time of receipt. |
+
+A bound is logged only when it is before the batch's watermark, so logs are no larger, and old ones replay as they did.
+
 ## What it costs, and what it misses
 
 A backlog that is delivered after a reboot, or from a copy on another machine, cannot be checked. It is stored and counted, but excluded.

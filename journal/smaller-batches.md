@@ -53,6 +53,10 @@ An experiment can be created half a second before it starts. A node may have bee
 | Ask the server before each cut | A second message for each batch, and messages are most of the server's cost. |
 | Spool the exact batch, make a copy as it is sent, and let the owner refuse a copy that rounded too much | Chosen. |
 
+A later simulated run found a value rounded in an exact experiment. Its node had dated it 0.27 s ahead, inside the next experiment, and the ledger
+stores such a row at its arrival. Node and owner had both judged it by its date alone. Each now also allows for the experiments between the
+earliest arrival and that date. The owner's check alone would do, but each refusal costs a connection.
+
 The copy names the exact batch's checksum, so the chain of checksums and the dedupe do not care which arrived. The owner's check rests on the same
 catalog as the opening of blocks, and the commit compares that. The choice also answered three other questions. The terms come with a grant on the
 same connection, so a released server never gets format 2, even when a shard moves back to one. The spool's format did not change. And the agent and

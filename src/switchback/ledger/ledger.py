@@ -164,6 +164,8 @@ class Ledger:
             state.roster.add_gap(batch.stream, from_us, max(to_us, from_us + 1), "dropped", span.count)
         progress.next_seq, progress.checksum = batch.seq + 1, checksum_of(batch, record.batch)
         if (watermark_us := batch.watermark_us) is not None:
+            if record.watermark_at_most_us is not None:
+                watermark_us = record.watermark_at_most_us
             if watermark_us > state.at_us:
                 watermark_us = state.at_us
             if watermark_us > stream.watermark_us:

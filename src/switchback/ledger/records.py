@@ -45,6 +45,8 @@ class Deliver(_Record, frozen=True, tag=4):
     clock_in_doubt: bool = False
     held_back_us: int = 0
     """For how long its owner had it and would not take it, in worked time."""
+    watermark_at_most_us: int | None = None
+    """Only if that is before the batch's own."""
 
 
 class Leave(_Record, frozen=True, tag=5):

@@ -80,6 +80,8 @@ class Send(Message, frozen=True, tag=3):
     """If it arrives after this, the server refuses with `unavailable`, and the sender checks its clock."""
     can_wait: bool = False
     """Nobody is waiting for the answer, so it may come with the next commit tick. Or else, commit soon."""
+    watermark_at_most_us: Instant | None = None
+    """The batch's own counts only up to this, since the clock that gave it may have been ahead."""
 
 
 class Renew(Message, frozen=True, tag=4):

@@ -227,7 +227,10 @@ class Session:
                 blocks = self._flying_bytes >= self._credit_bytes and self.next_seq < spool.progress.next_seq
                 can_wait = entry.seq >= link.hurried_seq and not (blocks or spool.progress.ended)
                 shift_us = spool.shift_us if entry.own_time else 0
-                messages.append(wire.Send(data, shift_us, self._gap, entry.follows, *terms, can_wait))
+                most_us = spool.watermark_at_most_us(entry.seq)
+                messages.append(
+                    wire.Send(data, shift_us, self._gap, entry.follows, *terms, can_wait, most_us)
+                )
             elif entry:
                 spool.discard(entry)
             self._gap = not data

@@ -69,6 +69,8 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
     """How many cuts have taken rows from the slots of forked children."""
     blocks: tuple[tuple[str, int, Annotated[int, msgspec.Meta(gt=0)]], ...] = ()
     """Each granted experiment's name, start and block length, by which an adopter checks the clock."""
+    taken_back: tuple[Count, Instant] | None = None
+    """The watermarks of the batches before this number count only up to this time."""
 
 
 class SpooledBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):

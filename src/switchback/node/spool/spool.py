@@ -63,7 +63,14 @@ class Spool:
         progress = self.progress
         self._fix, progress.fix = fix, progress.fix or fix
         if (progress.watermark_us or 0) > fix.then.high_us:  # A clock was ahead. Rows must not be too.
-            progress.watermark_us = fix.then.low_us
+            progress.watermark_us = low_us = fix.then.low_us
+            earlier_us = self.watermark_at_most_us(self.unanswered_seq)
+            progress.taken_back = progress.next_seq, min(low_us, earlier_us or low_us)
+
+    def watermark_at_most_us(self, seq: int) -> int | None:
+        """None unless that batch's may have been taken back. Its bytes cannot change."""
+        taken_back = self.progress.taken_back
+        return taken_back[1] if taken_back and seq < taken_back[0] else None
 
     def see_grants(self, grants: tuple[ExperimentGrant, ...]) -> None:
         self.grants, blocks = grants, tuple((each.name, each.start_us, each.block_us) for each in grants)
@@ -264,6 +271,7 @@ class Spool:
             self.discard(entry)
         self.origin = msgspec.structs.replace(self.origin, stream=stream, born_us=from_us)
         old.next_seq, old.watermark_us, old.checksum, old.shared_until_us = 0, None, None, now_us + 1
+        old.taken_back = None
         if self.dropped > dropped_before:
             self.declare(Dropped(from_us, now_us + 1, self.dropped - dropped_before))
         self.cut(Table(), None, even_if_empty=True)

@@ -259,6 +259,8 @@ class StepBuilder:
             record = Deliver(
                 send.batch, send.shift_us, send.after_gap, hello.courier, send.clock_in_doubt, held_back_us
             )
+            if (most_us := send.watermark_at_most_us) is not None and most_us < (batch.watermark_us or 0):
+                record = replace(record, watermark_at_most_us=most_us)
             sender.note_batch(batch.groups)
             self.delivered += (count := batch.count)
             state = self._ledger.state
