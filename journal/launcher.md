@@ -21,6 +21,13 @@ One run put it all under a small fleet (40 nodes, 20,000 requests a second): a s
 rotating the token, adding a server, and removing a killed one (81 s, of which repair waits 60). Each removed disk was deleted at once.
 All 3,205,585 measurements were acknowledged, and `audit` matched all 112 seals.
 
+## Rules that the manual gives without their reasons
+
+- etcd 3.5.0 to 3.5.5 are refused because they can corrupt a member. Of 3.6 and 3.7 we have only read the source.
+- The install's certificates never expire, so that a wrong clock cannot lock a machine out.
+- Each release is installed in its own folder, because a running server still loads code from the one that it started from.
+- A server shuts its port for nodes while it is starting or cut off, so a load balancer needs only a TCP health check.
+
 ## Copied, moved and emptied folders
 
 `up` took any launcher that answered at its port with its certificates for its own, so a copy of a running install was "ready", and a halt

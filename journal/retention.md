@@ -50,6 +50,9 @@ The same lanes let an unsealed block keep its raw data for as long as it waits. 
 Now overdue clusters write to packs apart from the others, and pin them by name. They share those packs, so one that is stuck for days holds back
 what another wrote while it was briefly overdue. A pack for each would cost a sync for each cluster in every commit, just when many are behind.
 
+The logs of overdue clusters with one retention share their files, so one unsealed block keeps them all. An idle shard can keep up to
+65 old packs. A batch outside every experiment still leaves about 80 bytes in the log, which only the install's retention deletes.
+
 ## A clock that is ahead
 
 With no experiment running, fleet time follows the wall clocks forward, and periods were aged by fleet time. The newest nine never expired, so one leap took half of

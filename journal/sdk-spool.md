@@ -27,6 +27,9 @@ a row's last word.
 **When full, drop the newest.** Dropping the oldest would take away batches that the server may be committing. While
 full, no batch is numbered and the watermark stands still. The drops merge into one span that the next batch declares.
 
+**No mapped file on Btrfs, ZFS or bcachefs.** There a write over old data needs new space, so a full disk would kill the process
+with SIGBUS. The price is that a kill loses the rows since the last cut. A container's overlay hides the file system beneath it.
+
 **Fork.** The child closes its copies of the sockets, locks and maps, and never touches or frees the rest: finalizing the
 inherited loop would edit the parent's epoll set. A fork waits up to 0.25 s for the background thread to reach `select`,
 so that the child does not inherit a held OpenSSL lock. That last is a precaution; I did not reproduce such a deadlock.

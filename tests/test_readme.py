@@ -36,7 +36,7 @@ def test_the_app_takes_part_in_the_experiment_with_no_admin_token(tmp_path):
 
     (tmp_path / "app.py").write_text(step("def handle") + USERS_CODE)
     try:
-        start = step("switchback up").replace("pip install .", "")
+        start = step("switchback up").partition("pip install .")[2]
         said = run(f"{start}{step('switchback create')}python app.py; switchback results eviction")
     finally:
         run("switchback down ./sb")

@@ -1,4 +1,4 @@
-# See docs/operations.md. Paths are relative to this file.
+# See docs/deployment.md. Paths are relative to this file.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
