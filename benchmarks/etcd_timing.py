@@ -4,6 +4,7 @@
 
 Three members run on loopback with the launcher's settings, then any flags given. "In use" is what three
 busy servers ask of it: 36 transactions a second. `--starve N` makes them share two cores with N loops.
+`--fiftyfold S` adds S seconds of what ten servers ask at that load, and gives the largest member's memory.
 """
 
 import argparse
@@ -60,6 +61,27 @@ def use(install: Install, seconds: int) -> None:
     asyncio.run(servers())
 
 
+def use_as_fiftyfold(install: Install, seconds: int) -> None:
+    """Twenty owners each move 23 heads, three times a second, which takes in their servers' heartbeats."""
+
+    async def owner(number: int) -> None:
+        name = NAMES[number % len(NAMES)]
+        meta = EtcdMeta([install.manifest().server(name).etcd_url], install.bundle(name).tls())
+        await asyncio.sleep(number / 60)
+        for _ in range(seconds * 3):
+            pause = asyncio.create_task(asyncio.sleep(1 / 3))
+            heads = {f"shards/{number}-{shard}": os.urandom(150) for shard in range(23)}
+            with suppress(UnavailableError):
+                await meta.transact(put=heads)
+            await pause
+        await meta.close()
+
+    async def owners() -> None:
+        await asyncio.gather(*map(owner, range(20)))
+
+    asyncio.run(owners())
+
+
 def stall_s(install: Install, bare: BareEtcd) -> float:
     statuses = {name: call(install, name, "maintenance/status") for name in NAMES}
     leader = next(name for name, s in statuses.items() if s["leader"] == s["header"]["member_id"])
@@ -98,6 +120,7 @@ def main() -> None:
     parser.add_argument("--kills", type=int, default=10)
     parser.add_argument("--seconds", type=int, default=15)
     parser.add_argument("--starve", type=int, default=0)
+    parser.add_argument("--fiftyfold", type=int, default=0)
     parser.add_argument("--env", action="append", default=[])
     options, flags = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as folder:
@@ -109,6 +132,10 @@ def main() -> None:
                 write(install, name, ["ready"])
             print(f"idle: {cpu_share(bare, lambda: time.sleep(options.seconds)):.1%} of a core")
             print(f"in use: {cpu_share(bare, lambda: use(install, options.seconds)):.1%} of a core")
+            if options.fiftyfold:
+                share = cpu_share(bare, lambda: use_as_fiftyfold(install, options.fiftyfold))
+                most = max(psutil.Process(p.pid).memory_info().rss for p in bare.processes.values())
+                print(f"at fiftyfold: {share:.1%} of a core, {most // 10**6} MB")
             if stalls := sorted(stall_s(install, bare) for _ in range(options.kills)):
                 print(f"dead leader: {statistics.median(stalls):.2f} s ({stalls[0]:.2f} to {stalls[-1]:.2f})")
             if options.starve:

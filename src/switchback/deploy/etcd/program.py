@@ -22,7 +22,7 @@ QUOTA_BYTES = 2 << 30
 LEAST_PATCH = {(3, 4): 22, (3, 5): 6, (3, 6): 0, (3, 7): 0}
 """The least that etcd's makers advise for production. A newer series may change the log that `wal` reads."""
 SUPPORTED = "etcd 3.4.22 to 3.7, but not 3.5.0 to 3.5.5"
-_GO_RUNTIME = {"GOMAXPROCS": "1", "GOGC": "400", "GOMEMLIMIT": "1GiB"}
+_GO_RUNTIME = {"GOMAXPROCS": "1", "GOMEMLIMIT": "1GiB"}
 """A few dozen transactions a second need one thread. With more, etcd spends its time waking them."""
 TIMER_SLACK_NS = 2_000_000
 """Go's monitor thread naps for 20 µs at a time while anything runs. This lets Linux lengthen its naps."""
@@ -78,7 +78,7 @@ class Etcd(NamedTuple):
             "quota-backend-bytes": QUOTA_BYTES,
             "auto-compaction-mode": "periodic",
             "auto-compaction-retention": "1m",
-            "snapshot-count": 10_000,
+            "snapshot-count": 1000,  # It keeps this many entries in memory, beside 5,000 for laggards.
             "max-wals": 2,
             "logger": "zap",
             "log-level": "error",

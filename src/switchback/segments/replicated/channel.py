@@ -16,6 +16,8 @@ from switchback.segments.pack import MAX_FRAME_BYTES
 UPGRADE = {"Connection": "Upgrade", "Upgrade": "tcp"}
 _LENGTH_BYTES = 4
 _MOST_UNREAD = 2
+_PIECE_BYTES = 256 << 10
+"""TLS copies all that it is given twice, and keeps one of those buffers for as long as the connection."""
 
 
 class Place(msgspec.Struct, frozen=True, array_like=True):
@@ -32,6 +34,8 @@ class Channel(asyncio.BufferedProtocol):
         self._transport = transport
         self._former = transport.get_protocol()
         self._unread: deque[bytearray] = deque()
+        self._unsent: deque[memoryview] = deque()
+        self._paused = False
         self._news = asyncio.Event()
         self._expect(None)
         transport.set_protocol(self)
@@ -40,9 +44,11 @@ class Channel(asyncio.BufferedProtocol):
         """Only the last may be large: the others are copied."""
         *small, last = messages
         lead = [len(message).to_bytes(_LENGTH_BYTES) + message for message in small]
-        if self.open and not self._transport.is_closing():
-            self._transport.write(b"".join([*lead, len(last).to_bytes(_LENGTH_BYTES)]))
-            self._transport.write(last)
+        for data in b"".join([*lead, len(last).to_bytes(_LENGTH_BYTES)]), last:
+            self._unsent += (
+                memoryview(data)[at : at + _PIECE_BYTES] for at in range(0, len(data), _PIECE_BYTES)
+            )
+        self._send_more()
 
     async def receive(self) -> bytearray:
         while not self._unread:
@@ -57,6 +63,13 @@ class Channel(asyncio.BufferedProtocol):
             self.open = False
             self._news.set()
             self._transport.abort()
+
+    def pause_writing(self) -> None:
+        self._paused = True
+
+    def resume_writing(self) -> None:
+        self._paused = False
+        asyncio.get_running_loop().call_soon(self._send_more)  # The transport may be in the midst of a write.
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return self._empty
@@ -80,9 +93,14 @@ class Channel(asyncio.BufferedProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.open = False
         self._news.set()
+        self._unsent.clear()
         self._former.connection_lost(exc)
         # TLS keeps our methods. The cycle would hold megabytes of its buffers until a full collection.
         del self._transport, self._former
+
+    def _send_more(self) -> None:
+        while self._unsent and self.open and not (self._paused or self._transport.is_closing()):
+            self._transport.write(self._unsent.popleft())
 
     def _expect(self, message_bytes: int | None) -> None:
         """With None, a length."""
