@@ -38,7 +38,7 @@ class Split(Stage):
         while len(owners := self.owners()) < 2 and now() < self.faults.at(0.4):
             time.sleep(0.1)
         self.diary.expect("shards", "the large cluster has several shards", len(owners) > 1, True)
-        self.faults.kill([self.random.choice(list(owners.values()))])
+        self.faults.kill([self.random.choice(list(owners.values()) or self.servers.names)])
         self.wait_until(55)
         self.nodes.start(LARGE, quiet=True, connect_at=self.start + 59 * SECOND)
         self.wait_until(58)
@@ -48,7 +48,7 @@ class Split(Stage):
         since = now()
         self.diary.note("halt", answer=self.servers.halt("halted"), since=since)
         self.wait_until(88, 4)
-        self.faults.pause([self.random.choice(list(self.owners().values()))])
+        self.faults.pause([self.random.choice(list(self.owners().values()) or self.servers.names)])
 
     def end_nodes(self) -> None:
         crashing, vanishing = self.nodes.start(LARGE), self.nodes.start(LARGE, lone_spool=True)
