@@ -163,3 +163,44 @@ def steering(arms: Floats) -> Floats:
 def steered_gain(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
     """A gain of 3%. Where clusters differ, the balancer loads the faster ones until they are nearly alike."""
     return Response(0.25 * steering(arms) - 0.03 * arms, -0.03)
+
+
+def stepping_autoscaler(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """A shared pool is resized on the clock, every two to six hours, for the load since the last time."""
+    gain, minutes = random.uniform(0.01, 0.025), int(random.uniform(2, 6) * HOUR)
+    clock, total = np.arange(arms.shape[1]), np.insert(share[0].cumsum(), 0, 0)
+    resized = (clock - (clock + random.integers(minutes)) % minutes).clip(min=0)
+    recent = (total[resized] - total[(resized - minutes).clip(min=0)]) / minutes
+    return Response((gain + 0.005) * recent - gain * arms, 0.005)
+
+
+def chained_lags(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """A database's backlog takes part of the gain in minutes. An autoscaler follows it for the rest."""
+    gain, part = random.uniform(0.01, 0.03), random.uniform(0.2, 0.5)
+    backlog = lagged(share, random.uniform(20, 90))
+    taken = part * backlog + (1 - part) * lagged(backlog, random.uniform(2, 4) * HOUR)
+    return Response((gain + 0.005) * taken - gain * arms, 0.005)
+
+
+def late_step(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Nothing happens for four to ten hours. Then a pool is drained, all at once."""
+    gain, drained = random.uniform(0.01, 0.025), _minutes_on(arms) > random.uniform(4, 10) * HOUR
+    return Response((gain + 0.005) * drained - gain * arms, 0.005)
+
+
+def lopsided_autoscaler(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """It scales down in minutes and up over hours, so control's blocks pay for what treatment saved."""
+    down, up = lagged(share, random.uniform(10, 40)), lagged(share, random.uniform(2, 4) * HOUR)
+    return Response(0.025 * np.maximum(down, up) - 0.02 * arms, 0.005)
+
+
+def split_blame(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """A third of the loss is the busiest cluster's, a third each cluster's own, and a third shared."""
+    busiest = (np.arange(len(arms)) == 0)[:, None] / traffic_shares(len(arms))[0]
+    first, own, shared = (lagged(each, random.uniform(1, 5) * HOUR) for each in (arms, arms, share))
+    return Response(0.007 * (busiest * first + own + shared) - 0.016 * arms, 0.007 * (busiest + 2) - 0.016)
+
+
+def creeping(size: float, arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """For a guardrail. It rises by this share, over two to four hours."""
+    return Response(size * lagged(share, random.uniform(2, 4) * HOUR), size)

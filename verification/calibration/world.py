@@ -102,7 +102,7 @@ class World:
         run = self.observe(arms, served, truths)
         return self._with_quantiles(run, *outcomes["latency_ms"]) if self._quantiles else run
 
-    def changed_by(self, change: Change, strain: Floats, errors: Change | None = None) -> Run:
+    def changed_by(self, change: Change, strain: Floats, errors: Change | None, others_noise: float) -> Run:
         """The change acts on latency, and `errors` on the error rate. `strain` is by cluster and minute."""
         experiment = self.experiment
         arms = layout.scheduled_arms(experiment)
@@ -110,7 +110,8 @@ class World:
         shares = self.requests.sum(axis=(1, 2)) / self.requests.sum()
         served, launched = change(by_minute, shares[None] @ by_minute, self.random)
         off = mean("latency_ms", strain)
-        means = {name: mean(name, self.strain()) for name in experiment.metrics if name != "latency_ms"}
+        others = [name for name in experiment.metrics if name != "latency_ms"]
+        means = {name: mean(name, others_noise * self.strain()) for name in others}
         means["latency_ms"] = layout.slice_means(off * (1 + served), experiment)
         if errors:
             more = errors(by_minute, shares[None] @ by_minute, self.random).served

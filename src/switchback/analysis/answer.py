@@ -12,18 +12,20 @@ from dataclasses import dataclass, replace
 from functools import cached_property, reduce
 
 from switchback.analysis.checks.biases import Biases
-from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
+from switchback.analysis.intervals import EARLY_RUN, MIN_PAIRS, Estimate, Look
 from switchback.analysis.launch import NOTHING
 from switchback.analysis.report import Interval
 from switchback.analysis.settling import Settled
 
 CHOSEN_SHARE = 0.1
 """Of the error, for an answer that a test chose. A test that fails by chance picks one that is far off."""
-HELD_FINAL_SHARE, HELD_INTERIM_SHARE = 0.75, 4
+HELD_FINAL_SHARE, HELD_INTERIM_SHARE = 0.75, 10
 """Of the primary metric's error, once holds bound a launch. Few false verdicts then pass an early bound."""
 BEYOND_CHANCE = 2e-4
 """A bias that is clear even at this level was not picked by chance."""
 OBJECTION_ERROR = 0.05
+NOISE_ERROR = 0.003
+"""About three standard errors, so that a bound on no effect lies within them in 19 runs of 20."""
 SIGN_REACH = 3
 """A sign of carry-over is measured with one lag, so slower carry-over may be this many times as large."""
 
@@ -55,7 +57,7 @@ class Answer:
             effect = effect.pooled_with(settled.held)
         chosen = any(abs(each.value) < each.half_width(BEYOND_CHANCE) for each in found)
         look = self.look.with_share(CHOSEN_SHARE) if chosen else self.look
-        if settled and not chosen and look.share == 1:
+        if settled and look.of_primary and not chosen:
             look = look.with_share(HELD_FINAL_SHARE if look.final else HELD_INTERIM_SHARE)
         return look.interval(self._plus(effect, [biases.minutes]))
 
@@ -67,30 +69,49 @@ class Answer:
     @cached_property
     def launch(self) -> Interval:
         """Empty if this schedule cannot tell what a launch would do."""
-        look, launch = self.look, self.biases.launch
-        if not (look.share and self.allowed):
+        if not (self.look.share and self.allowed):
             return Interval()
-        if not self.settled:
-            return hull(*(look.bound(each, self.control) for each in self.allowed))
-        length, (model, *others) = 2 * self.biases.table.pairs / launch.horizon, self.allowed
-        bounds = [look.bound(each, self.control, length) for each in self.allowed]
-        for each in others:
+        bounds, (model, *others) = [*map(self._bound, self.allowed)], self.allowed
+        for each in others if self.settled else ():
             shift = replace(
                 each, value=each.value - model.value, se=math.sqrt(max(each.se**2 - model.se**2, 0))
             )
             if abs(shift.value) > shift.half_width(OBJECTION_ERROR):
-                # The data leans towards this shape, so its answer has to stand on its own.
+                # The data leans away from the model, so this answer has to stand on its own.
                 bounds.append(Look(final=True).interval(each))
-            if not look.final:
-                # Early on, luck in the holds can outweigh a small effect. It counts half.
-                bounds.append(
-                    look.bound(replace(each, value=each.value - shift.value / 2), self.control, length)
-                )
+            if not self.look.final:
+                # Early on, luck in the holds can outweigh a small effect. It counts for nothing.
+                bounds.append(self._bound(replace(each, value=model.value)))
         return hull(*bounds)
+
+    @property
+    def noise(self) -> float:
+        """How far from the truth the bound may well end. A guardrail cannot be asked to rule out less."""
+        if self.launch.high is None:
+            return math.inf
+        estimate = self.allowed[1 if self.settled else 0]
+        reach = estimate.half_width(NOISE_ERROR * self.look.share)
+        if self.look.final or not self.settled:
+            return reach
+        # Waiting is cheap. One standard error towards harm is too much, and haste excuses no more of it.
+        leaning = (self._bound(estimate).high or 0) - estimate.value + estimate.se
+        return min(leaning, reach * math.sqrt(min((self._length or 0) / EARLY_RUN, 1)))
+
+    @property
+    def unnarrowed(self) -> Interval:
+        """What the bound would be with no allowance for a slight error."""
+        return hull(*(self.look.bound(each, 0, self._length) for each in self.allowed))
+
+    def _bound(self, estimate: Estimate) -> Interval:
+        return self.look.bound(estimate, self.control, self._length)
+
+    @property
+    def _length(self) -> float | None:
+        return 2 * self.biases.table.pairs / self.biases.launch.horizon if self.settled else None
 
     @cached_property
     def allowed(self) -> list[Estimate]:
-        """Every answer that the data allows."""
+        """Every answer that the data allows. With holds, the second is the cautious one."""
         biases, launch = self.biases, self.biases.launch
         minutes = launch.minutes or NOTHING
         if settled := self.settled:

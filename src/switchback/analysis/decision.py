@@ -26,9 +26,9 @@ LIMITS = ("carry_over", "long_holds", "shared", "minutes", "silenced")
 
 
 def analyze(table: Table) -> Results:
-    look = Look(final=table.stage == "planned_end")
+    look = Look(final=table.stage == "planned_end", of_primary=True)
     statistics = sum(1 + len(series.metric.quantiles) for series in table.series.values())
-    guardrail_look = look.with_share(1 / max(statistics - 1, 1))
+    guardrail_look = Look(look.final, 1 / max(statistics - 1, 1))
     measure = Measure(table, table.primary)
     (primary, *rows), covers_us = _metric(measure, table.primary_quantile, look, guardrail_look)
     for name in table.series:

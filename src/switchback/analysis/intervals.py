@@ -21,13 +21,13 @@ MIXTURE_PAIRS = 6
 """Within 7% of the best boundary from 20 pairs to 1,000, so no edit of the duration has to move it."""
 SLIGHT = 0.005
 """Of control."""
-FINAL_BOUND, INTERIM_BOUND = (0.25, 0.075), (0.08, 0.02)
-"""The chance that a launch's effect lies beyond one end of its bound, and that it lies more than SLIGHT
-beyond. A fleet's noise over days is about as large as the effects that people look for, so a bound that was
-strict about the slightest loss would hardly ever be met."""
+FINAL_BOUND, INTERIM_BOUND = 0.06, 0.03
+"""The chance that a launch's effect lies beyond one end of its bound. A wide bound is then narrowed by up to
+SLIGHT, but not to less than SLIGHT. Otherwise a fleet whose noise over days is as large as the gains that
+people look for could hardly ever prove one."""
 FULL_RUN, EARLY_RUN = 28, 10
 """In times to settle. The end of a shorter run than the first gets less error, since it rests on fewer holds.
-Early looks at a longer run than the second get less, since there have been more of them."""
+Early looks spend most of theirs near the second, when two rounds of holds have ended."""
 
 
 @dataclass(frozen=True)
@@ -76,6 +76,7 @@ class Look:
 
     final: bool
     share: float = 1.0
+    of_primary: bool = False
 
     def with_share(self, share: float) -> "Look":
         return replace(self, share=self.share * share)
@@ -99,10 +100,14 @@ class Look:
 
         `length` is the run's so far, in times to settle, if the estimate comes from holds.
         """
-        errors = FINAL_BOUND if self.final else INTERIM_BOUND
-        share = 1.0 if not length else math.sqrt(length / FULL_RUN) if self.final else EARLY_RUN / length
-        any_size, beyond_slight = (estimate.half_width(2 * each * min(share, 1)) for each in errors)
-        half = max(any_size, beyond_slight - SLIGHT * abs(control))
+        error = FINAL_BOUND if self.final else INTERIM_BOUND
+        share, slight = 1.0, SLIGHT * abs(control)
+        if length and self.final:
+            share = min(math.sqrt(length / FULL_RUN), 1)
+        elif length:
+            share = min(length / EARLY_RUN, EARLY_RUN / length) ** 2
+        whole = estimate.half_width(2 * error * share)
+        half = max(min(whole, slight), whole - slight)
         return Interval(estimate.value, estimate.value - half, estimate.value + half)
 
 

@@ -24,7 +24,7 @@ from switchback.analysis.quantiles import (
     value_step,
 )
 from switchback.analysis.report import Check, Interval, MetricResult
-from switchback.analysis.rule import decide, is_large_regression, tolerated, verdict_of
+from switchback.analysis.rule import decide, harm, is_large_regression, tolerated, verdict_of
 
 
 @dataclass(frozen=True)
@@ -48,10 +48,11 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
 
     margin, launch = measure.series.metric.margin_at(control), widened(answer.launch)
     events_in = row.count if measure.counts_events and row.name == row.metric else 0
+    hidden = 0.0 if short.low is None else max(harm(short, row)[1] - harm(plain, row)[1], 0)
     row = replace(
         row,
         margin=margin,
-        tolerated=tolerated(margin, control, events_in),
+        tolerated=tolerated(margin, control, events_in, answer.noise + hidden),
         basis="long_holds" if answer.from_holds else "short_blocks",
         short_blocks=widened(plain),
         likeliest=widened(answer.likeliest),

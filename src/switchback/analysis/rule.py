@@ -13,8 +13,8 @@ from switchback.analysis.table import DEFAULT_HARM_SHARE
 LARGE_REGRESSION = 0.1
 """Of control. A change that is surely this bad in the short run is not worth waiting for."""
 TOLERATED_SHARE = 0.25
-"""Of control. With no stated margin, a guardrail must rule out this much harm. An error rate moves by as
-much from day to day, so few fleets could rule out less. The first line names whatever harm is left open."""
+"""Of control. With no stated margin, a guardrail must rule out the least harm that its noise allows, and
+this much however noisy it is. The first line names whatever harm is left open."""
 RARE_RATE, RARE_EVENTS = 0.01, 5
 """Events may be too few for that. Then it is this many times their counting noise, up to this rate."""
 TAIL = "tail"
@@ -47,12 +47,13 @@ def is_large_regression(row: MetricResult) -> bool:
     return row.relative.effect is not None and harm(row.short_blocks, row)[0] > large
 
 
-def tolerated(margin: float | None, control: float, events_in: int) -> float:
+def tolerated(margin: float | None, control: float, events_in: int, noise: float) -> float:
     """The harm that a guardrail must rule out. `events_in` is its measurements if they count events, or 0."""
     if margin is not None:
         return margin
     counting_noise = 2 * math.sqrt(max(abs(control) * events_in, 1)) / events_in if events_in else 0.0
-    return max(TOLERATED_SHARE * abs(control), min(RARE_EVENTS * counting_noise, RARE_RATE))
+    most = max(TOLERATED_SHARE * abs(control), min(RARE_EVENTS * counting_noise, RARE_RATE))
+    return min(DEFAULT_HARM_SHARE * abs(control) + noise, most)
 
 
 def harm_margin_of(row: MetricResult) -> float:

@@ -5,8 +5,8 @@ busiest cluster's, and one through anything that they share. Nothing cancels the
 whatever did would cancel a shared effect too.
 
 An effect may reach its end in many ways, and the data seldom says which. So each way is a shape: a term that
-is zero once the effect has settled. Shapes that the data clearly shows join the model. Each of the others is
-then tried beside it, and gives one more answer that the data allows.
+is zero once the effect has settled. Shapes that the data clearly shows join the model. A second, cautious
+answer then takes in just enough of the others that it falls short of none of them, alone or mixed.
 """
 
 import math
@@ -40,6 +40,8 @@ LOAD_ERROR, LOAD_SHIFT = 0.02, 0.01
 LEANING_ERROR = 0.1
 """Steady late harm that is this clear does not join the model, but is one more answer."""
 MAX_SHAPES = 4
+SHORTFALL = 0.005
+"""Of a shape's move. The cautious answer may miss this much of it."""
 HARMONICS = 3
 MIN_DAYS, MIN_GUESSED_DAYS = 2, 4
 """In a shorter run, a daily cycle cannot be told from the holds. It then counts as noise."""
@@ -52,7 +54,7 @@ class Settled:
     effect: Estimate
     """Under the shapes that the data clearly shows, which are often none."""
     others: tuple[Estimate, ...]
-    """With one more shape each."""
+    """The cautious answer, and one with steady late harm if the data leans that way."""
     held: Estimate | None
     """From the holds alone, and so independent of the short blocks."""
     moved: Estimate | None
@@ -133,7 +135,7 @@ class Settling:
         summed = [_ARM] if self._declared else [_ARM, *lates]
         rest = [each for each, shape in enumerate(shapes) if each not in model and not shape.late]
         effect = fit.sum_of_slopes(model, summed)
-        others = [fit.sum_of_slopes([*model, each], summed) for each in rest]
+        others = [_cautious(fit, model, summed, rest)]
         if steady and not (lates or self._declared):
             slope = fit.sum_of_slopes([*model, *steady], steady)
             if slope and worse * slope.value > slope.half_width(LEANING_ERROR):
@@ -177,6 +179,8 @@ class Settling:
         lags = [horizon / SHAPE_RATIO**step for step in range(1, LAGS + 1)]
         lags = [lag for lag in lags if lag >= SHORTEST_LAG] or lags[:1]
         shapes += [_Shape(unsettled(share, lag), has_faster=lag > lags[-1]) for lag in lags]
+        window = max(round(horizon), 2)
+        shapes.append(_Shape(np.convolve(share, np.full(window, 1 / window))[: len(share)] - share))
 
         def by_stay(array: Floats | Flags, late: bool = False) -> _Shape:
             return _Shape(self._bridged(self.of_fleet(treated * array)), late)
@@ -215,6 +219,20 @@ class Settling:
         """A block with no requests lies on the line between its neighbours, in every series alike."""
         seen = np.flatnonzero(self._totals)
         return np.asarray(np.interp(np.arange(len(series)), seen, series[seen]))
+
+
+def _cautious(fit: SeriesFit, model: list[int], summed: list[int], rest: list[int]) -> Estimate | None:
+    """It goes at least as far as the truth, whichever of the `rest` move the effect in one direction.
+
+    The shape that it would miss most joins it, until it would miss none. One bound on it then holds under
+    every shape, and costs less than a bound for each.
+    """
+    while rest and (biases := fit.biases(model, summed)) is not None:
+        missed = min(rest, key=biases.__getitem__)
+        if biases[missed] > -SHORTFALL:
+            break
+        model, rest = [*model, missed], [each for each in rest if each != missed]
+    return fit.sum_of_slopes(model, summed)
 
 
 def daily_waves(series: Floats, day: float | None, min_days: float) -> list[Floats]:

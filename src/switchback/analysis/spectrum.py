@@ -44,6 +44,19 @@ class SeriesFit:
 
     def sum_of_slopes(self, model: Sequence[int], summed: Sequence[int]) -> Estimate | None:
         """With the terms that `model` numbers. None if the schedule cannot tell those from the others."""
+        if (weights := self._weights(model, summed)) is None:
+            return None
+        variance = float(weights @ weights)
+        where = self._octaves @ weights**2 / variance
+        df = max(2 / float(where @ self._doubt @ where), 1.0)
+        return Estimate(float(weights @ self._series), math.sqrt(variance), df).times(self._unit)
+
+    def biases(self, model: Sequence[int], summed: Sequence[int]) -> Floats | None:
+        """By term: what a true slope of 1 on it adds to that sum."""
+        weights = self._weights(model, summed)
+        return None if weights is None else self._terms @ weights * self._sizes
+
+    def _weights(self, model: Sequence[int], summed: Sequence[int]) -> Floats | None:
         chosen = list(model)
         if not self._sizes[list(summed)].all():
             return None
@@ -53,11 +66,7 @@ class SeriesFit:
         solution = axes @ ratio(wanted @ axes, spreads * (spreads > COLLINEAR))
         if np.linalg.norm(gram @ solution - wanted) > 1e-4 * np.linalg.norm(wanted):
             return None
-        weights = solution @ self._terms[chosen]
-        variance = float(weights @ weights)
-        where = self._octaves @ weights**2 / variance
-        df = max(2 / float(where @ self._doubt @ where), 1.0)
-        return Estimate(float(weights @ self._series), math.sqrt(variance), df).times(self._unit)
+        return np.asarray(solution @ self._terms[chosen])
 
 
 def _octaves(frequencies: int) -> Floats:

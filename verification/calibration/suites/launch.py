@@ -44,6 +44,11 @@ MISLEADING: dict[str, Change] = {
     "emptied-cache": changes.emptied_cache,
     "hourly-job": changes.hourly_job,
     "costly-flip": changes.costly_flip,
+    "stepping-autoscaler": changes.stepping_autoscaler,
+    "chained-lags": changes.chained_lags,
+    "late-step": changes.late_step,
+    "lopsided-autoscaler": changes.lopsided_autoscaler,
+    "split-blame": changes.split_blame,
 }
 
 
@@ -55,6 +60,8 @@ class Setting:
     days: int = DAYS
     errors: Change | None = None
     """It acts on a guardrail, the error rate."""
+    error_noise: float = 1.0
+    """Times the usual strain. At 0.13, that guardrail is as steady as latency."""
     noise: str | None = None
     """One of NOISES, if not any."""
     steered: bool = False
@@ -96,7 +103,7 @@ class Setting:
             world = world.losing(0.02 * (layout.slice_means(deploying, experiment).max(axis=2) > 0))
             treated = layout.scheduled_arms(experiment)[..., None]
             world = replace(world, requests=world.requests * (1 - FEWER_RETRIES * treated))
-        return world.changed_by(self.change, strain, self.errors)
+        return world.changed_by(self.change, strain, self.errors, self.error_noise)
 
 
 def _noisy_world(experiment: Experiment, kind: str, random: np.random.Generator) -> tuple[World, Floats]:
@@ -202,7 +209,9 @@ def _case(name: str, setting: Setting, score: Any, hours: int = 24, binding: boo
 
 
 def misleading(name: str, binding: bool = True, **options: Any) -> Case:
-    setting = Setting(MISLEADING[name], **options) if name in MISLEADING else replace(_LATE_ERRORS, **options)
+    setting = (
+        Setting(MISLEADING[name], **options) if name in MISLEADING else replace(GUARDED[name], **options)
+    )
     return _case(f"misleading/{name}", setting, partial(_score_misleading, 0.1), binding=binding)
 
 
@@ -227,7 +236,10 @@ def _gain(percent: float, **options: Any) -> Setting:
 
 
 LEAKS: dict[str, Change] = {"sudden": changes.sudden_leak, "steady": changes.steady_leak}
-_LATE_ERRORS = _gain(3, errors=changes.late_errors)
+GUARDED = {
+    "late-errors": _gain(3, errors=changes.late_errors),
+    "steady-guardrail-creeps": _gain(5, errors=partial(changes.creeping, 0.06), error_noise=0.13),
+}
 _LENGTHS = ((20, 5), (60, 30))
 _FLEETS: list[dict[str, Any]] = [
     {"clusters": clusters, "lengths": lengths} for clusters in (40, 4) for lengths in _LENGTHS
@@ -237,7 +249,7 @@ _TWO_MINUTES_US = 2 * MINUTE_US
 CASES = [
     *(
         misleading(name, days=days, **fleet)
-        for name in (*MISLEADING, "late-errors")
+        for name in (*MISLEADING, *GUARDED)
         for days in (14, 7, 3)
         for fleet in _FLEETS
     ),
