@@ -117,3 +117,56 @@ shipped and the shared autoscaler's loss was not. Near a guardrail's limit, the 
 
 `matched` and `independent` never hold the fleet, so without `settles_within` they now give no verdict but a large regression. A change that is worse at first and better later, or the reverse, is more often `undecided`
 and less often proved, since the precise view of each cluster's own carry-over is gone.
+
+## Second pass: one cautious answer, and no slack
+
+One set-up was wrong in 10.5%, and we thought that there was power to spend, since the published run had found a 1% gain in 66.5%. **That was luck.** On 1,000 new
+runs the same rule found it in 56%, and a 2% gain in 85%. The four kinds of noise, published on the same page, averaged 57.5%, and we had not noticed. So any margin had to be earned first.
+
+We saved every look's estimates for 2,000 simulated fleets, each under eleven worlds, and could then judge a rule in seconds. These are percentages of 1,000 runs on 40 clusters and 500 on 4, at 20/5,
+without the checks on lost data. "Sluggish" is the autoscaler that follows the last 6 to 12 hours. Each indented row changes one thing in the cautious answer's row.
+
+| Rule | Right on 1% | On 2% | 3% by day 5 | Wrong: lag, 40 and 4 | Sluggish, 40 and 4 | Gain taken back exactly |
+|---|---|---|---|---|---|---|
+| A bound for each shape (before) | 56 | 85 | 67 | 6.2, 5.3 | 7.8, 8.5 | 15 |
+| Only the 4-hour lag | 62 | 88 | 68 | 7.1, 6.9 | 8.9, 8.9 | 18 |
+| One cautious answer | 62 | 88 | 68 | 6.9, 6.9 | 8.0, 8.7 | 18 |
+| – with a moving average among the shapes | 61 | 87 | 63 | 6.8, 7.5 | 6.9, 8.3 | 18 |
+| – any loss at 15%, for 25% | 56 | 87 | 68 | 6.0, 6.0 | 7.2, 8.4 | 15 |
+| – any loss at 10% | 47 | 83 | 68 | 3.8, 4.4 | 6.0, 6.6 | 11 |
+| – strict about any loss until the bound is 0.5% wide | 61 | 88 | 68 | 6.8, 7.0 | 8.1, 9.0 | 17 |
+| – early luck counts nothing, for half | 62 | 88 | 61 | 6.3, 6.8 | 7.2, 8.0 | 17 |
+| – early luck counts in full | 62 | 88 | 71 | 8.4, 8.2 | 10.5, 10.8 | 20 |
+| – half the early error | 62 | 88 | 55 | 6.5, 7.0 | 6.8, 7.8 | 17 |
+| – no answer for leaning late harm | 63 | 90 | 68 | 7.0, 7.2 | 8.3, 9.0 | 18 |
+
+The last row let the steady leak through in 10% at 60/30, against 6%, so that answer stays.
+
+**The cautious answer.** A bound for each shape pays for the unluckiest of eight. But we need only one estimate that is never too hopeful: the least noisy one whose bias, under any mix of shapes
+that take a gain back, points towards the loss. It is an ordinary regression on a few of the shapes, nearly always the short pairs, the slowest lag, the moving average and the longest wait. Which ones depends on the schedule and the
+noise, and not on the effect. Its error is within 3% of the one lag's. Non-negative least squares finds the set exactly; the code adds the worst-missed shape until none is missed, which needs no import of `scipy.optimize`.
+
+The same argument settles weighting clusters by precision. To be cautious about each cluster's own carry-over, every weight must be at least that cluster's share, so the weights are the shares.
+
+**The cause of the 10.5%** was in three parts. No shape was as slow as a 12-hour moving average, the end's level was 7.5% to begin with, and looks on days 2 to 4 added two or three points that no target needed. Early error now peaks on day 5, and
+luck counts for nothing. That costs a day on a 3% gain, whose median goes from 4 to 5, and five days on a 2% gain. To keep day 5 at 60/30, the strict interval's early share went from 4 to 10. It had been given, by mistake, to a lone guardrail too.
+
+**How strict the end can be.** These are 1,000 runs each through the whole analysis:
+
+| The end's level | Right on 1% (must be 55%) | On 2% (85%) |
+|---|---|---|
+| 7% | 60.3% | 88.4% |
+| **6% (chosen)** | 58.9% | 86.8% |
+| 5% | 56.6% | 85.6% |
+
+At 5%, 200 seeds would miss a target half of the time. We are at the limit of the noise: under the usual kind, the estimate's spread was 0.79%, and a fit that knew the spectrum would get about 0.8%. So a wrong share of 5% in every world and 80% power cannot both be had.
+
+The flat 25% for any loss was a fault of its own, since it was as loose on a precise fleet, where strictness is free. Now such a fleet gets 6% for any loss. A fleet whose error is 0.6% of control still gets 21%, and its verdict
+says so. A plain 10% for everyone finds a 1% gain in 47%.
+
+**A guardrail with no margin.** The 25% was sized for our noisiest error rate, and applied to a hit rate too. Now the harm to rule out is 1% plus three standard errors, and 25% is only the cap. Our test is a guardrail as steady as
+latency that creeps up by 6% beside a 5% gain, on 4 clusters. With that change alone it was shipped at some look in 31% of runs, and at the end in 0.5%. Making an early look wait when the estimate is one standard error past 1% gave 13.5%. Refusing to widen the
+allowance before day 5 gave 13.3%, so no gain that we could measure; we kept it, since an allowance should not grow because someone looked early. What is left comes on days 4 and 5, when the harm is under three standard errors, and the first line then names 5% to 11% of harm as open.
+A tighter lean would hold up a quarter of sound guardrails at each look. We kept the cap at 25%, since a 2% gain with noisy error rates is already under its target.
+
+**Not done.** A steady leak at 60/30 is seen mostly by the step at the end of its hold, which hour-long blocks blur, so it is the world with the least margin. A cap on the threshold for leaning late harm would halve it, but that cap would be a number taken from the test world.
