@@ -3,11 +3,14 @@
 The busy ones are one of 120 clusters with blocks of 0.5 s, and three of 87 metrics that seal as fast as
 `create` allows. Each is asked for its results every second, on the first server. One quiet experiment has
 clusters of its own, and the other shares all the busy clusters. They are read on each server in turn.
+Each server has two cores. `live` is how long a server's main process, which makes the heartbeat and takes
+halts, keeps a caller waiting.
 """
 
 import argparse
 import logging
 import multiprocessing
+import os
 import random
 import re
 import statistics
@@ -22,6 +25,7 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 
 import msgspec
+import psutil
 from msgspec.structs import replace
 
 import switchback
@@ -32,6 +36,7 @@ from switchback.schedule.experiment import Experiment, Metric
 
 WIDE_METRICS, WIDE_CLUSTERS = 87, 22
 QUIET = "apart", "shared"
+SERVERS, SERVER_CORES = 3, 2
 
 
 def record(config: Path, clusters: list[str], wide: list[str], spool: Path, stop: Event) -> None:
@@ -76,6 +81,36 @@ def read_s(config: Path, name: str, pairs: dict[str, int]) -> float | None:
     return time.monotonic() - began_s
 
 
+def live_s(client: Client) -> float:
+    began_s = time.monotonic()
+    client.ask_any("GET", "/health/live", None, client.config.admin_token)
+    return time.monotonic() - began_s
+
+
+def processes_of(install: Install) -> list[list[psutil.Process]]:
+    """Of each server, with its etcd member."""
+    return [[psutil.Process(pid) for pid in server.pids] for server in install.servers()]
+
+
+def pin(install: Install) -> None:
+    """To the idlest cores. The nodes and the commands get the others. A small machine shares them all."""
+    busy = psutil.cpu_percent(0.5, percpu=True)
+    cores = sorted(os.sched_getaffinity(0), key=lambda core: -busy[core])
+    if len(cores) > SERVERS * SERVER_CORES:
+        for processes in processes_of(install):
+            own = [cores.pop() for _ in range(SERVER_CORES)]
+            for thread in (thread for process in processes for thread in process.threads()):
+                os.sched_setaffinity(thread.id, own)
+        os.sched_setaffinity(0, cores)
+
+
+def print_costs(install: Install, duration_s: float) -> None:
+    for processes in processes_of(install):
+        cores = sum(sum(each.cpu_times()[:2]) for each in processes) / duration_s
+        size_mb = sum(each.memory_full_info().pss for each in processes) / 1e6
+        print(f"a server: {cores:.2f} cores, {size_mb:.0f} MB")
+
+
 def run(folder: Path, install: Install, clusters: int, duration_s: float) -> None:
     busy, own = [f"busy-{n:03}" for n in range(clusters)], [f"own-{n}" for n in range(4)]
     context, config = multiprocessing.get_context("spawn"), install.config
@@ -94,14 +129,22 @@ def run(folder: Path, install: Install, clusters: int, duration_s: float) -> Non
         while not stop.wait(1):
             taken_s[name].append(read_s(next(servers), name, pairs))
 
+    def keep_asking() -> None:
+        clients = cycle([Client(replace(config, api=(server,))) for server in config.api])
+        while not stop.wait(0.1):
+            taken_s["live"].append(live_s(next(clients)))
+
     try:
         for experiment in experiments(busy, own):
             Client(config).post("/v1/experiments", {"experiment": experiment})
             taken_s[experiment.name] = []
         readers = [threading.Thread(target=keep_reading, args=[name]) for name in taken_s]
+        readers.append(threading.Thread(target=keep_asking))
+        taken_s["live"] = []
         for reader in readers:
             reader.start()
         time.sleep(duration_s)
+        print_costs(install, duration_s)
     finally:
         stop.set()
         nodes.join()
@@ -120,10 +163,12 @@ def main() -> None:
     parser.add_argument("--clusters", type=int, default=120)
     parser.add_argument("--seconds", type=float, default=180)
     options = parser.parse_args()
+    os.environ["SWITCHBACK_PROCESSES"] = str(SERVER_CORES)
     with tempfile.TemporaryDirectory() as name:
         install = Install(Path(name) / "install")
         try:
-            install.up(3)
+            install.up(SERVERS)
+            pin(install)
             run(Path(name), install, options.clusters, options.seconds)
         finally:
             install.down()

@@ -26,7 +26,7 @@ from tests.waiting import until
 from verification.harness.etcd import read, write
 
 Cli = Callable[..., subprocess.CompletedProcess[str]]
-WORKERS = 3
+WORKERS = 4
 """Two doors and an owner."""
 
 
@@ -98,20 +98,21 @@ def test_servers_run_at_given_addresses_inside_given_commands(install: Install) 
 def test_every_port_is_on_loopback_and_needs_credentials(three_servers: Install) -> None:
     install = three_servers
     server = install.manifest().server("s1")
+    client = install.config.tls()
+    fetch(client, install.config.api[0] + "/")  # The reader makes this page, so it listens by now.
     listening = {
         tuple(connection.laddr)
         for pid in pids(install)["s1"]
         for connection in psutil.Process(pid).net_connections()
         if connection.status == psutil.CONN_LISTEN
     }
-    (private,) = listening - {
-        ("127.0.0.1", server.port + offset) for offset in range(6)
-    }  # Its one owner's API.
-    assert len(listening) == 7 and private[0] == "127.0.0.1"
-
-    client = install.config.tls()
-    with pytest.raises(UnavailableError, match="401"):
-        fetch(client, f"https://127.0.0.1:{private[1]}/peer/v1/status")
+    private = listening - {("127.0.0.1", server.port + offset) for offset in range(6)}
+    assert len(listening) == 8 and len(private) == 2  # The APIs of its one owner and of its reader.
+    for host, port in private:
+        assert host == "127.0.0.1"
+        for path in "peer/v1/status", "v1/totals":
+            with pytest.raises(UnavailableError, match="401"):
+                fetch(client, f"https://127.0.0.1:{port}/{path}")
     with client.wrap_socket(
         socket.create_connection(("127.0.0.1", server.port + 5)), server_hostname=TLS_NAME
     ) as feed:

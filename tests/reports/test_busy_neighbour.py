@@ -37,6 +37,16 @@ async def test_it_does_not_wait_for_the_chain_of_another_cluster(reader, store, 
     assert len(await stuck) == 4
 
 
+async def test_a_read_goes_before_work_on_every_experiment(reader, meta, store, monkeypatch):
+    others = [f"f{number}" for number in range(8)]
+    await Owner(meta, store, "a", history(), *map(history, others)).run(10)
+    monkeypatch.setattr("switchback.server.results.tail._TURN_BYTES", 0)
+    decoded, decode = [], Encoded.decoded
+    monkeypatch.setattr(Encoded, "decoded", lambda each: decoded.append(each.experiment) or decode(each))
+    await asyncio.gather(*(reader.seals(name, ["a"]) for name in others), listed(reader, clusters=["a"]))
+    assert len(decoded) == 90 and decoded[:35].count("e") == 10
+
+
 async def test_a_small_analysis_does_not_wait_for_a_large_one(reader, meta, store, monkeypatch):
     await Owner(meta, store, "a", history(), history("f")).run(2)
     began, free = threading.Event(), threading.Event()

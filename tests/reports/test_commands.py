@@ -134,8 +134,8 @@ def test_status_lists_every_server_and_process_whatever_is_down(three_servers, c
     def states():
         return {server["name"]: (server["up"], len(server["pids"])) for server in report("status")["servers"]}
 
-    # The launcher, etcd, the server, two doors and an owner.
-    until(lambda: states() == dict.fromkeys(("s1", "s2", "s3"), (True, 6)))
+    # The launcher, etcd, the server, two doors, an owner and the reader.
+    until(lambda: states() == dict.fromkeys(("s1", "s2", "s3"), (True, 7)))
     for server in report("status")["servers"]:
         assert server["dir"] == str(three_servers.data(server["name"]))
         assert "etcd" in [psutil.Process(pid).name() for pid in server["pids"]]
@@ -143,9 +143,9 @@ def test_status_lists_every_server_and_process_whatever_is_down(three_servers, c
     here, afar = report("status")["servers"], report("--config", copy, "status")["servers"]
     assert [(s["dir"], s["pids"]) for s in afar] == [(s["dir"], s["pids"]) for s in here]
     three_servers.send(signal.SIGSTOP, "s1")
-    until(lambda: states() == {"s1": (False, 6), "s2": (True, 6), "s3": (True, 6)})
+    until(lambda: states() == {"s1": (False, 7), "s2": (True, 7), "s3": (True, 7)})
     three_servers.kill("s1", "s2")
-    until(lambda: states() == {"s1": (False, 0), "s2": (False, 0), "s3": (True, 6)})
+    until(lambda: states() == {"s1": (False, 0), "s2": (False, 0), "s3": (True, 7)})
     three_servers.kill("s3")
     assert states() == dict.fromkeys(("s1", "s2", "s3"), (False, 0))
     assert "switchback up" in cli("status").stdout

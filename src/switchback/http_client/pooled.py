@@ -9,6 +9,7 @@ from typing import Self
 
 import aiohttp
 from aiohttp.abc import AbstractStreamWriter
+from aiohttp.typedefs import StrOrURL
 
 from switchback.config import TLS_NAME
 from switchback.errors import DiskFullError, UnavailableError
@@ -27,9 +28,11 @@ class HttpClient:
         *,
         connect_timeout_s: float | None = None,
         silence_s: float | None = None,
+        decompress: bool = True,
     ) -> None:
         self._tls = tls
         self._token = token
+        self._decompress = decompress
         self._timeout = aiohttp.ClientTimeout(sock_connect=connect_timeout_s, sock_read=silence_s)
         self._session: aiohttp.ClientSession | None = None
 
@@ -69,7 +72,7 @@ class HttpClient:
         self,
         whom: str,
         method: str,
-        url: str,
+        url: StrOrURL,
         body: bytes | None = None,
         *,
         query: Mapping[str, str | int] | None = None,
@@ -82,6 +85,7 @@ class HttpClient:
                 headers=authorization(self._token),
                 timeout=self._timeout,
                 cookie_jar=aiohttp.DummyCookieJar(),
+                auto_decompress=self._decompress,
                 read_bufsize=READ_BUFFER_BYTES,
             )
         with _failures(whom):

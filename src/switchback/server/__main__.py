@@ -31,6 +31,10 @@ async def _play_role(settings: ServerSettings) -> None:
             from switchback.server.door.process import keep_door
 
             return await keep_door(settings, *await to_server())
+        case ["reader", _]:
+            from switchback.server.reader_process import read
+
+            return await read(settings)
         case ["owner", number]:
             from switchback.server.owner_process import own
 
@@ -55,7 +59,7 @@ async def _serve_until_signalled(settings: ServerSettings) -> None:
 def main() -> None:
     start_logging("server")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its idle threads spin
-    if sys.argv[2:3] != ["door"]:  # A door has no large buffers, and would keep what a flood of nodes left.
+    if sys.argv[2:3] not in (["door"], ["reader"]):  # These would keep what a flood or an analysis left.
         keep_freed_buffers()
     gc.set_threshold(20_000)
     try:

@@ -17,32 +17,28 @@ from switchback.server.core import ServerCore
 from switchback.server.halting.announcer import Announcer
 from switchback.server.halting.growth import TotalsSource
 from switchback.server.halting.halt_store import HaltDisk
-from switchback.server.halting.harm_watch import HarmWatch
 from switchback.server.http import (
     about,
     backup,
-    blocks,
     credentials,
     experiments,
     history,
+    looks,
     metrics,
-    pages,
     peer,
     peer_halts,
     retention,
     shards,
     status,
     time,
-    totals,
 )
+from switchback.server.http.reader_link import ReaderLink
 from switchback.server.placement.workers import StartWorker, slots_for
 from switchback.server.process import Process, identity, open_bucket
+from switchback.server.results.briefs import Briefs
 from switchback.server.results.disk_forecast import Forecaster
 from switchback.server.results.owners import LocalShards, Owners
-from switchback.server.results.reader import Reader
 from switchback.server.results.survey import Survey
-from switchback.server.results.verdicts import Verdicts
-from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
 from switchback.server.standby import HeldEtcd
 from switchback.service.processes import usable_cores
@@ -83,23 +79,23 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             start_worker,
         )
         halt_disk = HaltDisk(core.halts, settings.data)
-        reader = Reader(meta, segments)
+        reader = ReaderLink(core, settings.calling_tls(), settings.server_token)
+        cleanup.push_async_callback(reader.close)
         totals_source = TotalsSource(core, process.transport)
         announcer = Announcer(core, meta, reader)
         here = LocalShards(core, identity(settings), segments.health)
         owners = Owners(core, here, settings.calling_tls(), settings.server_token)
+        cleanup.push_async_callback(owners.close)
         keeper = Retention(
             meta, segments, core.time.now, SystemClock().monotonic_us, lambda: core.catalog.histories.values()
         )
         forecaster = Forecaster(core.catalog, owners, keeper)
-        verdicts = Verdicts(reader, announcer.announced)
+        briefs = Briefs(reader, announcer.announced)
         etcd_problems = functools.partial(_etcd_problems, meta, settings)
         survey = Survey(
-            core.catalog, owners, reader, verdicts, forecaster, etcd_problems, core.time.wanted_jump
+            core.catalog, owners, reader, briefs, forecaster, etcd_problems, core.time.wanted_jump
         )
         pass_on_halt = functools.partial(peer_halts.pass_on, process.transport, membership)
-        scans = ScanPool(segments, meta, keeper, settings.data / "segments")
-        cleanup.push_async_callback(scans.close)
 
         routes = [
             *about.routes(core),
@@ -109,17 +105,18 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             *experiments.routes(core.catalog, core.halts, halt_disk, forecaster, pass_on_halt),
             *peer_halts.routes(core.halts),
             *credentials.routes(core.catalog),
-            *blocks.routes(core.catalog, reader, owners, scans),
+            *reader.routes(),
             *retention.routes(core.catalog, keeper),
-            *totals.routes(core.catalog, meta, segments),
             *history.routes(core.catalog, meta),
             *backup.routes(core.catalog, meta, segments, settings.install),
-            *pages.routes(core.catalog, meta, reader, owners, survey),
+            *looks.routes(core.catalog, survey),
             *status.routes(core, owners, survey),
             *shards.routes(owners),
             *totals_source.routes(),
         ]
-        await process.serve_api(core, about.with_description(routes), bind(settings.bind, settings.api_port))
+        await process.serve_api(
+            core, about.with_description(routes, reader.description), bind(settings.bind, settings.api_port)
+        )
         cleanup.push_async_callback(core.leave)
 
         log.info("server %s is listening for nodes on port %d", settings.name, settings.ingest_port)
@@ -128,8 +125,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             tasks.create_task(halt_disk.keep_saved())
             tasks.create_task(upkeep())
             tasks.create_task(keeper.run(segments.expire))
-            tasks.create_task(reader.follower.run(lambda: core.is_senior))
-            tasks.create_task(HarmWatch(core, totals_source, reader).run())
+            tasks.create_task(core.keep_reader_running())
             tasks.create_task(announcer.run())
             tasks.create_task(keep_trimmed(meta))
 

@@ -1,12 +1,13 @@
 """A process without its sockets and disks: the parts, wired together, and the loops that drive them.
 
 A server's own process has a `ServerCore`, which makes the heartbeat, and briefs the workers with what that
-learns. An owner has an `OwnerCore`. A door needs no core, since its briefings tell it all that it needs.
+learns. An owner has an `OwnerCore`, and the reader a `ReaderCore`. A door needs no core, since its briefings
+tell it all that it needs.
 """
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -17,7 +18,7 @@ from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog, CatalogRead
 from switchback.server.catalog.credentials import Denial
 from switchback.server.fleet_time import AskTime, FleetTime
-from switchback.server.halting.halts import Halts
+from switchback.server.halting.halts import AskedHalt, Halts
 from switchback.server.ingest.commit_loop import CommitLoop
 from switchback.server.ingest.feeds import Feeds
 from switchback.server.ingest.owned_shard import OwnedShard
@@ -28,6 +29,9 @@ from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat_loop import HeartbeatLoop
 from switchback.server.placement.membership import Membership
 from switchback.server.placement.workers import Slot, StartWorker, Workers
+
+READER = Slot("reader", 1)
+_PASS_ON_EVERY_S = 0.25
 
 log = logging.getLogger(__name__)
 
@@ -74,6 +78,14 @@ class Core:
 
     def _catalog_changed(self) -> None:
         """Or the halts that wait to be written to it."""
+
+    def _take_in(self, briefing: Briefing) -> None:
+        self.health.follow(briefing.contact)
+        self.time.follow(briefing.time)
+        if briefing.assignment:
+            self.membership.follow(briefing.assignment)
+        if briefing.catalog:
+            self._catalog_reads.put_nowait(briefing.catalog)
 
     async def _follow_catalog(self) -> None:
         """Apart from the heartbeat, since reading a large catalog takes longer than that may wait."""
@@ -125,14 +137,10 @@ class OwnerCore(Core):
                 task.cancel()
 
     def _follow(self, briefing: Briefing) -> None:
-        self.health.follow(briefing.contact)
-        self.time.follow(briefing.time)
+        self._take_in(briefing)
         if briefing.halts != self.halts.uncommitted:
             self.halts.obey(briefing.halts)
-        if briefing.assignment:
-            self.membership.follow(briefing.assignment)
         if briefing.catalog:
-            self._catalog_reads.put_nowait(briefing.catalog)
             self.owned.obey()
         self.feeds.sweep(self.membership.assignment)
 
@@ -145,6 +153,45 @@ class OwnerCore(Core):
             for shard in list(self.shards.values()):
                 if shard.follow_catalog():
                     await asyncio.sleep(0)
+
+
+class ReaderCore(Core):
+    """Its halts are the harm watch's. It tells every server of each, until that is committed."""
+
+    def __init__(
+        self,
+        membership: Membership,
+        meta: MetaStore,
+        segments: SegmentStore,
+        clock: ServerClock,
+        copies_needed: int,
+        pass_on_halt: Callable[[str, AskedHalt], Awaitable[None]],
+    ) -> None:
+        super().__init__(membership, meta, segments, clock, copies_needed)
+        self._pass_on_halt = pass_on_halt
+        self._halts_due = asyncio.Event()
+
+    async def work(self, briefings: AsyncIterator[Briefing], report: Callable[[Report], None]) -> None:
+        """Run until the briefings end. It gives its address once it has had one, and so knows the time."""
+        async with asyncio.TaskGroup() as tasks:
+            loops = self.halts.run, self._follow_catalog, self._pass_on_halts
+            running = [tasks.create_task(loop()) for loop in loops]
+            report(Report())
+            async for briefing in briefings:
+                self._take_in(briefing)
+                report(Report(ready=True, member=self.membership.identity))
+            for task in running:
+                task.cancel()
+
+    def _catalog_changed(self) -> None:
+        self._halts_due.set()
+
+    async def _pass_on_halts(self) -> None:
+        while await self._halts_due.wait():
+            self._halts_due.clear()
+            while waiting := self.halts.uncommitted:
+                await asyncio.gather(*(self._pass_on_halt(name, halt) for name, halt in waiting.items()))
+                await asyncio.sleep(_PASS_ON_EVERY_S)
 
 
 class ServerCore(Core):
@@ -162,8 +209,11 @@ class ServerCore(Core):
     ) -> None:
         super().__init__(membership, meta, segments, clock, copies_needed, first_tokens)
         self.workers = Workers(self.health, clock, slots, start_worker)
+        self.readers = Workers(self.health, clock, [READER], start_worker)
+        """Apart from the workers, since neither the heartbeat nor readiness depends on the reader."""
         self._ask_time = ask_time
         self._briefing_due = asyncio.Event()
+        self._has_been_healthy = asyncio.Event()
         self._clusters: set[str] = set()
         self._heartbeats = HeartbeatLoop(
             membership, self.health, self.time, self.catalog, self.workers, meta, clock
@@ -182,6 +232,15 @@ class ServerCore(Core):
             tasks.create_task(self._heartbeats.run(self._after_heartbeat))
             for loop in self.workers.run, self.halts.run, self._follow_catalog, self._brief_when_due:
                 tasks.create_task(loop())
+
+    async def keep_reader_running(self) -> None:
+        """It starts once the server has a quorum and the time, since its imports would delay those."""
+        await self._has_been_healthy.wait()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.readers.run())
+            while await self.readers.changed.wait():
+                self.readers.changed.clear()
+                self._briefing_due.set()
 
     async def leave(self) -> None:
         """Call after cancelling `run`."""
@@ -213,7 +272,12 @@ class ServerCore(Core):
     def _brief(self, read: CatalogRead | None) -> None:
         halts, assignment = dict(self.halts.uncommitted), self.membership.assignment
         admissions = admissions_of(self.catalog, self.halts)
-        self.workers.brief(Briefing(self.health.contact, self.time.fix, read, halts, assignment, admissions))
+        briefing = Briefing(self.health.contact, self.time.fix, read, halts, assignment, admissions)
+        self.workers.brief(briefing)
+        self.readers.brief(briefing)
+        self.readers.replace_paused()
+        if self.healthy:
+            self._has_been_healthy.set()
 
 
 def admissions_of(catalog: Catalog, halts: Halts) -> Admissions:

@@ -30,6 +30,7 @@ async def own(settings: ServerSettings, number: int) -> None:
         process = Process(settings, me, cleanup)
         core = OwnerCore(*process.core_parts(process.remote_segments()), settings.server_token)
         owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
+        cleanup.push_async_callback(owners.close)
         routes = [*shards.routes(owners), *metrics.worker_routes(core)]
         await process.serve_api(core, [*routes, *TotalsSource(core, process.transport).routes()], private)
         feeds = await asyncio.get_running_loop().create_server(

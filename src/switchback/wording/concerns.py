@@ -35,6 +35,13 @@ def labelled(concern: Concern) -> str:
     return f"{'Urgent' if concern.urgent else 'Notice'}: {sentence(concern)}"
 
 
+def of_busy(servers: Sequence[ServerStatus]) -> Iterator[Concern]:
+    if busy := [server.name for server in servers if server_state(server) == "busy"]:
+        yield Concern(
+            "server", f"{_servers(busy)} alive, but did not answer in time, so this may not be all."
+        )
+
+
 def of_servers(servers: Sequence[ServerStatus]) -> Iterator[Concern]:
     down = [server for server in servers if server_state(server) == "down"]
     stopped = not any(server.works for server in servers)
@@ -43,10 +50,7 @@ def of_servers(servers: Sequence[ServerStatus]) -> Iterator[Concern]:
     if waiting := [server.name for server in servers if server.waits_for_quorum]:
         text = f"{_servers(waiting)} started, and can only take halts until etcd has a quorum."
         yield Concern("server", text, urgent=not down)
-    if busy := [server.name for server in servers if server_state(server) == "busy"]:
-        yield Concern(
-            "server", f"{_servers(busy)} alive, but did not answer in time, so this may not be all."
-        )
+    yield from of_busy(servers)
     if without_etcd := [server for server in servers if server.up and server.etcd_problem]:
         yield from _of_etcd(without_etcd, stopped, others_down=bool(down or waiting))
     for server in servers:

@@ -10,7 +10,6 @@ from functools import partial
 from typing import get_args
 
 from switchback.analysis.report import Verdict
-from switchback.analysis.results import results
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.metadata.store import MetaStore
@@ -18,8 +17,7 @@ from switchback.schedule.versions import History
 from switchback.server.core import Core
 from switchback.server.halting.announcements import Announced, Announcements
 from switchback.server.halting.webhook import try_delivery
-from switchback.server.results.reader import Reader
-from switchback.server.results.verdicts import basis_of
+from switchback.server.results.briefs import Findings
 from switchback.service.exposition import Scrape
 
 RECENT_US = 7 * 24 * 3600 * SECOND_US
@@ -31,9 +29,9 @@ log = logging.getLogger(__name__)
 
 
 class Announcer:
-    def __init__(self, core: Core, meta: MetaStore, reader: Reader) -> None:
+    def __init__(self, core: Core, meta: MetaStore, findings: Findings) -> None:
         self._core = core
-        self._reader = reader
+        self._findings = findings
         self._announcements = Announcements(meta)
         self._deliveries: dict[str, asyncio.Task[None]] = {}
 
@@ -100,14 +98,14 @@ class Announcer:
             )
 
     async def _judge(self, history: History) -> None:
-        basis = await basis_of(history, self._reader)
+        basis = await self._findings.basis(history)
         if not basis.has_seals or basis.key == self.announced(history.name).judged:
             return
-        found = await self._reader.analyze(history, results)
+        verdict, headline = await self._findings.verdict(history)
         await self._announcements.change(
             history.name,
             lambda old: old.after_results(
-                history, self._now_us(), basis.key, found.verdict, found.headline, basis.all_sealed
+                history, self._now_us(), basis.key, verdict, headline, basis.all_sealed
             ),
         )
 

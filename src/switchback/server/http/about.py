@@ -1,10 +1,11 @@
 """What a server says about itself: whether it lives, whether it can work, and what its API is."""
 
-import functools
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from aiohttp import web
 
+from switchback.segments.replicated.https import ROOT
 from switchback.server.core import ServerCore
 from switchback.server.http.base import Failure, public, works_offline
 from switchback.server.http.routes import get
@@ -39,15 +40,33 @@ def routes(core: ServerCore) -> list[web.RouteDef]:
     ]
 
 
-def with_description(routes: list[web.RouteDef]) -> list[web.RouteDef]:
-    @functools.cache
-    def description() -> dict[str, Any]:
-        return document("Switchback server", _ABOUT, whole, Failure)
+def with_description(
+    routes: list[web.RouteDef], of_reader: Callable[[], Awaitable[dict[str, Any]]]
+) -> list[web.RouteDef]:
+    description: dict[str, Any] = {}
 
     @works_offline
     async def openapi(_: web.Request) -> dict[str, Any]:
         """This description."""
-        return description()
+        if not description:
+            readers, own = await of_reader(), _document(whole)
+            own["paths"] |= readers["paths"]
+            own["components"]["schemas"] |= readers["components"]["schemas"]
+            description.update(own)
+        return description
 
     whole = [*routes, get("/openapi.json", openapi)]
     return whole
+
+
+def with_part_of_description(routes: list[web.RouteDef]) -> list[web.RouteDef]:
+    """For a reader."""
+
+    async def part(_: web.Request) -> web.Response:
+        return json_response(_document(routes))
+
+    return [*routes, web.post(ROOT + "/description", part)]
+
+
+def _document(routes: list[web.RouteDef]) -> dict[str, Any]:
+    return document("Switchback server", _ABOUT, routes, Failure)

@@ -131,7 +131,7 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
         wanted = span.of(history)
 
         async def scan() -> Scan:
-            seals = await reader.seals(history.name, [cluster])
+            seals = await reader.seals(history.name, [cluster], asked=True)
             head = seals.heads.get(cluster, Head())
             digests = {line.seal.plan.block: line.digest async for line in seals.lines({cluster: wanted})}
             late = {block: count for block, count in seals.late.get(cluster, {}).items() if block in digests}

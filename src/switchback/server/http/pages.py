@@ -1,13 +1,15 @@
 """The web page. Its shell and assets hold no data and need no token. All else is under `/v1/`."""
 
 import asyncio
+import contextlib
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from switchback.api.overview import Overview
 from switchback.api.status import Concern, Standing
-from switchback.errors import NotFoundError, UnavailableError
+from switchback.errors import NotFoundError, SwitchbackError, UnavailableError
+from switchback.ledger.seal import Seal
 from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary, schedule_view
@@ -15,20 +17,21 @@ from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.history import events
 from switchback.server.http.base import public, works_offline
 from switchback.server.http.blocks import patiently, story_of
+from switchback.server.http.looks import ServerSurvey
 from switchback.server.http.routes import get
-from switchback.server.results.fleet import fleet_view
+from switchback.server.results.fleet import fleet_view, latest_seals
 from switchback.server.results.nodes import BEHIND_US, wanted_clusters
 from switchback.server.results.owners import Owners, nodes_of
 from switchback.server.results.reader import Reader
-from switchback.server.results.survey import Survey
+from switchback.server.results.survey import PATIENCE_S, recent
 from switchback.server.results.verdicts import basis_of
 from switchback.web import listing, render
 from switchback.web.overview import findings, overview
-from switchback.wording import states
+from switchback.wording import concerns, states
 
 
 def routes(
-    catalog: Catalog, meta: MetaStore, reader: Reader, owners: Owners, survey: Survey
+    catalog: Catalog, meta: MetaStore, reader: Reader, owners: Owners, survey: ServerSurvey
 ) -> list[web.RouteDef]:
     def now_us() -> int:
         return catalog.known_now().middle_us
@@ -38,10 +41,13 @@ def routes(
         halted = history.halted_us is not None
         if all_sealed and not halted:
             return []
-        found = (await survey.look([], [] if halted else [history], forecast=False)).status.attention
-        return [
-            c for c in found if history.name in c.experiments or (c.urgent and not (c.experiments or halted))
+        status = (await survey.look([], [] if halted else [history], quick=True)).status
+        found = [
+            c
+            for c in status.attention
+            if history.name in c.experiments or (c.urgent and not (c.experiments or halted))
         ]
+        return found if halted else [*found, *concerns.of_busy(status.servers)]
 
     async def standing(request: web.Request) -> Standing:
         """Where the experiment stands, and what holds it up."""
@@ -87,11 +93,18 @@ def routes(
         )
 
     async def fleet(_: web.Request) -> web.Response:
-        look, wanted = (
-            await survey.look(survey.recent(), survey.recent()),
-            wanted_clusters(catalog.histories, now_us()),
+        histories, runs = recent(catalog), list[list[Seal]]()
+
+        async def add_runs(history: History) -> None:
+            with contextlib.suppress(SwitchbackError, TimeoutError):  # The look has a concern about that.
+                async with asyncio.timeout(PATIENCE_S):
+                    runs.extend(await latest_seals(reader, history))
+
+        look, _runs = await asyncio.gather(
+            survey.look(histories, histories), asyncio.gather(*map(add_runs, histories))
         )
-        view = await asyncio.to_thread(fleet_view, look.status, look.reports, look.runs, wanted)
+        wanted = wanted_clusters(catalog.histories, now_us())
+        view = await asyncio.to_thread(fleet_view, look.status, look.reports, runs, wanted)
         return await _page("fleet", fleet=view, behind_us=BEHIND_US)
 
     async def roster(request: web.Request) -> web.Response:

@@ -13,8 +13,8 @@ from switchback.service.http import json_response
 def routes(owners: Owners) -> list[web.RouteDef]:
     """A server answers these for itself and its owners, and an owner for itself."""
 
-    async def status(_: web.Request) -> web.Response:
-        return json_response(await owners.own_report())
+    async def status(request: web.Request) -> web.Response:
+        return json_response(await owners.own_report(bool(request.query.get("quick"))))
 
     async def view(request: web.Request) -> web.Response:
         return json_response(await owners.view_shard(request.match_info["shard"], own=True))

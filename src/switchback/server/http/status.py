@@ -12,7 +12,7 @@ from switchback.server.http.base import caller, open_to_halt_role, works_offline
 from switchback.server.http.routes import get, post
 from switchback.server.results.exposure import exposures
 from switchback.server.results.owners import Owners, nodes_of, served_clusters
-from switchback.server.results.survey import Survey
+from switchback.server.results.survey import Survey, recent
 from switchback.wire.vouch import MAX_QUESTION_BYTES, CacheFinding
 
 
@@ -20,7 +20,7 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
     @works_offline
     async def status(_: web.Request) -> Status:
         """The servers, the experiments, and what needs attention."""
-        return (await survey.look(survey.recent(), survey.recent())).status
+        return (await survey.look(recent(core.catalog), recent(core.catalog))).status
 
     async def nodes(request: web.Request) -> list[Node]:
         """A cluster's roster."""

@@ -125,6 +125,12 @@ class Workers:
                     each.asked_us = self._clock.monotonic_us()
                     each.patience.reschedule(asyncio.get_running_loop().time() + HUNG_AFTER_US / SECOND_US)
 
+    def replace_paused(self) -> None:
+        """At once, for workers whose work no other takes over meanwhile."""
+        for each in self._running.values():
+            if self._health_of(each) is Health.DOWN and not each.patience.expired():
+                each.patience.reschedule(0)
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             for slot in self.slots:

@@ -41,7 +41,7 @@ async def block_page(
     wanted = {cluster: blocks for cluster in clusters if cluster >= last_cluster}
     if last_cluster in wanted:
         wanted[last_cluster] = range(max(blocks.start, last_block + 1), blocks.stop)
-    seals, lines = await reader.seals(experiment, wanted), []
+    seals, lines = await reader.seals(experiment, wanted, asked=True), []
     async with contextlib.aclosing(seals.lines(wanted)) as found:
         async for line in found:
             lines.append(line)
@@ -62,7 +62,7 @@ async def block_page(
 
 async def sealed_story(reader: Reader, experiment: str, cluster: str, block: int) -> Story | None:
     """None if the block is not sealed."""
-    seals = await reader.seals(experiment, [cluster])
+    seals = await reader.seals(experiment, [cluster], asked=True)
     lines = [line async for line in seals.lines({cluster: range(block, block + 1)})]
     if not lines:
         return None

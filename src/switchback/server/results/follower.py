@@ -26,6 +26,7 @@ from switchback.log.chain import HEADS, Head, decode_head
 from switchback.log.reports import Link, read_link
 from switchback.metadata.store import MetaStore, Outcome
 from switchback.segments.store import Ref, SegmentStore
+from switchback.server.results.outliving import outliving
 from switchback.server.results.summaries import (
     INDEX_CHUNKS,
     SUMMARIES,
@@ -35,14 +36,13 @@ from switchback.server.results.summaries import (
     load,
     store_all,
 )
-from switchback.server.results.tail import Cut, Queued, Recent, Tail
+from switchback.server.results.tail import Cut, Queued, Recent, Tail, Turns
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-FOLLOW_EVERY_S = 10
-FOLLOW_BUSY_EVERY_S = 2
-"""For as long as enough comes to publish within `FOLLOW_EVERY_S`."""
+FOLLOW_EVERY_S = 2
+"""A read walks all the links that its clusters have had since the last summary, whoever's seals they hold."""
 PUBLISH_REPORTS = 500
 PUBLISH_REPORTS_PER_SHARD = 8
 """Publish once both are reached. A summary has a fixed cost for each shard."""
@@ -66,7 +66,7 @@ class _Followed:
     turns: defaultdict[str, asyncio.Lock] = field(default_factory=lambda: defaultdict(asyncio.Lock))
     """By shard."""
     tails: dict[str, Tail] = field(default_factory=dict)
-    gaps: asyncio.Lock = field(default_factory=asyncio.Lock)
+    stretches: Turns = field(default_factory=Turns)
     reports: int = 0
     reports_bytes: int = 0
     is_full: bool = False
@@ -76,7 +76,7 @@ class _Followed:
         if experiment not in self.tails:
             ref = self.directory.indexes.get(experiment)
             index = await load(store, ref, Index) if ref else Index()
-            self.tails.setdefault(experiment, Tail(index, self.gaps))
+            self.tails.setdefault(experiment, Tail(index, self.stretches))
         return self.tails[experiment]
 
     def count(self, queued: list[Queued], sign: int = 1) -> None:
@@ -102,13 +102,6 @@ class _OtherHistoryError(Exception):
     """A head does not lead back to its cursor."""
 
 
-def outliving(work: Coroutine[Any, Any, T]) -> "asyncio.Future[T]":
-    """The work goes on if its caller gives up, so that a retry finds it done."""
-    task = asyncio.create_task(work)
-    task.add_done_callback(lambda done: done.cancelled() or done.exception())
-    return asyncio.shield(task)
-
-
 class Follower:
     def __init__(self, meta: MetaStore, store: SegmentStore) -> None:
         self._meta = meta
@@ -119,17 +112,16 @@ class Follower:
         self._next_look: asyncio.Future[_Look] | None = None
         self._publishing = asyncio.Lock()
 
-    async def snapshot(self, experiment: str, clusters: Collection[str]) -> Snapshot:
-        return await outliving(self._contained(self._snapshot(experiment, clusters)))
+    async def snapshot(self, experiment: str, clusters: Collection[str], asked: bool = False) -> Snapshot:
+        """`asked` is for a user's read of this experiment, which goes before work on all of them."""
+        return await outliving(self._contained(self._snapshot(experiment, clusters, asked)))
 
     async def run(self, is_publisher: Callable[[], bool]) -> None:
-        quick_rounds = 0
         while True:
-            await asyncio.sleep(FOLLOW_BUSY_EVERY_S if quick_rounds else FOLLOW_EVERY_S)
-            quick_rounds = max(quick_rounds - 1, 0)
+            await asyncio.sleep(FOLLOW_EVERY_S)
             try:
-                if is_publisher() and await self.publish_if_due():
-                    quick_rounds = FOLLOW_EVERY_S // FOLLOW_BUSY_EVERY_S
+                if is_publisher():
+                    await self.publish_if_due()
             except SwitchbackError as error:
                 log.warning("Cannot summarize the sealed blocks: %s", error)
 
@@ -138,7 +130,7 @@ class Follower:
         return await self._contained(self._publish_if_due())
 
     async def _contained(self, work: Coroutine[Any, Any, T]) -> T:
-        """A fault on the read side must not take ingest down with it."""
+        """A fault on the read side must not take the harm watch down with it."""
         try:
             return await work
         except SwitchbackError:
@@ -148,7 +140,7 @@ class Follower:
             log.exception("Failed to follow the reports")
             raise UnavailableError("This server cannot follow the seals. Its log has the cause.") from error
 
-    async def _snapshot(self, experiment: str, clusters: Collection[str]) -> Snapshot:
+    async def _snapshot(self, experiment: str, clusters: Collection[str], asked: bool) -> Snapshot:
         while True:
             look, errors = await self._catch_up(lambda shard: cluster_of(shard) in clusters)
             for shard, error in errors.items():
@@ -156,7 +148,7 @@ class Follower:
             tail, reached = await look.followed.tail(self._store, experiment), look.followed.reached
             if not look.followed.is_full:
                 heads = {shard: head for shard, (_, head) in reached.items() if cluster_of(shard) in clusters}
-                return Snapshot(heads, (await tail.up_to(tail.mark())).recent)
+                return Snapshot(heads, (await tail.up_to(tail.mark(), asked)).recent)
 
     async def _publish_if_due(self) -> bool:
         (_, followed, heads), _ = await self._catch_up(lambda _: True)

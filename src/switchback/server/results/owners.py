@@ -50,6 +50,7 @@ from switchback.server.results.by_cluster import (
 )
 from switchback.server.results.cluster_check import check_shard, one_check
 from switchback.server.results.exposure import Reach, reach_of
+from switchback.server.results.outliving import outliving
 from switchback.wire.vouch import CacheQuestion
 
 T = TypeVar("T")
@@ -57,6 +58,9 @@ T = TypeVar("T")
 ASK_TIMEOUT_S = 1.5
 WORKER_TIMEOUT_S = 1.0
 MARK_TIMEOUT_S = 8
+QUICK_PATIENCE_S = 0.75
+"""For what `results` shows beside the verdict. What has not come by then is said to be lacking."""
+_SHARED_FOR_S = 1.0
 _STRETCH_STREAMS = 2000
 """Reported on between two turns of the event loop. A busy owner's turns are long, so it takes few."""
 
@@ -167,8 +171,14 @@ class Owners:
     def __init__(self, core: Core, here: LocalShards, tls: ssl.SSLContext, server_token: str) -> None:
         self._core = core
         self._here = here
-        self._tls = tls
-        self._token = server_token
+        self._http = HttpClient(tls, server_token)
+        """Of its own, so that no call queues behind replication. It keeps its connections, since a handshake
+        takes a busy owner several of its long turns."""
+        self._shared: tuple[float, asyncio.Future[SelfReport]] | None = None
+        """When it was begun, and the report."""
+
+    async def close(self) -> None:
+        await self._http.close()
 
     async def view(self, cluster: str) -> ShardView:
         return one_view(await ask_every_shard(cluster, self._shards_of(cluster), self.view_shard))
@@ -205,7 +215,16 @@ class Owners:
             return await self._here.check(shard, request)
         return await self._call(owner, f"shards/{shard}/check", ClusterCheck, request, MARK_TIMEOUT_S)
 
-    async def own_report(self) -> SelfReport:
+    async def own_report(self, quick: bool = False) -> SelfReport:
+        """Those who want a `quick` one share it, so that no number of reads can keep the owners reporting."""
+        if not quick:
+            return await self._new_report()
+        now_s = asyncio.get_running_loop().time()
+        if self._shared is None or now_s - self._shared[0] > _SHARED_FOR_S:
+            self._shared = now_s, outliving(self._new_report())
+        return await asyncio.shield(self._shared[1])
+
+    async def _new_report(self) -> SelfReport:
         """A worker that does not answer is left out, so its shards show as having no owner."""
 
         async def ask(worker: Member) -> SelfReport | None:
@@ -237,15 +256,16 @@ class Owners:
             denials=[denial for part in parts for denial in part.denials],
         )
 
-    async def reports(self) -> list[SelfReport]:
+    async def reports(self, quick: bool = False) -> list[SelfReport]:
         """From every server. One that does not answer gets a report that says so."""
 
         async def ask(member: Member) -> SelfReport:
-            if member.name == self._here.identity.name:
-                return await self.own_report()
             try:
-                return await self._call(member, "status", SelfReport)
-            except UnavailableError as error:
+                async with asyncio.timeout(QUICK_PATIENCE_S if quick else None):
+                    if member.name == self._here.identity.name:
+                        return await self.own_report(quick)
+                    return await self._call(member, "status", SelfReport, quick="yes" if quick else "")
+            except (UnavailableError, TimeoutError) as error:
                 beats = self._core.healthy and member.name in (
                     each.name for each in self._core.membership.live()
                 )
@@ -262,7 +282,8 @@ class Owners:
                 )
 
         members = dict(self._core.membership.servers)
-        members[self._here.identity.name] = self._here.identity
+        if not self._here.identity.worker_of:
+            members[self._here.identity.name] = self._here.identity
         return await asyncio.gather(*(ask(members[name]) for name in sorted(members)))
 
     def _shards_of(self, cluster: str) -> list[str]:
@@ -291,12 +312,10 @@ class Owners:
         timeout_s: float = ASK_TIMEOUT_S,
         **query: str,
     ) -> T:
-        """These calls are rare, so each has its own connection, and never queues behind replication."""
         url = f"{server.api_url}{ROOT}/{path}"
         encoded = None if body is None else msgspec.json.encode(body)
         try:
-            async with HttpClient(self._tls, self._token) as http:
-                answer = await http.call(server.name, url, encoded, query=query, timeout_s=timeout_s)
+            answer = await self._http.call(server.name, url, encoded, query=query, timeout_s=timeout_s)
             return msgspec.json.decode(answer, type=shape)
         except msgspec.DecodeError as error:
             raise UnavailableError(f"{server.name} sent a malformed answer: {error}") from error

@@ -24,7 +24,8 @@ from switchback.log.reports import read_link
 from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
 from switchback.segments.store import Ref, SegmentStore
-from switchback.server.results.follower import Follower, outliving
+from switchback.server.results.follower import Follower
+from switchback.server.results.outliving import outliving
 from switchback.server.results.summaries import Chunk, Index, Line, Lines, load, unpack
 from switchback.server.results.tail import Recent
 
@@ -147,9 +148,9 @@ class Reader:
         self._large = _Lane(asyncio.Semaphore(1), ThreadPoolExecutor(1, "large analysis"))
         self._small = _Lane(asyncio.Semaphore(_SMALL_AT_ONCE), ThreadPoolExecutor(_SMALL_AT_ONCE, "analysis"))
 
-    async def seals(self, experiment: str, clusters: Collection[str]) -> Seals:
+    async def seals(self, experiment: str, clusters: Collection[str], asked: bool = False) -> Seals:
         """With every seal of these clusters that was committed before the call."""
-        heads, recent = await self.follower.snapshot(experiment, clusters)
+        heads, recent = await self.follower.snapshot(experiment, clusters, asked)
         cached = self._cache_of(experiment)
         if (stored := cached.stored).index != recent.index:
             stored = cached.stored = await self._load_stored(recent.index, stored)
@@ -159,7 +160,7 @@ class Reader:
         self, history: History, analysis: Callable[[Panel, History], T], keep: bool = True
     ) -> T:
         """The work outlives a caller that gives up, so a retry finds it done, unless it is not to `keep`."""
-        seals = await self.seals(history.name, history.clusters())
+        seals = await self.seals(history.name, history.clusters(), asked=True)
         if (known := self._known_answer(history, analysis, seals)) is not None:
             return known
         return await outliving(self._analyze(history, analysis, seals, keep))
@@ -225,7 +226,7 @@ class Reader:
         waits = cached.turn.locked() or lane.turns.locked()
         async with cached.turn, lane.turns:
             if waits:
-                seals = await self.seals(history.name, clusters)
+                seals = await self.seals(history.name, clusters, asked=True)
             if (known := self._known_answer(history, analysis, seals)) is not None:
                 return known
             self._make_room(cached)

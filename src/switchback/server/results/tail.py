@@ -65,16 +65,23 @@ class Mark:
     cut: Cut | None = None
 
 
+class Turns:
+    """All tails share these."""
+
+    def __init__(self) -> None:
+        self.gap = asyncio.Lock()
+        self.unasked = asyncio.Lock()
+
+
 class Tail:
-    def __init__(self, index: Index, gaps: asyncio.Lock) -> None:
-        """All tails share `gaps`."""
-        self._gaps = gaps
+    def __init__(self, index: Index, turns: Turns) -> None:
+        self._turns = turns
         self.index = index
         self._unpaired = dict(index.unpaired)
         self._now = Recent(index, dict(index.sealed_until), {}, [], PartBuilder())
         self._frozen: Recent | None = None
         self._queue = deque[Queued | Mark]()
-        self._turn = asyncio.Lock()
+        self._asked = asyncio.Lock()
 
     def stored_partner(self, report: Encoded) -> Ref | None:
         """Where the first seal of this one's pair is, if that is already in a chunk."""
@@ -88,21 +95,23 @@ class Tail:
         self._queue.append(mark := Mark(for_storing))
         return mark
 
-    async def up_to(self, mark: Mark) -> Cut:
-        async with self._turn:
-            turn_bytes = 0
-            while mark.cut is None:
-                if isinstance(first := self._queue[0], Mark):
-                    first.cut = self._cut(first.for_storing)
-                else:
-                    self._take_in(first)
-                    turn_bytes += _REPORT_BYTES + len(first.report.data)
-                self._queue.popleft()
-                if turn_bytes > _TURN_BYTES:
-                    turn_bytes = 0
-                    async with self._gaps:
-                        await asyncio.sleep(_GAP_S)
-            return mark.cut
+    async def up_to(self, mark: Mark, asked: bool = False) -> Cut:
+        """Each experiment that a user has `asked` for gets as many turns as all other work together."""
+        while (cut := self._stretch(mark)) is None:
+            async with self._asked if asked else self._turns.unasked, self._turns.gap:
+                await asyncio.sleep(_GAP_S)
+        return cut
+
+    def _stretch(self, mark: Mark) -> Cut | None:
+        turn_bytes = 0
+        while mark.cut is None and turn_bytes <= _TURN_BYTES:
+            if isinstance(first := self._queue[0], Mark):
+                first.cut = self._cut(first.for_storing)
+            else:
+                self._take_in(first)
+                turn_bytes += _REPORT_BYTES + len(first.report.data)
+            self._queue.popleft()
+        return mark.cut
 
     def _take_in(self, queued: Queued) -> None:
         now, report, self._frozen = self._now, queued.report.decoded(), None

@@ -1,0 +1,78 @@
+"""A reader's process: it follows seals, analyzes them, makes the pages and watches for harm.
+
+It keeps nothing that cannot be read again, so to kill it costs only time. When its link to its server closes,
+it ends at once. journal/reader-process.md has the measurements.
+"""
+
+import asyncio
+import contextlib
+import functools
+import os
+import socket
+import sys
+
+from msgspec.structs import replace
+
+from switchback.clock import SystemClock
+from switchback.log.retention import Retention
+from switchback.segments.replicated.nearby import NearbyFirst
+from switchback.segments.store import Peer
+from switchback.server.core import ReaderCore
+from switchback.server.halting.growth import TotalsSource
+from switchback.server.halting.harm_watch import HarmWatch
+from switchback.server.http import about, blocks, findings, pages, peer_halts, totals
+from switchback.server.http.looks import ServerSurvey
+from switchback.server.process import Process, identity
+from switchback.server.results.owners import LocalShards, Owners
+from switchback.server.results.reader import Reader
+from switchback.server.scans.pool import ScanPool
+from switchback.server.settings import ServerSettings
+from switchback.server.worker_link import to_server
+
+NICENESS = 5
+"""Owners and the heartbeat go first."""
+_SWITCH_EVERY_S = 0.0002
+"""Each time that the event loop or a small analysis lets go of the interpreter, a large analysis may keep it
+for this long. Python's 5 ms would make a quiet experiment's read wait for seconds."""
+
+
+async def read(settings: ServerSettings) -> None:
+    sys.setswitchinterval(_SWITCH_EVERY_S)
+    async with contextlib.AsyncExitStack() as cleanup:
+        private = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))  # Only its server calls it.
+        server, packs = identity(settings), settings.data / "segments"
+        me = replace(
+            server,
+            name=f"{settings.name}/reader",
+            worker_of=settings.name,
+            api_url=f"https://127.0.0.1:{private.getsockname()[1]}",
+        )
+        process = Process(settings, me, cleanup)
+        meta, transport, remote = process.meta, process.transport, process.remote_segments()
+        segments = remote if settings.s3 else NearbyFirst(packs, remote)
+        pass_on_halt = functools.partial(peer_halts.pass_on, transport, process.membership)
+        core = ReaderCore(*process.core_parts(segments), pass_on_halt)
+        catalog, reader = core.catalog, Reader(meta, segments)
+        owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
+        cleanup.push_async_callback(owners.close)
+        survey = ServerSurvey(transport, Peer(server.name, server.api_url, True))
+        scans = ScanPool(
+            remote, meta, Retention(meta, remote, core.time.now, SystemClock().monotonic_us), packs
+        )
+        cleanup.push_async_callback(scans.close)
+        routes = [
+            *blocks.routes(catalog, reader, owners, scans),
+            *totals.routes(catalog, meta, segments),
+            *pages.routes(catalog, meta, reader, owners, survey),
+            *findings.routes(catalog, reader),
+        ]
+        await process.serve_api(core, about.with_part_of_description(routes), private)
+        os.nice(NICENESS)
+        async with asyncio.TaskGroup() as tasks:
+            running = [
+                tasks.create_task(reader.follower.run(lambda: core.is_senior)),
+                tasks.create_task(HarmWatch(core, TotalsSource(core, transport), reader).run()),
+            ]
+            await core.work(*await to_server())
+            for task in running:
+                task.cancel()
