@@ -87,3 +87,16 @@ def test_what_came_before_the_start_is_usual_unless_the_cluster_had_fallen_silen
     assert (total[0] / divisor[0]).tolist() == [20, 10] and not divisor[1].any()
     assert np.nanmin(before.bins()[0]) == np.nanmax(before.bins()[0]) == 10
     assert np.isnan(before.bins()[1]).all()
+
+
+def test_harm_from_every_flip_that_is_slow_to_heal_is_halted_within_an_hour_of_it():
+    failed_s, state = [], {"until_s": 0}
+
+    def errors(second, age_s, row):
+        if row == 0 and age_s is not None:
+            state["until_s"] = second + 300
+        failed_s.extend([second] * (row == 0 and second < state["until_s"]))
+        return 0.5 if row == 0 and second < state["until_s"] else 0.01
+
+    run = live(PLAIN, errors, 9000, clusters=2, washout_us=1800 * S)
+    assert run.trip and 5 * len(failed_s) < 2400

@@ -157,6 +157,8 @@ def _cases(fleet: Fleet) -> list[Case]:
         "near-the-limit": (replace(limited, error_rate=0.045, requests_per_s=20), _none),
         "wild-noise": (replace(fleet, noise=1), _none),
         "cold-caches": (replace(fleet, cold=20), _none),
+        "rough-flips": (replace(fleet, flip_errors_s=4 * MINUTE_S), _none),
+        "slow-warm-up": (replace(fleet, warm_up_s=20 * MINUTE_S), _daily),
         "restarts": (replace(fleet, restart_s=2 * MINUTE_S), _none),
     }
     creeping_hang = replace(meltdown, does="hang", ramp_s=HOUR_S)
@@ -175,12 +177,14 @@ def _cases(fleet: Fleet) -> list[Case]:
         "meltdown-wear-stays": replace(meltdown, wear_stays=True),
         "meltdown-hangs": replace(meltdown, does="hang", size=1),
         "failing": Harm(),
+        "failing-slow-to-heal": Harm(heals_s=FIVE_MINUTES),
         "hangs": Harm("hang", 1),
         "half-hangs": Harm("hang", 0.5),
         "half-hangs-later": replace(meltdown, does="hang"),
         "half-hangs-busiest": replace(meltdown, does="hang", shared=False, busiest_only=True),
         "hangs-creeping": replace(creeping_hang, size=1),
         "three-times-slower": Harm("slow", 3),
+        "three-times-slower-slow-to-heal": Harm("slow", 3, heals_s=FIVE_MINUTES),
         "three-times-slower-later": replace(meltdown, does="slow", size=3),
         "three-times-slower-creeping": replace(meltdown, does="slow", size=3, ramp_s=HOUR_S),
     }
@@ -191,6 +195,7 @@ def _cases(fleet: Fleet) -> list[Case]:
         "half-hangs-creeping": (replace(known, harm=creeping_hang), _none),
         "meltdown-among-incidents": (replace(fleet, harm=meltdown), _daily),
         "meltdown-takeover": (replace(fleet, harm=meltdown, takeover=True), _none),
+        "half-hangs-takeover": (replace(fleet, harm=harms["half-hangs-later"], takeover=True), _none),
         "meltdown-limit": (replace(limited, harm=meltdown), _none),
         "failing-limit": (replace(limited, harm=Harm()), _none),
     }

@@ -71,6 +71,10 @@ class Fleet:
     """Just after a flip to treatment, how many times over latency rises. That halves every minute."""
     restart_s: float = 0
     """Any flip stops a cluster's traffic for this long."""
+    flip_errors_s: float = 0
+    """Any flip makes a fifth of requests fail for this long."""
+    warm_up_s: float = 0
+    """After a flip to treatment, requests are three times slower for this long."""
     traffic_noise: float = 0
     """The standard deviation of the logarithm of each cluster's traffic, which wanders over ten minutes."""
     night: float = 0.25
@@ -189,11 +193,17 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
             state[1] *= 1 + felt * (harm.size - 1) * (harm.does == "slow")
             state[2] *= 1 - felt * harm.size * (harm.does == "hang")
         state[2] *= now_s - flipped_s >= fleet.restart_s
+        state[0] += 0.2 * (now_s - flipped_s < fleet.flip_errors_s)
+        state[1] *= 1 + 2 * treated * (now_s - flipped_s < fleet.warm_up_s)
         if not np.allclose(state, shown, 0.1, 0.01):
             changed_s = now_s
         state[1] *= 1 + fleet.cold * treated * 0.5 ** np.minimum((now_s - flipped_s) / MINUTE_S, 99)
 
-        worried = felt.any() or (suspender.monitor.suffering[treated]).any()
+        worried = (
+            felt.any()
+            or (now_s - flipped_s < fleet.flip_errors_s).any()
+            or (suspender.monitor.suffering[treated]).any()
+        )
         step_s: float = LOOK_S if now_s - changed_s < BUSY_S else 10 if worried else 30 if in_force else 600
         into_s = now_s - block * block_s
         next_s = min(

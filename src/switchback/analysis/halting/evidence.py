@@ -111,7 +111,7 @@ def of_numbers(seen: Sequence[Suspension], exposed_share: float) -> float:
 def rest_us(seen: Sequence[Suspension]) -> float:
     """How long to give such harm to come without treatment. That evidence costs time, but no failures."""
     harm_us = sum(one.recovered_us - one.harmed_us for one in seen if one.recovered_us)
-    if len(seen) < SPELLS_TO_REST or harm_us < HARM_TO_REST_US:
+    if len(seen) < SPELLS_TO_REST or harm_us < HARM_TO_REST_US or age_us(seen[-1]) < FLIP_US:
         return 0
     wanted_us = max(REST_PER_AGE * sum(map(age_us, seen)) / len(seen), 2 * APART_US)
     return wanted_us if wanted_us <= LONGEST_REST_US else 0
@@ -123,15 +123,24 @@ def is_suspect(total: float, share: float, explained: int) -> bool:
     return total >= least + math.log(1 + explained)
 
 
-def patience_us(
-    one: Suspension, earlier: Sequence[Suspension], returned: float, washout_us: int, draw: Random
-) -> float:
-    """How long harm that has been seen before must last, so that a passing spell shows itself as one."""
+def follows_flips(one: Suspension) -> bool:
+    """Whether its harm came with treatment, and lasted for longer than withdrawing took to end it.
+
+    So it is not one that any flip causes, and that passes by itself.
+    """
+    lasted = one.from_us - one.harmed_us > lag_us(one)
+    return age_us(one) <= 2 * BLUR_US and lasted and one.evidence >= SUSPICIOUS
+
+
+def patience_us(earlier: Sequence[Suspension], returned: float, flip_us: float, draw: Random) -> float:
+    """How long harm that has been seen before must last, so that a passing spell shows itself as one.
+
+    The flip itself may be hurting, for up to `flip_us`, and for as long as the last one did.
+    """
     if not earlier:
         return 0
     if returned >= PROMPT_RETURN:
-        # Any flip may hurt for as long as the last one did.
-        return min(1.5 * lag_us(earlier[-1]), washout_us) if age_us(one) < FLIP_US else 0
+        return min(1.5 * lag_us(earlier[-1]), flip_us)
     quick = [other.evidence for other in earlier[-LOOK_BACK:] if lag_us(other) <= MINUTE_US]
     if not any(quick):
         return 0
@@ -139,7 +148,9 @@ def patience_us(
 
 
 def calm_to_resume_us(one: Suspension, draw: Random) -> float:
-    return draw.uniform(1, 2) * 30 * SECOND_US * (1 + one.evidence)
+    """Where each spell is long and may return at once, a longer calm makes fewer of them enough."""
+    least_us = min(lag_us(one), LAST_CALM_US) if age_us(one) < FLIP_US else 0
+    return draw.uniform(1, 2) * max(30 * SECOND_US * (1 + one.evidence), least_us)
 
 
 def calm_to_halt_us(one: Suspension, earlier: Sequence[Suspension], block_us: int) -> float:

@@ -44,6 +44,8 @@ class Monitor:
         self.spells = np.zeros(shape)
         """How many such spells there were in the last `SPELLS_S` or so."""
         self.ever_unaided = np.zeros(shape, bool)
+        self.warms_up = np.zeros(len(signals), bool)
+        """By signal: somewhere, a spell has begun with treatment and then passed by itself."""
         self.since_s, self.treated_s, self.long_treated_s = now_s, np.zeros(clusters), np.zeros(clusters)
         """When it began to look, and each cluster's time on treatment since: in all, and past `LONG_S`."""
         self._full_s = np.full(shape, float(FULL_S))
@@ -84,6 +86,11 @@ class Monitor:
     @property
     def healing(self) -> Flags:
         return np.asarray(self._beyond(self.bars.usual) < 0.6 * self._worst)
+
+    @property
+    def mended(self) -> Flags:
+        """Not just within the bar, but near what is usual."""
+        return np.asarray(~(self._beyond(self.bars.usual) > self.bars.gap / 4))
 
     @property
     def habit_s(self) -> Floats:
@@ -161,6 +168,7 @@ class Monitor:
         began, ended = self.bad & ~was_bad, was_bad & ~self.bad
         self.unaided = (began & began_untreated) | (ended & treated_throughout)
         self.ever_unaided |= self.unaided
+        self.warms_up |= (ended & treated_throughout & (self.began_s < flipped_s + 2 * SETTLED_S)).any(axis=0)
         self.spells = self.spells * np.exp(-passed_s / SPELLS_S) + self.unaided
         self._note_passed(ended & (began_untreated | treated_throughout), self.last_bad_s - self.began_s)
 

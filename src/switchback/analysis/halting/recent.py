@@ -15,12 +15,15 @@ from switchback.analysis.halting.comparisons import RECENT_BLOCKS, KeptWindows, 
 from switchback.analysis.halting.signals import Floats, Signal, Totals, signals_of
 from switchback.analysis.halting.traffic import VANISHED_FACTOR
 from switchback.clock import SECOND_US
+from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import Trip, Version
 from switchback.wire.stamp import Arm
 
 _TYPICAL_OF = 12
-"""Blocks. Traffic moves with the hour, so it takes a quarter as many."""
+"""Blocks."""
+_TYPICAL_TRAFFIC_OF_US = 20 * MINUTE_US
+"""Or of one block, if that is longer. Traffic moves with the hour."""
 
 
 class RecentBlocks:
@@ -56,12 +59,13 @@ class RecentBlocks:
         if not self._blocks:
             return found
         arms, values = self._stacked(min(self._blocks))
+        of_traffic = min(max(_TYPICAL_TRAFFIC_OF_US // self.version.experiment.block_us, 1), _TYPICAL_OF)
         for row, column in np.ndindex(found.shape[1:]):
             signal, blocks = self._signals[column], values[row, :, column]
             known = blocks[:, 1] > 0
             if not signal.is_traffic and (on_control := known & (arms[row] == Arm.CONTROL)).any():
                 known = on_control
-            if len(latest := blocks[known][-_TYPICAL_OF // (4 if signal.is_traffic else 1) :]):
+            if len(latest := blocks[known][-(of_traffic if signal.is_traffic else _TYPICAL_OF) :]):
                 best_first = np.argsort(signal.sign * latest[:, 0] / latest[:, 1])
                 found[:, row, column] = latest[best_first[(len(latest) - 1) // 2]]
         return found

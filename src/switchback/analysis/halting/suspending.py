@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from switchback.analysis.halting import evidence
-from switchback.analysis.halting.evidence import BLUR_US, MUCH_TRAFFIC
+from switchback.analysis.halting.evidence import BLUR_US, FLIP_US, MUCH_TRAFFIC
 from switchback.analysis.halting.exposure import Exposure
 from switchback.analysis.halting.monitor import LONG_S, Monitor
 from switchback.analysis.halting.signals import Flags, Floats, signals_of
@@ -105,7 +105,9 @@ class Suspender:
 
     @staticmethod
     def _earlier(suspensions: list[Suspension], trip: Trip, witness: str) -> list[Suspension]:
-        return [one for one in suspensions if one.until_us and one.trip == trip and one.covers(witness)]
+        """Harm that follows the flips of one cluster counts for the next that flips."""
+        ended = (one for one in suspensions if one.until_us and one.trip == trip)
+        return [one for one in ended if one.covers(witness) or evidence.follows_flips(one)]
 
     def _returned(self, earlier: list[Suspension], witness: str, harmed_us: int) -> float:
         if not (earlier and (last := earlier[-1]).until_us and last.recovered_us):
@@ -145,7 +147,10 @@ class Suspender:
             return one, calm_us >= evidence.calm_to_halt_us(one, earlier, block_us)
         if evidence.of_numbers(seen, self._exposed_share(seen, cell[0], now_us)) >= needed:
             return one, calm_us >= max(evidence.calm_to_halt_us(one, earlier, block_us), rest_us)
-        resumes = calm_us >= max(evidence.calm_to_resume_us(one, self._draw(one.from_us)), rest_us)
+        mending_us = 0 if monitor.mended[cell] else LONGEST_WAIT_US
+        resumes = calm_us >= max(
+            evidence.calm_to_resume_us(one, self._draw(one.from_us)), rest_us, mending_us
+        )
         return replace(one, until_us=now_us if resumes else None), False
 
     def _only_under_treatment(self, suspensions: list[Suspension], cell: tuple[int, int]) -> list[Suspension]:
@@ -225,7 +230,13 @@ class Suspender:
         earlier = self._earlier(suspensions, one.trip, one.witness)
         returned = self._returned(earlier, one.witness, one.harmed_us)
         draw = self._draw(earlier[-1].from_us + 1 if earlier else 0)
-        wait_us = evidence.patience_us(one, earlier, returned, washout_us, draw)
+        # Harm that came late shows that the flip before it did none.
+        watched = (each for each in earlier if each.treated_us >= monitor.since_s * SECOND_US)
+        came_late = any(evidence.age_us(each) > max(washout_us, FLIP_US) for each in watched)
+        warms_up = monitor.warms_up[cell[1]]
+        cleared = not warms_up and (came_late or any(map(evidence.follows_flips, earlier)))
+        flip_us = 0 if cleared or evidence.age_us(one) >= FLIP_US else washout_us
+        wait_us = evidence.patience_us(earlier, returned, flip_us, draw)
         habit_us = 1.5 * float(monitor.habit_s[cell]) * SECOND_US
         least_us = LEAST_HARM_US if reach >= MUCH_TRAFFIC else LEAST_LOCAL_HARM_US
         in_washout = one.from_us < one.treated_us + washout_us
@@ -241,7 +252,7 @@ class Suspender:
             # A cold cache is what a washout is for. It is bad at first, and then steadily less so.
             least_us = LEAST_LOCAL_HARM_US
             lasts = any(each.trip == one.trip and _outlasted(each, washout_us) for each in suspensions)
-            if monitor.fading[cell] or not (monitor.grave[cell] or lasts):
+            if monitor.fading[cell] or not (monitor.grave[cell] or (not warms_up and (lasts or came_late))):
                 return math.inf
         return max(wait_us, habit_us, least_us)
 

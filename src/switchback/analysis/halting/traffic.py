@@ -23,8 +23,8 @@ KEPT_BINS = DAY + 2 * HOUR
 HOURLY_RISE = 1.15
 """What is usual stays within this of the last hour, so that the end of a spike is not taken for a loss."""
 CREEP_ALLOWANCE, STEEPEST_FALL, STEEPEST_RISE = 0.9, 0.5, 1.2
-STALE_SHARE = 0.8
-"""To expect of traffic that was last seen hours ago."""
+STALE_SHARE = 0.9
+"""To expect of traffic that was last seen an hour ago."""
 LUMP_S = 30
 """An agent scrapes this seldom. It is assumed until the real lumps have been seen."""
 LUMPS_OVER_S = 15, 600
