@@ -63,7 +63,7 @@ class Trip(msgspec.Struct, frozen=True, kw_only=True):
 
     def __str__(self) -> str:
         if self.rule == "traffic_vanished":
-            return f"the requests that report {self.metric} vanished under treatment"
+            return f"many requests that report {self.metric} vanished under treatment"
         if self.rule == "twice_as_bad":
             return f"{self.metric} was at least twice as bad under treatment"
         return f"{self.metric} broke its `{self.rule}` limit under treatment"
