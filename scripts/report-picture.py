@@ -1,6 +1,6 @@
 """Take the README's picture of the report: python scripts/report-picture.py [REPORT.html]
 
-With no report, it runs the demo for one. It needs the browser that `make chromium` fetches.
+With no report, it runs the demo for one. It needs the browser that `make browsers` fetches.
 """
 
 import shutil

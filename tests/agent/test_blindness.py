@@ -77,6 +77,7 @@ def test_an_app_that_asks_applies_it_and_a_metric_that_it_lacks_is_urgent(rig, a
         found = until(lambda: (found := rig.json("results", "e"))["pairs"] and found)
         said = urgent(rig)
     assert "The metric error of e reads nothing in a. Did you mean `errors`?" in said
+    assert "The nodes there record errors, x." in said
     assert (
         "Nobody applies" not in said and "metric x" not in said and "othing applied" not in json.dumps(found)
     )

@@ -105,5 +105,6 @@ def _unread(
             text += f" `switchback create --check FILE` shows what {rules[metric].series} matches."
         else:
             known = {name for some in blind.values() for each in some for name in each.known_metrics}
-            text += f"{suggestion(metric, known - {metric})} Compare it with the names that the nodes record."
+            if others := known - {metric}:
+                text += f"{suggestion(metric, others)} The nodes there record {listed(others)}."
         yield Concern("blind", text, f"switchback nodes {min(blind)}", True, [experiment.name])

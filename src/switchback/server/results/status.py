@@ -128,6 +128,6 @@ def _of_cache(each: CacheTrouble) -> Concern:
             ["switchback", "agent", "--cluster", each.cluster, "--name", each.cache, "--retire"]
         )
         effect = ", which restores control" if each.trouble == "left_on_treatment" else ""
-        sentences.append(f"No agent is connected. Start one with that name{effect}.")
+        sentences.append(f"No agent is connected. Start its agent again, as it ran before{effect}.")
         sentences.append(f"If it is gone for good, run `{retire}`.")
     return Concern("cache", " ".join(filter(None, sentences)), urgent=each.trouble not in _HARMLESS_NOW)
