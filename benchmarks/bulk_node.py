@@ -22,6 +22,7 @@ from switchback.config import ClientConfig
 from switchback.node.dating import Dating, dating_of
 from switchback.node.grant_holder import GrantHolder
 from switchback.node.link.config import LinkConfig
+from switchback.node.link.dialer import Call
 from switchback.node.link.tls import TlsConnection, open_tls
 from switchback.node.pacer import Pacer
 from switchback.node.spool.recorder import CUT_BYTES
@@ -216,10 +217,10 @@ class Node(GrantHolder):
         self._pacer.start()
         shared.record.count("streams")
 
-    async def _open(self, address: str) -> TlsConnection:
+    async def _open(self, address: str, call: Call) -> TlsConnection:
         count = self._shared.record.count
         try:
-            connection = await open_tls(self._shared.tls, address)
+            connection = await open_tls(self._shared.tls, address, call)
         except BaseException as error:
             count("refused_calls" if isinstance(error, ConnectionRefusedError) else "abandoned_calls")
             raise
@@ -275,9 +276,10 @@ class Node(GrantHolder):
 
     def _tick(self) -> None:
         """As in the SDK, a node that cannot send piles up no empty batches."""
-        self._owes_heartbeat = not self.link.caught_up
+        caught_up, watermark_us = self.link.caught_up, self.batches.progress.watermark_us
         if self.ready:
             self.cut()
+        self._owes_heartbeat = not caught_up and self.batches.progress.watermark_us == watermark_us
 
     def _cut_when_full(self, share: float = 1) -> None:
         if self._full:

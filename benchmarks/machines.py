@@ -109,7 +109,7 @@ def conduct(options: argparse.Namespace) -> None:
 def _halt(seen: Conducted, number: int) -> None:
     client, asked_s = Client(patience_s=seen.load.drain), seen.load.start + seen.load.halts[number]
     time.sleep(asked_s - time.time())
-    client.post(f"/v1/experiments/{seen.load.halted_names[number]}/halt")
+    client.call("POST", f"/v1/experiments/{seen.load.halted_names[number]}/halt", urgent=True)
     seen.halts.append(Halt(int(asked_s), time.time() - asked_s))
 
 

@@ -143,7 +143,7 @@ class World:
             if self.states[pipe.address] == "dead":
                 pipe.abort()
 
-    async def _open(self, address: str) -> Pipe:
+    async def _open(self, address: str, call) -> Pipe:
         self.calls += 1
         state = self.states[address]
         await asyncio.sleep({"cut": 1.2, "paused": 10}.get(state, 4 * self.delay_s + self.queue_s[address]))

@@ -132,7 +132,7 @@ async def test_the_loop_turns_between_slices_of_a_stampede(dial):
 
 
 async def test_a_caller_that_vanishes_as_it_is_accepted_does_not_close_the_port(dial, monkeypatch):
-    caller, has_hung_up = socket.create_connection(("127.0.0.1", dial.port)), listener._has_hung_up
+    caller, has_hung_up = socket.create_connection(("127.0.0.1", dial.port)), listener.has_hung_up
 
     def just_after_the_check(plain):
         monkeypatch.undo()
@@ -143,7 +143,7 @@ async def test_a_caller_that_vanishes_as_it_is_accepted_does_not_close_the_port(
         time.sleep(0.05)
         return answer
 
-    monkeypatch.setattr(listener, "_has_hung_up", just_after_the_check)
+    monkeypatch.setattr(listener, "has_hung_up", just_after_the_check)
     while caller.fileno() >= 0:
         await asyncio.sleep(0.01)
     reader, writer, _ = await dial()

@@ -8,6 +8,7 @@ from typing import Any
 
 from switchback.clock import SECOND_US, Fix
 from switchback.node.link.config import LinkConfig
+from switchback.node.link.dialer import Call
 from switchback.node.request import Request, RequestSource
 from switchback.node.spool.adoption import Orphan
 from switchback.node.spool.folder import MemoryFolder
@@ -273,7 +274,7 @@ class Node:
         process = Process(f"{self.client.cluster}/copy")
         self.client.copied_away |= elsewhere
 
-        async def connect(address: str) -> Socket:
+        async def connect(address: str, call: Call) -> Socket:
             return await self.install.network.connect(process, address)
 
         async def finish() -> None:
@@ -301,7 +302,7 @@ class Node:
     def _link_config(self) -> LinkConfig:
         process = self.process
 
-        async def connect(address: str) -> Witness:
+        async def connect(address: str, call: Call) -> Witness:
             return Witness(await self.install.network.connect(process, address), self)
 
         random = Random(self.random.getrandbits(64))

@@ -4,11 +4,13 @@ Every request may be sent more than once, so every route must be safe to repeat.
 """
 
 import os
+import queue
 import re
 import ssl
+import threading
 import time
-from collections.abc import Generator
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Generator, Iterator
+from contextlib import AbstractContextManager, suppress
 from http.client import HTTPResponse
 from pathlib import Path
 from typing import Any, TypeVar, overload
@@ -27,8 +29,11 @@ FIRST_CONNECT_TIMEOUT_S = 0.5
 """Doubles with each round of the servers, for far or busy ones."""
 MAX_CONNECT_TIMEOUT_S = 4.0
 RETRY_PAUSE_S = 0.25
+URGENT_GAP_S = 0.05
 
 T = TypeVar("T")
+_Reply = tuple[str, tuple[int, bytes] | Exception]
+"""A server, and its status and body, or why it gave none."""
 
 
 class _Problem(msgspec.Struct):
@@ -85,8 +90,20 @@ class Client:
     def post(self, path: str, body: object = None, *, type: Any = Any) -> Any:
         return self.call("POST", path, body, type=type)
 
-    def call(self, method: str, path: str, body: object = None, *, type: Any = Any, token: str = "") -> Any:
-        """Without `token`, use the admin's, or for a GET the reader's if there is no admin's."""
+    def call(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        *,
+        type: Any = Any,
+        token: str = "",
+        urgent: bool = False,
+    ) -> Any:
+        """Without `token`, use the admin's, or for a GET the reader's if there is no admin's.
+
+        An `urgent` request does not wait for a silent server before it goes to the next one too.
+        """
         token = token or self.config.admin_token or (self.config.reader_token if method == "GET" else "")
         if not token:
             needed = "`reader_token` or `admin_token`" if method == "GET" else "`admin_token`"
@@ -94,7 +111,7 @@ class Client:
         if not (token.isascii() and token.isprintable()):
             raise InputError("A token in the client configuration holds a stray character. Paste it again.")
         status, answer = self.ask_any(
-            method, path, None if body is None else msgspec.json.encode(body), token
+            method, path, None if body is None else msgspec.json.encode(body), token, urgent
         )
         if status >= 300:
             kind = NotFoundError if status == 404 else InputError if 400 <= status < 500 else SwitchbackError
@@ -111,26 +128,36 @@ class Client:
             while (line := response.readline()).endswith(b"\n"):
                 yield line
 
-    def ask_any(self, method: str, path: str, body: bytes | None, token: str) -> tuple[int, bytes]:
+    def ask_any(
+        self, method: str, path: str, body: bytes | None, token: str, urgent: bool = False
+    ) -> tuple[int, bytes]:
         if not self._servers:
             raise InputError("`api` in the client configuration is empty. List the servers' addresses.")
         deadline = time.monotonic() + self.patience_s
         connect_timeout_s, sent = FIRST_CONNECT_TIMEOUT_S, False
         answers: dict[str, bytes] = {}
+
+        def ask(server: str) -> _Reply:
+            try:
+                with self._request(server, method, path, body, token, connect_timeout_s) as response:
+                    return server, (response.status, response.read())
+            except Exception as error:  # It may be in a thread, so the caller raises it.
+                return server, error
+
         while True:
             problems: dict[str, object] = {}
-            for server in self._servers:
-                try:
-                    with self._request(server, method, path, body, token, connect_timeout_s) as response:
-                        answer = response.read()
-                except UnavailableError as error:
-                    problems[server] = error.__cause__
-                    sent |= not isinstance(error, NotSentError)
+            for server, reply in (_overlapping if urgent else map)(ask, self._servers):
+                if isinstance(reply, Exception):
+                    if not isinstance(reply, UnavailableError):
+                        raise reply
+                    problems[server] = reply.__cause__
+                    sent |= not isinstance(reply, NotSentError)
                     continue
-                if response.status != 503:
+                status, answer = reply
+                if status != 503:
                     self._servers = [server, *(other for other in self._servers if other != server)]
-                    return response.status, answer
-                problems[server], answers[server], sent = _message(response.status, answer), answer, True
+                    return status, answer
+                problems[server], answers[server], sent = _message(status, answer), answer, True
             if all(isinstance(problem, ssl.SSLCertVerificationError) for problem in problems.values()):
                 raise InputError(
                     "No server's certificate is signed by `authority` in the client configuration. "
@@ -159,6 +186,18 @@ class Client:
             connect_timeout_s=connect_timeout_s,
             timeout_s=self._timeout_s,
         )
+
+
+def _overlapping(ask: Callable[[str], _Reply], servers: list[str]) -> Iterator[_Reply]:
+    """The replies as they come. A request that still hangs at the end does not keep the process alive."""
+    replies, owed = queue.SimpleQueue[_Reply](), len(servers)
+    for server in servers:
+        threading.Thread(target=lambda its: replies.put(ask(its)), args=[server], daemon=True).start()
+        with suppress(queue.Empty):
+            yield replies.get(timeout=URGENT_GAP_S)
+            owed -= 1
+    for _ in range(owed):
+        yield replies.get()
 
 
 def _origin(server: str) -> str:

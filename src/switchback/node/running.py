@@ -15,7 +15,7 @@ from typing import Any, Literal, NamedTuple
 from switchback.clock import Clock
 from switchback.config import ClientConfig
 from switchback.node.link.config import LinkConfig
-from switchback.node.link.dialer import Connection
+from switchback.node.link.dialer import Call, Connection
 from switchback.node.process import process
 from switchback.node.request import RequestSource
 from switchback.node.restores import RestoreNotices
@@ -103,9 +103,11 @@ class RunningStream:
         if self.runtime:
             self.runtime.loop.call_soon_threadsafe(callback)
 
-    def _open_connection(self, config: ClientConfig, address: str) -> Coroutine[Any, Any, Connection]:
+    def _open_connection(
+        self, config: ClientConfig, address: str, call: Call
+    ) -> Coroutine[Any, Any, Connection]:
         assert self.runtime
-        return self.runtime.open_connection(config, address)
+        return self.runtime.open_connection(config, address, call)
 
     async def close(self, timeout_s: float | None, *, at_exit: bool) -> bool:
         """At exit it also delivers what killed processes have left, as the disk may be about to go."""

@@ -25,6 +25,7 @@ from switchback.node.green_log import GreenLog
 from switchback.node.halt_file import POLL_S, HaltFile
 from switchback.node.link import tls
 from switchback.node.link.config import LinkConfig
+from switchback.node.link.dialer import Call
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.orphans import adopt_orphans
 from switchback.node.stamper import Settings
@@ -112,10 +113,10 @@ class Runtime:
         """Wait for `work` on one of the app's loops."""
         return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(work, self.loop))
 
-    async def open_connection(self, config: ClientConfig, address: str) -> tls.TlsConnection:
+    async def open_connection(self, config: ClientConfig, address: str, call: Call) -> tls.TlsConnection:
         if config.authority not in self._contexts:
             self._contexts[config.authority] = config.tls()
-        return await tls.open_tls(self._contexts[config.authority], address)
+        return await tls.open_tls(self._contexts[config.authority], address, call)
 
     def watch_halt_file(self, spool_dir: Path, on_change: Callable[[bool], None]) -> Callable[[], None]:
         """Call `on_change` at once, and after each change until the result is called."""

@@ -195,8 +195,9 @@ class Stream(GrantHolder):
 
     def _tick(self) -> None:
         """While it cannot send, an idle node piles up no empty batches. It makes one when it can."""
-        self._owes_heartbeat = not self.link.caught_up
-        self.cut(heartbeat=not self._owes_heartbeat)
+        caught_up, watermark_us = self.link.caught_up, self.spool.progress.watermark_us
+        self.cut(heartbeat=caught_up)
+        self._owes_heartbeat = not caught_up and self.spool.progress.watermark_us == watermark_us
 
     def _bytes_per(self, span_us: int) -> int:
         """At the rate since the last cut."""

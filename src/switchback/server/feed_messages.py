@@ -71,9 +71,9 @@ class Reply(Message, frozen=True, tag=81):
 
 
 class TellOfHalts(Message, frozen=True, tag=84):
-    """Unless the door has just done so itself."""
+    """For all of a cluster's nodes, unless the door has just done so itself."""
 
-    number: int
+    cluster: str
     names: tuple[str, ...]
 
 

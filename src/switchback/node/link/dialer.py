@@ -3,7 +3,7 @@
 A dead server refuses at once, but a paused or cut-off one says nothing, and so does a live one with a queue
 of callers. So a slow call is never given up for another: a second starts beside it, and the first to connect
 is used. The others are hung up at once, before they cost a handshake. There is at most one call to each
-address.
+address, or two to a lone one. A door that says that the call is in its queue is at work, so no other is called for a long while.
 
 Even a refused call costs a server's machine two packets, and a large fleet's calls can keep it from starting.
 So its servers name a longer time between calls, which holds once two have failed.
@@ -18,13 +18,17 @@ from typing import Any, NamedTuple, Protocol
 
 from switchback.clock import SECOND_US
 from switchback.timing import NEWBORN_WAIT_US
+from switchback.wire.calling import Caller
 
 FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 0.7
 """Unless the servers have named a longer time. It is also how long a call has before another starts."""
 LONGEST_REDIAL_S = 20.0
 RING_S = 10.0
-"""A lone address may be a load balancer, so after this long a new call may reach a better server."""
+"""A lone address may be a load balancer, so this often a second call tries for a better server. The first
+keeps its place, since the address may just as well have a long queue."""
+QUEUED_S = 20.0
+"""How long a call rings alone once a door has queued it. A door that hangs is replaced sooner."""
 MOST_CALLS = 3
 """At once. A call that waits in a busy server's queue still takes a place there."""
 SCATTER_S = 1.5
@@ -53,11 +57,19 @@ class Connection(Protocol):
         """End the connection now, and with it a pending `read`."""
 
 
-Opener = Callable[[str], Coroutine[Any, Any, Connection]]
+class Call(NamedTuple):
+    caller: Caller
+    on_queued: Callable[[], None]
+    """Called if the door says that the call must wait its turn."""
+
+
+PLAIN_CALL = Call(Caller(), lambda: None)
+Opener = Callable[[str, Call], Coroutine[Any, Any, Connection]]
 """Connects to `host:port`, or raises in a bounded time."""
 
 
-class _Call(NamedTuple):
+class _Ringing(NamedTuple):
+    address: str
     task: asyncio.Task[Connection]
     began_s: float
 
@@ -69,7 +81,7 @@ def hang_up(call: asyncio.Task[Connection]) -> None:
 
 
 class Dialer:
-    def __init__(self, addresses: Iterable[str], open_connection: Opener, random: Random) -> None:
+    def __init__(self, addresses: Iterable[str], open_connection: Opener, random: Random, caller: Callable[[], Caller]) -> None:
         self.problem = ""
         """Why the node is not connected, for its user."""
         self._configured = list(addresses)
@@ -77,6 +89,8 @@ class Dialer:
         self._turns = deque(self._configured)
         self._open_connection = open_connection
         self._random = random
+        self._caller = caller
+        self._queued_until_s = 0.0
         self._connected = ""
         self._pause_s: float | None = 0.0
         """Before the next call. None after a Welcome."""
@@ -95,29 +109,33 @@ class Dialer:
     async def connect(self, *, at_once: bool = False) -> Connection:
         """Return a new connection, however long that takes."""
         now_s = asyncio.get_running_loop().time
-        calls: dict[str, _Call] = {}
+        calls: list[_Ringing] = []
         scatter_s = self._random.uniform(0, max(SCATTER_S, self._redial_s))
         next_call_s = now_s() + (0 if at_once else scatter_s if self._pause_s is None else self._pause_s)
         try:
             while True:
-                for address in [address for address, call in calls.items() if call.task.done()]:
-                    if not (error := (task := calls.pop(address).task).exception()):
-                        self._connected, self._pause_s = address, self._back_off()
-                        return task.result()
-                    self.problem = f"cannot reach {address}: {error!r}"
+                for ended in [call for call in calls if call.task.done()]:
+                    calls.remove(ended)
+                    self._queued_until_s = 0
+                    if not (error := ended.task.exception()):
+                        self._connected, self._pause_s = ended.address, self._back_off()
+                        return ended.task.result()
+                    self.problem = f"cannot reach {ended.address}: {error!r}"
                     _log.debug("%s", self.problem)
                     next_call_s = min(next_call_s, now_s() + self._back_off())
+                next_call_s = max(next_call_s, self._queued_until_s)
                 if now_s() >= next_call_s:
                     self._call_next(calls, now_s())
                     next_call_s = now_s() + self._ring_alone_s()
                 timer = self._timer = asyncio.create_task(asyncio.sleep(next_call_s - now_s()))
                 try:
-                    tasks = [timer, *(call.task for call in calls.values())]
+                    tasks = [timer, *(call.task for call in calls)]
                     await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 finally:
                     next_call_s = next_call_s if timer.cancel() else 0
         finally:
-            for call in calls.values():
+            self._queued_until_s = 0
+            for call in calls:
                 hang_up(call.task)
 
     def welcomed(self, servers: Iterable[str]) -> None:
@@ -141,18 +159,29 @@ class Dialer:
     def _in_large_fleet(self) -> bool:
         return self._redial_s > MAX_BACKOFF_S
 
-    def _call_next(self, calls: dict[str, _Call], now_s: float) -> None:
+    def _call_next(self, calls: list[_Ringing], now_s: float) -> None:
         most = 2 if self._in_large_fleet else MOST_CALLS
         only = self._configured[0] if len(self._configured) == 1 and not self._in_large_fleet else ""
-        if only in calls and now_s - calls[only].began_s >= RING_S:
-            hang_up(calls.pop(only).task)
+        ringing = [call for call in calls if call.address == only]
+        if ringing and now_s - ringing[-1].began_s >= RING_S:
+            for second in ringing[1:]:
+                hang_up(second.task)
+                calls.remove(second)
             self.problem = f"cannot reach {only}: no TLS handshake within {RING_S:g} s"
+            return calls.append(self._call(only, now_s))
         for _ in range(len(self._turns) if len(calls) < most else 0):
             address = self._turns[0]
             self._turns.rotate(-1)
-            if address not in calls:
-                calls[address] = _Call(asyncio.create_task(self._open_connection(address)), now_s)
-                return
+            if all(call.address != address for call in calls):
+                return calls.append(self._call(address, now_s))
+
+    def _call(self, address: str, now_s: float) -> _Ringing:
+        def note_queued() -> None:
+            self._queued_until_s = now_s + QUEUED_S
+            self.problem = f"{address} is busy, and this node is in its queue"
+
+        call = Call(self._caller(), note_queued)
+        return _Ringing(address, asyncio.create_task(self._open_connection(address, call)), now_s)
 
     def _ring_alone_s(self) -> float:
         """How long a call has before another starts beside it. In a large fleet, long queues are normal."""

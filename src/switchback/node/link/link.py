@@ -12,6 +12,7 @@ from switchback.node.link.session import Ending, Session
 from switchback.node.link.state import LinkState, Listener, Sender
 from switchback.node.spool.spool import Spool
 from switchback.wire import messages as wire
+from switchback.wire.calling import Caller
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 
 REFUSED_PAUSE_S = 2.0
@@ -32,7 +33,7 @@ class Link(LinkState):
         self.cluster, self._token, self._clock = config.cluster, config.token, config.clock
         self._read_token = config.read_token
         self.born_us = born_us
-        self.dialer = Dialer(config.addresses, config.open_connection, config.random)
+        self.dialer = Dialer(config.addresses, config.open_connection, config.random, self._caller)
         self.introduced = False
         """Whether a server may have heard of this stream."""
         self._open: tuple[Session, Connection] | None = None
@@ -41,6 +42,8 @@ class Link(LinkState):
         self._timer: asyncio.TimerHandle | None = None
         self._wake_us = 0
         self._warned = ""
+        self._waiting: tuple[int, int] | None = None
+        """The oldest batch that has no answer, and since when it has been that."""
 
     @property
     def connected(self) -> bool:
@@ -57,6 +60,7 @@ class Link(LinkState):
         if hurry:
             self.hurried_seq = self.awaited_seq = self.spool.progress.next_seq
         self.dialer.set_redial(self.redial_us / SECOND_US)
+        self._note_waiting()
         if self._open and not self._replacement:
             session, connection = self._open
             if messages := session.to_send(self._clock.monotonic_us()):
@@ -72,6 +76,16 @@ class Link(LinkState):
         if self._open:
             self._open[0].renew_within(0, self._clock.monotonic_us())
             self.poke()
+
+    def _note_waiting(self) -> None:
+        if (seq := self.spool.unanswered_seq) == self.spool.progress.next_seq:
+            self._waiting = None
+        elif self._waiting is None or self._waiting[0] != seq:
+            self._waiting = seq, self._clock.monotonic_us()
+
+    def _caller(self) -> Caller:
+        waited_us = self._clock.monotonic_us() - self._waiting[1] if self._waiting else 0
+        return Caller(not self.on_roster, max(0, waited_us) // 1000)
 
     def _stop_timer(self) -> None:
         if self._timer:

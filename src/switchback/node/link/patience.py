@@ -27,6 +27,8 @@ class Patience:
     def __init__(self, now_us: int) -> None:
         self.slow_us = OVERDUE_US
         """How much slower than a healthy one the server is. A new one may have many hands to shake."""
+        self._slow_to_read_us = OVERDUE_US
+        """The part of that which is its door's, and not the wait for a commit."""
         self.owed_us = now_us
         """Since when an answer to Hello, Send or Close has been owed. Never, if none is."""
         self.delivered = False
@@ -58,6 +60,7 @@ class Patience:
 
     def measure(self, behind_us: int, trip_us: int) -> None:
         self.slow_us = min(max(0, max(behind_us, 2 * trip_us) - _HEALTHY_US), SLOWEST_US)
+        self._slow_to_read_us = min(max(0, 2 * trip_us - _HEALTHY_US), SLOWEST_US)
 
     def ask(self, now_us: int, upload_us: int) -> None:
         """A Ping has been sent, behind bytes that may take `upload_us` to leave."""
@@ -76,13 +79,13 @@ class Patience:
         return max(max(self.owed_us, self._heard_us) + wait_us, self.delivery_due_us or 0)
 
     @property
-    def stall_us(self) -> int:
-        """How long the server may take to read a message, without being left."""
-        return STALL_US + 4 * self.slow_us
+    def read_within_us(self) -> int:
+        """How long the door may take to read a message. A slow commit does not delay that."""
+        return STALL_US + 4 * self._slow_to_read_us
 
     def silent_us(self, hurried: bool) -> int:
         """When to leave the server, unless it is heard first."""
         if not self.delivered:
             return self._asked_us + self._delivery_us
         soonest_us = self._asked_us + PING_TIMEOUT_US + 4 * self.slow_us
-        return soonest_us if hurried else max(soonest_us, self._quiet_us + self.stall_us)
+        return soonest_us if hurried else max(soonest_us, self._quiet_us + STALL_US + 4 * self.slow_us)

@@ -68,11 +68,13 @@ class LinkState:
         return self.awaited_seq > self.spool.unanswered_seq or self.spool.progress.ended
 
     @property
+    def on_roster(self) -> bool:
+        return self.grant is not None and self.grant.stream == self.spool.origin.stream
+
+    @property
     def redial_us(self) -> int:
         """Seals wait for a stream that is on the roster, so only such a one may take its time."""
-        grant = self.grant
-        on_roster = grant is not None and grant.stream == self.spool.origin.stream
-        return grant.redial_us if grant and on_roster and not self.awaited else 0
+        return self.grant.redial_us if self.grant and self.on_roster and not self.awaited else 0
 
     @property
     def interval_us(self) -> int:

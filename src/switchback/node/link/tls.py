@@ -15,15 +15,19 @@ import fcntl
 import os
 import socket
 import ssl
+import struct
 import sys
 import termios
 import time
 import weakref
+from collections.abc import Callable
 from typing import Any
 
 from switchback.config import TLS_NAME
+from switchback.node.link.dialer import PLAIN_CALL, Call
 from switchback.node.unpatched import Socket, start_thread
 from switchback.wire.addresses import host_and_port
+from switchback.wire.calling import QUEUED, delay_acknowledgements
 
 TCP_TIMEOUT_S = 1.2
 HANDSHAKE_TIMEOUT_S = 60.0
@@ -44,30 +48,45 @@ class TlsConnection:
         self._session: Any = context._wrap_socket(plain, False, TLS_NAME)  # type: ignore[attr-defined]
         self._descriptor = plain.fileno()
         self._loop = asyncio.get_running_loop()
-        self._corked = False
+        self._corked = self._heard = False
         self._unsent = bytearray()
         """The link's credit bounds this."""
         self._received: asyncio.Future[bytes] | None = None
 
-    async def shake_hands(self) -> None:
+    async def shake_hands(self, on_queued: Callable[[], None]) -> None:
         end_s = time.monotonic() + HANDSHAKE_TIMEOUT_S
         if sys.platform == "linux":
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, QUEUE_PROBE_S)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        began = False
         while True:
             try:
+                if began and self._is_queued():
+                    on_queued()
                 self._session.do_handshake()
                 self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
                 return
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wanted:
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError) as wanted:
                 writing = isinstance(wanted, ssl.SSLWantWriteError)
             # ClientHello has gone. Finished will wait for the first write, and share its packet.
-            self._cork(True)
+            self._cork(began := not writing)
             if time.monotonic() >= end_s:
                 raise TimeoutError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s")
             await _until_ready(self._descriptor, end_s, writing=writing)
+
+    def _is_queued(self) -> bool:
+        """Take the door's notice, which TLS must not see. Raises BlockingIOError if nothing has come."""
+        queued = not self._heard and self._socket.recv(1, socket.MSG_PEEK) == QUEUED
+        self._heard = True
+        return queued and bool(self._socket.recv(1))
+
+    def give_up(self) -> None:
+        """A reset is one packet, where a goodbye is three."""
+        with contextlib.suppress(OSError):
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.abort()
 
     async def read(self) -> bytes:
         if not self._is_open:
@@ -109,7 +128,7 @@ class TlsConnection:
         if wanted != self._corked and self._is_open and sys.platform == "linux":
             self._corked = wanted
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, wanted)
-            _delay_acknowledgements(self._socket)
+            delay_acknowledgements(self._socket)
 
     def _queued_bytes(self, request: int) -> int:
         return int.from_bytes(fcntl.ioctl(self._descriptor, request, bytes(4)), sys.byteorder)
@@ -142,12 +161,14 @@ class TlsConnection:
                 self._received.set_result(b"")
 
 
-async def open_tls(context: ssl.SSLContext, address: str) -> TlsConnection:
-    connection = TlsConnection(await _open_tcp(*host_and_port(address)), context)
+async def open_tls(context: ssl.SSLContext, address: str, call: Call = PLAIN_CALL) -> TlsConnection:
+    plain = await _open_tcp(*host_and_port(address))
+    context.set_alpn_protocols([call.caller.label])  # The session takes a copy as it is made.
+    connection = TlsConnection(plain, context)
     try:
-        await connection.shake_hands()
+        await connection.shake_hands(call.on_queued)
     except BaseException:
-        connection.abort()
+        connection.give_up()
         raise
     return connection
 
@@ -175,12 +196,6 @@ async def _look_up(host: str, port: int) -> list[Any]:
     return found
 
 
-def _delay_acknowledgements(plain: Socket) -> None:
-    """A new connection confirms each packet with one of its own, though its next write would do that."""
-    if sys.platform == "linux":
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
-
-
 async def _until_ready(descriptor: int, end_s: float, *, writing: bool) -> None:
     """Or until `end_s`. The caller then tries the socket either way, since this loop may have stalled."""
     loop, ready = asyncio.get_running_loop(), asyncio.Event()
@@ -195,7 +210,7 @@ async def _until_ready(descriptor: int, end_s: float, *, writing: bool) -> None:
 
 async def _connect(plain: Socket, address: Any) -> None:
     end_s = time.monotonic() + TCP_TIMEOUT_S
-    _delay_acknowledgements(plain)
+    delay_acknowledgements(plain)
     while (code := plain.connect_ex(address)) in (errno.EINPROGRESS, errno.EALREADY):
         if time.monotonic() >= end_s:
             raise TimeoutError

@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import Literal, Protocol, cast
 
 from msgspec.structs import replace
@@ -30,6 +31,11 @@ from switchback.wire.messages import (
 _MAX_REQUESTS_PER_S = 100
 """Pings and renewals. They are answered outside the commit budget, so they need a limit of their own."""
 _MAX_UNREAD_BYTES = 4 << 20
+
+
+@lru_cache(maxsize=64)
+def _halted_frame(names: tuple[str, ...]) -> bytes:
+    return encode_frame(Halted(names))
 
 
 class DoorSide(Protocol):
@@ -75,6 +81,8 @@ class Connection(asyncio.Protocol):
         self._hello_us: int | None = None
         self._early: list[NodeMessage] | None = []
         """What has followed Hello while the door lacks fleet time. None once the conversation has begun."""
+        self._answers: list[bytes] | None = None
+        """While it is taking what has arrived."""
         self._paused = False
         self._next_seq = 0
         self._unanswered_bytes, self._credit_bytes = 0, BASE_BYTES
@@ -98,7 +106,10 @@ class Connection(asyncio.Protocol):
         self.abort()
 
     def data_received(self, data: bytes) -> None:
+        """All that it says in answer leaves in one packet."""
+        self._answers = []
         self._take_all(self._frames.feed(data))
+        self._send_answers()
 
     def begin(self, now: Interval) -> None:
         """Call once it is admitted and fleet time is known, and before `use`."""
@@ -135,9 +146,9 @@ class Connection(asyncio.Protocol):
 
     def tell_of_halts(self, names: tuple[str, ...]) -> None:
         """Both its door and its owner do, since either may be busy or cut off."""
-        if self.hello.hears_halts and not all(name in self._halts_told for name in names):
+        if names != self._halts_told and self.hello.hears_halts and not {*names} <= {*self._halts_told}:
             self._halts_told = names
-            self.send(Halted(names))
+            self._write(_halted_frame(names))
 
     def send(self, message: ServerMessage) -> None:
         self._write(encode_frame(message))
@@ -148,6 +159,7 @@ class Connection(asyncio.Protocol):
                 last = replace(last, halted=self._door.halted(self.hello))
             self.refusal = last
         self.send(last)
+        self._send_answers()
         self._end()
         self._transport.close()
 
@@ -173,8 +185,15 @@ class Connection(asyncio.Protocol):
             self._transport.resume_reading() if wanted else self._transport.pause_reading()
 
     def _write(self, data: bytes) -> None:
-        if data and self.open and not self._transport.is_closing():
+        if self._answers is not None:
+            self._answers.append(data)
+        elif data and self.open and not self._transport.is_closing():
             self._transport.write(data)
+
+    def _send_answers(self) -> None:
+        answers, self._answers = self._answers, None
+        if answers:
+            self._write(b"".join(answers))
 
     def _end(self) -> None:
         if self.open:

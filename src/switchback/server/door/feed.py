@@ -111,10 +111,9 @@ class Feed:
                 for message in frames.feed(data):
                     if isinstance(message, Reply) and (known := self._connections.get(message.number)):
                         known.take(message)
-                    elif isinstance(message, TellOfHalts) and (
-                        known := self._connections.get(message.number)
-                    ):
-                        known.tell_of_halts(message.names)
+                    elif isinstance(message, TellOfHalts):
+                        for each in [each for each in self.numbers if each.hello.cluster == message.cluster]:
+                            each.tell_of_halts(message.names)
                     elif isinstance(message, NextCommit):
                         writer.gather_for(message.in_us / SECOND_US - _LEAD_S)
         except FormatError as error:

@@ -1,23 +1,23 @@
 """The nodes' port, which all of a server's doors share.
 
 A door begins only a few handshakes in each turn of its loop, after it has served the nodes that it has. So it
-admits callers at the rate at which it can finish with them. The rest wait in its queue, in silence. They
-would not in the kernel's, which holds 4,096 and ignores the others, who then call again every second. Those
-who gave up while they waited are dropped unseen.
+admits callers at the rate at which it can finish with them. The rest go to its waiting room. They
+would not be quiet in the kernel's queue, which holds 4,096 and ignores the others, who then call again every
+second. Those who gave up while they waited are dropped unseen.
 """
 
 import asyncio
 import contextlib
 import logging
 import resource
-import select
 import socket
 import ssl
-from collections import deque
 from collections.abc import Callable
 
 from switchback.server.door.tls_transport import TlsTransport
+from switchback.server.door.waiting_room import WaitingRoom, has_hung_up
 from switchback.service.sockets import bind
+from switchback.wire.calling import delay_acknowledgements
 
 HANDSHAKES_PER_TURN = 4
 MOST_WAITING = 32_768
@@ -25,7 +25,6 @@ MOST_WAITING = 32_768
 _ACCEPTS_PER_TURN = 64
 _LISTEN_BACKLOG = 8192
 _RETRY_S = 1.0
-_HUNG_UP = getattr(select, "POLLRDHUP", select.POLLHUP)
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +35,7 @@ class Listener:
     ) -> None:
         self._address = host, port
         self._socket: socket.socket | None = None
-        self._waiting: deque[socket.socket] = deque()
+        self._waiting = WaitingRoom()
         self._most_waiting = min(MOST_WAITING, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
         self._turn: asyncio.Handle | None = None
         self._tls = tls
@@ -48,6 +47,7 @@ class Listener:
             self._socket = bind(*self._address, _LISTEN_BACKLOG, reuse_port=True)
             self._socket.setblocking(False)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Accepted sockets inherit it.
+            delay_acknowledgements(self._socket)
             self._listen()
 
     def close(self) -> None:
@@ -55,8 +55,7 @@ class Listener:
             self._loop.remove_reader(self._socket.fileno())
             self._socket.close()
             self._socket = None
-        while self._waiting:
-            self._waiting.pop().close()
+        self._waiting.clear()
 
     def _listen(self) -> None:
         if self._socket:
@@ -64,9 +63,11 @@ class Listener:
 
     def _accept(self, listening: socket.socket) -> None:
         self._turn = self._turn or self._loop.call_soon(self._begin_handshakes)
-        for _ in range(min(_ACCEPTS_PER_TURN, self._most_waiting - len(self._waiting))):
+        for _ in range(_ACCEPTS_PER_TURN):
+            if len(self._waiting) >= self._most_waiting and not self._waiting.make_room():
+                return
             try:
-                self._waiting.append(listening.accept()[0])
+                self._waiting.add(listening.accept()[0], self._loop.time())
             except BlockingIOError:
                 return
             except ConnectionAbortedError:
@@ -79,15 +80,9 @@ class Listener:
 
     def _begin_handshakes(self) -> None:
         for _ in range(min(HANDSHAKES_PER_TURN, len(self._waiting))):
-            with self._waiting.popleft() as plain, contextlib.suppress(OSError):
-                if not _has_hung_up(plain):
-                    plain.setblocking(False)
+            with self._waiting.take() as plain, contextlib.suppress(OSError):
+                if not has_hung_up(plain):
                     secured = self._tls.wrap_socket(plain, server_side=True, do_handshake_on_connect=False)
                     TlsTransport(secured, self._protocol()).read()
+        self._waiting.tell(self._loop.time())
         self._turn = self._loop.call_soon(self._begin_handshakes) if self._waiting else None
-
-
-def _has_hung_up(plain: socket.socket) -> bool:
-    poller = select.poll()
-    poller.register(plain, _HUNG_UP)
-    return bool(poller.poll(0))

@@ -54,7 +54,7 @@ class Line:
     def __init__(self, feed: "FeedProtocol", attach: Attach) -> None:
         self.sender = Sender(attach.hello, max(0, attach.called_us - attach.hello.age_us))
         self.called_us = attach.called_us
-        self._feed = feed
+        self.feed = feed
         self._number = attach.number
 
     def reply(
@@ -66,12 +66,9 @@ class Line:
         """With `last`, the line ends."""
         frames = b"".join([encode_frame(message) for message in messages if message is not None])
         if frames or last:
-            self._feed.writer.say(Reply(self._number, frames, ack, last))
+            self.feed.writer.say(Reply(self._number, frames, ack, last))
         if last:
-            self._feed.end_line(self._number)
-
-    def tell_of_halts(self, names: tuple[str, ...]) -> None:
-        self._feed.writer.say(TellOfHalts(self._number, names))
+            self.feed.end_line(self._number)
 
 
 class Feeds:
@@ -139,6 +136,9 @@ class FeedProtocol(asyncio.Protocol):
     def abort(self) -> None:
         self.connection_lost(None)
         self._transport.abort()
+
+    def tell_of_halts(self, cluster: str, names: tuple[str, ...]) -> None:
+        self.writer.say(TellOfHalts(cluster, names))
 
     def end_line(self, number: int) -> None:
         if line := self._lines.pop(number, None):

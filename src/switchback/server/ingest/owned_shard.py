@@ -247,9 +247,10 @@ class OwnedShard:
         for sender in self.senders.by_stream.values():
             if halts and sender.hello.hears_halts:
                 sender.wants_grant = True
-                self._lines[sender].tell_of_halts(halts)
             else:
                 self._send_grant(sender)
+        for feed in dict.fromkeys(line.feed for line in self._lines.values() if halts):
+            feed.tell_of_halts(cluster_of(self.name), halts)
         return True
 
     def answer(self, ready: Ready, welcome: Welcome) -> None:

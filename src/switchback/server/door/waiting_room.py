@@ -1,0 +1,76 @@
+"""The callers that a door has accepted, and the order in which it shakes their hands.
+
+Nodes that are on a roster go in the order in which their oldest batches were cut, which makes the longest
+wait as short as it can be. New streams take turns with them, newest first. Under a flood the oldest are those
+about to give up, so a door that served them first would finish with almost none. journal/waiting-room.md has
+the measurements.
+"""
+
+import contextlib
+import heapq
+import itertools
+import select
+import socket
+from collections import deque
+
+from switchback.wire.calling import QUEUED, caller_in
+
+TELL_AFTER_S = 0.15
+"""Well before a node would call a second server."""
+_CLIENT_HELLO_BYTES = 4096
+_HUNG_UP = getattr(select, "POLLRDHUP", select.POLLHUP)
+
+
+class WaitingRoom:
+    def __init__(self) -> None:
+        self._known: list[tuple[float, int, socket.socket]] = []
+        self._new: deque[socket.socket] = deque()
+        self._untold: deque[tuple[float, socket.socket]] = deque()
+        self._numbers = itertools.count()
+        self._turn_of_new = False
+
+    def __len__(self) -> int:
+        return len(self._known) + len(self._new)
+
+    def add(self, plain: socket.socket, now_s: float) -> None:
+        plain.setblocking(False)
+        caller = None
+        with contextlib.suppress(OSError):
+            caller = caller_in(plain.recv(_CLIENT_HELLO_BYTES, socket.MSG_PEEK))
+        if caller and caller.new:
+            self._untold.append((now_s, plain))
+            if self._new and has_hung_up(self._new[0]):  # Its turn might never come.
+                self._new.popleft().close()
+            self._new.append(plain)
+        else:
+            since_s = now_s - (caller.waited_ms / 1000 if caller else 0)
+            heapq.heappush(self._known, (since_s, next(self._numbers), plain))
+
+    def take(self) -> socket.socket:
+        """The next in turn. Close it, or detach its descriptor, before the next call of `tell`."""
+        self._turn_of_new = bool(self._new) and not (self._turn_of_new and self._known)
+        return self._new.pop() if self._turn_of_new else heapq.heappop(self._known)[2]
+
+    def make_room(self) -> bool:
+        """Turn away the new stream that has waited longest, if there is one."""
+        if found := bool(self._new):
+            self._new.popleft().close()
+        return found
+
+    def tell(self, now_s: float) -> None:
+        """New streams that have waited a while hear that they are in the queue. The others know the fleet's size."""
+        while self._untold and now_s - self._untold[0][0] >= TELL_AFTER_S:
+            if (plain := self._untold.popleft()[1]).fileno() >= 0:
+                with contextlib.suppress(OSError):
+                    plain.send(QUEUED)
+
+    def clear(self) -> None:
+        while self:
+            self.take().close()
+        self._untold.clear()
+
+
+def has_hung_up(plain: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(plain, _HUNG_UP)
+    return bool(poller.poll(0))

@@ -1,0 +1,38 @@
+"""What a node and a door tell each other before their TLS handshake, which is the cost that a queue rations.
+
+The node offers a label as an application protocol in its ClientHello. No door selects it, and it proves
+nothing: it only orders the door's queue. A door that keeps a new stream waiting sends `QUEUED` once.
+"""
+
+import _socket
+import re
+import sys
+from typing import NamedTuple
+
+QUEUED = b"Q"
+"""No TLS record begins so. It says that the door is at work, so that the node need call no other."""
+LONGEST_WAIT_MS = 60_000
+"""A longer wait earns no earlier place."""
+_LABEL = re.compile(rb"switchback-(new|waited)-(\d{5})")
+
+
+class Caller(NamedTuple):
+    new: bool = False
+    """Its stream is on no roster yet."""
+    waited_ms: int = 0
+    """For the answer to its oldest batch."""
+
+    @property
+    def label(self) -> str:
+        return f"switchback-{'new' if self.new else 'waited'}-{min(self.waited_ms, LONGEST_WAIT_MS):05}"
+
+
+def caller_in(client_hello: bytes) -> Caller | None:
+    match = _LABEL.search(client_hello)
+    return Caller(match[1] == b"new", min(int(match[2]), LONGEST_WAIT_MS)) if match else None
+
+
+def delay_acknowledgements(plain: _socket.socket) -> None:
+    """A new connection confirms each packet with one of its own, though its next write would do that."""
+    if sys.platform == "linux":
+        plain.setsockopt(_socket.IPPROTO_TCP, _socket.TCP_QUICKACK, 0)
