@@ -98,7 +98,9 @@ def halt(name: str, as_json: bool) -> None:
     if not (token := client.config.admin_token or client.config.halt_token):
         raise InputError("This command needs `admin_token` or `halt_token` in the client configuration.")
     try:
-        summary = client.call("POST", f"/v1/experiments/{segment(name)}/halt", type=Summary, token=token, urgent=True)
+        summary = client.call(
+            "POST", f"/v1/experiments/{segment(name)}/halt", type=Summary, token=token, urgent=True
+        )
     except NoServerError as error:
         answers = {server: decode_answer(body, PartialHalt) for server, body in error.answers.items()}
         if not (holding := {server: answer for server, answer in answers.items() if answer.partial}):

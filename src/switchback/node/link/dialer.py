@@ -3,7 +3,8 @@
 A dead server refuses at once, but a paused or cut-off one says nothing, and so does a live one with a queue
 of callers. So a slow call is never given up for another: a second starts beside it, and the first to connect
 is used. The others are hung up at once, before they cost a handshake. There is at most one call to each
-address, or two to a lone one. A door that says that the call is in its queue is at work, so no other is called for a long while.
+address, or two to a lone one. A door that says that the call is in its queue is at work, so no other is
+called for a long while.
 
 Even a refused call costs a server's machine two packets, and a large fleet's calls can keep it from starting.
 So its servers name a longer time between calls, which holds once two have failed.
@@ -81,7 +82,9 @@ def hang_up(call: asyncio.Task[Connection]) -> None:
 
 
 class Dialer:
-    def __init__(self, addresses: Iterable[str], open_connection: Opener, random: Random, caller: Callable[[], Caller]) -> None:
+    def __init__(
+        self, addresses: Iterable[str], open_connection: Opener, random: Random, caller: Callable[[], Caller]
+    ) -> None:
         self.problem = ""
         """Why the node is not connected, for its user."""
         self._configured = list(addresses)

@@ -58,7 +58,8 @@ class WaitingRoom:
         return found
 
     def tell(self, now_s: float) -> None:
-        """New streams that have waited a while hear that they are in the queue. The others know the fleet's size."""
+        """New streams that have waited a while hear that they are in the queue. The others know the fleet's
+        size."""
         while self._untold and now_s - self._untold[0][0] >= TELL_AFTER_S:
             if (plain := self._untold.popleft()[1]).fileno() >= 0:
                 with contextlib.suppress(OSError):
