@@ -158,8 +158,12 @@ class Catalog:
         return known
 
     def treat_as_halted(self, names: Collection[str]) -> None:
-        """In grants, whatever is stored. This replaces the last call's names."""
-        self._halting, self._grants = frozenset(names), {}
+        """In grants, whatever is stored. This replaces the last call's names, but a halt is final.
+
+        An owner hears that a halt waits no longer before it has read the commit. Undoing it meanwhile would
+        send every node a grant, and then the halt again.
+        """
+        self._halting, self._grants = frozenset(names) | (self._halting & self.histories.keys()), {}
 
     def plans(
         self, cluster: str, opened: Mapping[str, int], now_us: int, limit: int | None = None
