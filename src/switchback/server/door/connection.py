@@ -232,8 +232,13 @@ class Connection(asyncio.Protocol):
             raise FormatError("nothing may follow Close")
         if isinstance(message, Close) and self.hello.courier:
             raise FormatError("a courier may not close a stream")
-        if isinstance(message, Send) and self._is_past(message.deadline_us):
-            return self.refuse("unavailable", "the batch came after its deadline")
+        if isinstance(message, Send):
+            now = self._door.now()
+            assert now is not None
+            if message.deadline_us is not None and now.high_us >= message.deadline_us:
+                return self.refuse("unavailable", "the batch came after its deadline")
+            if message.watermark_at_most_us is None:  # Its node may take it back while the batch waits.
+                message = replace(message, watermark_at_most_us=now.high_us)
         # An honest sender never gets here with its credit spent, so its Pings are never held up.
         if self._unanswered_bytes > 4 * self._credit_bytes:
             self._read_on(False)
@@ -242,9 +247,6 @@ class Connection(asyncio.Protocol):
         self._waiting_us = self._waiting_us or self.heard_us
         if self._feed:
             self._feed.forward(self, message)
-
-    def _is_past(self, deadline_us: int | None) -> bool:
-        return deadline_us is not None and ((now := self._door.now()) is None or now.high_us >= deadline_us)
 
     def _answer(self, message: Ping | Renew) -> None:
         if self.heard_us - self._requests_since_us > SECOND_US:
