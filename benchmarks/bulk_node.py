@@ -133,6 +133,9 @@ class MemorySpool:
     def see_grants(self, grants: tuple[ExperimentGrant, ...]) -> None:
         self._grants = grants
 
+    def watermark_at_most_us(self, seq: int) -> None:
+        """Its clock is never ahead."""
+
     def contradicts(self, ack: Ack) -> bool:
         return False
 

@@ -12,6 +12,7 @@ from switchback.metadata.etcd import EtcdMeta
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.metadata.store import WatchedStore
 from switchback.segments.bucket import Bucket
+from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.store import SegmentStore
@@ -67,12 +68,16 @@ class Process:
         self.membership = Membership(identity)
 
     def remote_segments(self) -> SegmentStore:
-        """For a process that has no disk of its own."""
+        """For a process that does not keep the disk."""
         settings = self._settings
         if settings.s3:
             return open_bucket(settings.s3, settings.install)
         segments = RemoteSegments(
-            settings.name, self.membership.peers, settings.copies_needed, self.transport
+            settings.name,
+            self.membership.peers,
+            settings.copies_needed,
+            self.transport,
+            disk=FolderDisk(settings.segments_dir),
         )
         self._cleanup.push_async_callback(segments.close)
         return segments

@@ -55,6 +55,10 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         """Of a one-server install."""
         return self.data / "metadata.sqlite"
 
+    @property
+    def segments_dir(self) -> Path:
+        return self.data / "segments"
+
     def serving_tls(self) -> ssl.SSLContext:
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         context.load_cert_chain(self.certificate_file, self.key_file)

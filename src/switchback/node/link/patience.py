@@ -79,7 +79,7 @@ class Patience:
         return max(max(self.owed_us, self._heard_us) + wait_us, self.delivery_due_us or 0)
 
     @property
-    def stall_us(self) -> int:
+    def read_within_us(self) -> int:
         """How long the door may take to read a message. A slow commit does not delay that."""
         return STALL_US + 4 * self._slow_to_read_us
 

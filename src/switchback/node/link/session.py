@@ -256,5 +256,7 @@ class Session:
         roughly_checked = entry.seq < cut_before_seq and 2 * trip_us < dating.margin_us
         if entry.seq < link.checked_seq or roughly_checked or contradicted:
             return contradicted, None
-        in_time = left_us > self.patience.stall_us  # A batch that misses its deadline costs a new connection.
+        in_time = (
+            left_us > self.patience.read_within_us
+        )  # A batch that misses its deadline costs a new connection.
         return (False, dating.deadline_us) if in_time and not link.wary else None

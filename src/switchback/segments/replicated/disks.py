@@ -29,6 +29,8 @@ SLOW_DISK_S = 5.0
 """Once a peer has outrun the local disk, peers are asked first for this long."""
 CLOSE_GRACE_S = 1.0
 
+Ask = Callable[[], Awaitable[bytes]]
+
 
 class DiskHealth(msgspec.Struct, frozen=True, kw_only=True):
     stored_bytes: int
@@ -74,7 +76,7 @@ class DiskSegments:
         self._survey = Survey(name, lambda: [name, *self._others()], self._live, copies_needed)
         self._repair = Repair(self.local, self._survey, self._live)
         self._last_source = ""
-        self._slow_until_s = -math.inf
+        self._own = OwnDisk()
 
     async def put(
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
@@ -83,13 +85,11 @@ class DiskSegments:
 
     async def get(self, ref: Ref) -> bytes:
         others = sorted(self._others().values(), key=lambda peer: self._promise(peer, ref), reverse=True)
-        slow = asyncio.get_running_loop().time() < self._slow_until_s
-        sources = [*others, None] if slow else [None, *others]
-        winner, segment = await first_good_copy(
-            ref, [functools.partial(self._read, source, ref) for source in sources]
-        )
-        if (source := sources[winner]) is not None:
-            self._last_source = source.name
+        asks = [functools.partial(read_checked, self._transport.to(peer), peer.name, ref) for peer in others]
+        own = functools.partial(read_checked, self.local, self._name, ref)
+        winner, segment = await self._own.or_else(ref, own, asks)
+        if winner is not None:
+            self._last_source = others[winner].name
         return segment
 
     async def run(self) -> None:
@@ -134,17 +134,30 @@ class DiskSegments:
         holds = view is not None and view.present and spans.end_of(view.good(ref.pack)) > 0
         return peer.live, holds, peer.name == self._last_source
 
-    async def _read(self, peer: Peer | None, ref: Ref) -> bytes:
-        replica = self.local if peer is None else self._transport.to(peer)
-        try:
-            return await read_checked(replica, peer.name if peer else self._name, ref)
-        except asyncio.CancelledError:
-            if peer is None:
-                self._slow_until_s = asyncio.get_running_loop().time() + SLOW_DISK_S
-            raise
+
+class OwnDisk:
+    """A server's own disk is asked for a segment before any other, unless one has just outrun it."""
+
+    def __init__(self) -> None:
+        self._slow_until_s = -math.inf
+
+    async def or_else(self, ref: Ref, own: Ask, others: Sequence[Ask]) -> tuple[int | None, bytes]:
+        """With the index of the other that answered, if one did."""
+        now_s = asyncio.get_running_loop().time
+
+        async def read_own() -> bytes:
+            try:
+                return await own()
+            except asyncio.CancelledError:
+                self._slow_until_s = now_s() + SLOW_DISK_S
+                raise
+
+        asks = [*others, read_own] if now_s() < self._slow_until_s else [read_own, *others]
+        winner, segment = await first_good_copy(ref, asks)
+        return None if asks[winner] is read_own else others.index(asks[winner]), segment
 
 
-async def first_good_copy(ref: Ref, asks: Sequence[Callable[[], Awaitable[bytes]]]) -> tuple[int, bytes]:
+async def first_good_copy(ref: Ref, asks: Sequence[Ask]) -> tuple[int, bytes]:
     packs.check_place(ref.pack, ref.offset, ref.size)
     patience_s = GET_PATIENCE_S + ref.size / USUAL_BYTES_PER_S
     timeout_s = GET_TIMEOUT_S + ref.size / SLOWEST_BYTES_PER_S

@@ -1,10 +1,18 @@
-"""The SegmentStore of a worker, which has no disk. It writes to its own server and two more."""
+"""The SegmentStore of a worker, which writes to no disk itself. It writes to its own server and two more.
 
+It does read its server's disk. A replay reads hundreds of segments, and a call for each costs more than the
+replay.
+"""
+
+import contextlib
 import functools
 import random
 from collections.abc import Callable, Sequence
 
-from switchback.segments.replicated.disks import CLOSE_GRACE_S, first_good_copy, read_checked
+from switchback.errors import UnavailableError
+from switchback.segments import pack as packs
+from switchback.segments.replicated.disks import CLOSE_GRACE_S, OwnDisk, read_checked
+from switchback.segments.replicated.folder import Disk
 from switchback.segments.replicated.transport import Replica, Transport
 from switchback.segments.replicated.writer import Writer
 from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
@@ -18,11 +26,13 @@ class RemoteSegments:
         copies_needed: int,
         transport: Transport,
         rng: random.Random | None = None,
+        disk: Disk | None = None,
     ) -> None:
         self._peers = peers
         self._transport = transport
         self._writer = Writer(home, self._live, copies_needed, rng or random.SystemRandom())
         self._last_source = home
+        self._disk, self._own = disk, OwnDisk()
 
     async def put(
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
@@ -31,10 +41,10 @@ class RemoteSegments:
 
     async def get(self, ref: Ref) -> bytes:
         peers = sorted(self._peers(), key=lambda peer: (not peer.live, peer.name != self._last_source))
-        winner, segment = await first_good_copy(
-            ref, [functools.partial(self._read, peer, ref) for peer in peers]
-        )
-        self._last_source = peers[winner].name
+        asks = [functools.partial(self._read, peer, ref) for peer in peers]
+        winner, segment = await self._own.or_else(ref, functools.partial(self._read_disk, ref), asks)
+        if winner is not None:
+            self._last_source = peers[winner].name
         return segment
 
     async def close(self) -> None:
@@ -42,6 +52,15 @@ class RemoteSegments:
 
     def _live(self) -> dict[str, Replica]:
         return {peer.name: self._transport.to(peer) for peer in self._peers() if peer.live}
+
+    async def _read_disk(self, ref: Ref) -> bytes:
+        """Damage is left for the server to find, when it is asked next."""
+        with contextlib.suppress(OSError):
+            if self._disk and packs.matches(
+                ref, segment := await self._disk.read(ref.pack, ref.offset, ref.size)
+            ):
+                return segment
+        raise UnavailableError("this machine has no good copy")
 
     async def _read(self, peer: Peer, ref: Ref) -> bytes:
         return await read_checked(self._transport.to(peer), peer.name, ref)
