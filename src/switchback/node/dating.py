@@ -55,8 +55,13 @@ def dating_of(batch: Batch, fix: Fix, grants: Iterable[ExperimentGrant]) -> Dati
     ]
     if batch.cache:
         claims += [(vouch.experiment, vouch.from_us, vouch.to_us) for vouch in batch.cache.vouches]
+    latest_us = max((group.last_us for group in batch.groups), default=0)
     deadlines_us = [
-        _deadline_us(by_name.get(name), first_us, last_us, fix) for name, first_us, last_us in claims
+        min(
+            _inside_until_us(by_name.get(name), first_us, last_us, fix),
+            max(last_us, latest_us) + ARRIVES_WITHIN_US,
+        )
+        for name, first_us, last_us in claims
     ]
     margins_us = [_margin_us(by_name.get(name), first_us, last_us) for name, first_us, last_us in claims]
     return Dating(fix, min(deadlines_us), min(margins_us)) if claims else None
@@ -75,12 +80,12 @@ def _margin_us(grant: ExperimentGrant | None, first_us: int, last_us: int) -> in
     return min(max(from_start_us, TOLERANCE_US), max(to_end_us, guard_us_of(grant.block_us)))
 
 
-def _deadline_us(grant: ExperimentGrant | None, first_us: int, last_us: int, fix: Fix) -> int:
+def _inside_until_us(grant: ExperimentGrant | None, first_us: int, last_us: int, fix: Fix) -> int:
     if grant is None or not fix.steady:
         return 0
     earliest_us = first_us - drift_us(last_us - fix.then.low_us, SLEW_PPM) - EDGE_US
     end_us = min(earliest_us + to_next_edge_us(grant, earliest_us), grant.expires_us) - EDGE_US
-    return min(end_us, last_us + ARRIVES_WITHIN_US) if last_us < end_us else 0
+    return end_us if last_us < end_us else 0
 
 
 class FixKeeper:

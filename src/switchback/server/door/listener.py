@@ -7,7 +7,6 @@ second. Those who gave up while they waited are dropped unseen.
 """
 
 import asyncio
-import contextlib
 import logging
 import resource
 import socket
@@ -64,7 +63,7 @@ class Listener:
     def _accept(self, listening: socket.socket) -> None:
         self._turn = self._turn or self._loop.call_soon(self._begin_handshakes)
         for _ in range(_ACCEPTS_PER_TURN):
-            if len(self._waiting) >= self._most_waiting and not self._waiting.make_room():
+            if len(self._waiting) > self._most_waiting and not self._waiting.make_room():
                 return
             try:
                 self._waiting.add(listening.accept()[0], self._loop.time())
@@ -80,9 +79,9 @@ class Listener:
 
     def _begin_handshakes(self) -> None:
         for _ in range(min(HANDSHAKES_PER_TURN, len(self._waiting))):
-            with self._waiting.take() as plain, contextlib.suppress(OSError):
-                if not has_hung_up(plain):
-                    secured = self._tls.wrap_socket(plain, server_side=True, do_handshake_on_connect=False)
-                    TlsTransport(secured, self._protocol()).read()
+            if has_hung_up(plain := self._waiting.take()):
+                plain.close()
+            else:
+                TlsTransport(plain, self._tls, self._protocol()).read()
         self._waiting.tell(self._loop.time())
         self._turn = self._loop.call_soon(self._begin_handshakes) if self._waiting else None

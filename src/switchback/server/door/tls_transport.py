@@ -1,12 +1,14 @@
 """One node's TLS socket, as a transport.
 
 The event loop's own TLS costs more for each message, and keeps buffers for each connection that never shrink.
+The session is the C type beneath `ssl.SSLSocket`, which would make a second socket for each handshake.
 """
 
 import asyncio
 import logging
 import socket
 import ssl
+from typing import Any
 
 _RECORD_BYTES = 16 << 10
 """The most that a TLS record holds, so a read leaves nothing hidden inside OpenSSL."""
@@ -21,10 +23,11 @@ log = logging.getLogger(__name__)
 class TlsTransport(asyncio.Transport):
     """The protocol gets the connection before the handshake, so that its deadline for Hello covers that."""
 
-    def __init__(self, secured: ssl.SSLSocket, protocol: asyncio.Protocol) -> None:
+    def __init__(self, plain: socket.socket, tls: ssl.SSLContext, protocol: asyncio.Protocol) -> None:
         super().__init__()
         self._loop = asyncio.get_running_loop()
-        self._socket = secured
+        self._socket = plain
+        self._session: Any = tls._wrap_socket(plain, True)  # type: ignore[attr-defined]
         self._protocol = protocol
         self._unsent = bytearray()
         self._most_unsent_bytes = 64 << 10
@@ -36,17 +39,17 @@ class TlsTransport(asyncio.Transport):
         """Hand on what has come. The first reads are the handshake."""
         size = record_bytes = 0
         try:
-            if self._closing:  # `read` is the shorter way, but does not outlast TLS.
+            if self._closing:
                 record_bytes = self._socket.recv_into(_received)
             while not self._closing and size + _RECORD_BYTES <= len(_received):
-                record_bytes = self._socket.read(_RECORD_BYTES, _received[size:])  # type: ignore[assignment]
+                record_bytes = self._session.read(_RECORD_BYTES, _received[size:])
                 size += record_bytes
                 if record_bytes < _RECORD_BYTES:
                     break
             ended = not record_bytes
         except _WOULD_BLOCK:
             ended = False
-        except (OSError, ValueError):  # A caller that was gone before it was wrapped has no TLS to read.
+        except OSError:
             ended = True
         try:
             if size:
@@ -98,7 +101,7 @@ class TlsTransport(asyncio.Transport):
     def _send(self) -> None:
         try:
             while self._unsent:
-                del self._unsent[: self._socket.write(self._unsent)]
+                del self._unsent[: self._session.write(self._unsent)]
             if self._closing:
                 self._socket.shutdown(socket.SHUT_WR)
         except _WOULD_BLOCK:

@@ -11,12 +11,12 @@ import heapq
 import itertools
 import select
 import socket
-from collections import deque
+from collections import OrderedDict, deque
 
 from switchback.wire.calling import QUEUED, caller_in
 
-TELL_AFTER_S = 0.15
-"""Well before a node would call a second server."""
+TELL_AFTER_S = 0.02
+"""The kernel would soon confirm the ClientHello with a packet of its own."""
 _CLIENT_HELLO_BYTES = 4096
 _HUNG_UP = getattr(select, "POLLRDHUP", select.POLLHUP)
 
@@ -25,7 +25,8 @@ class WaitingRoom:
     def __init__(self) -> None:
         self._known: list[tuple[float, int, socket.socket]] = []
         self._new: deque[socket.socket] = deque()
-        self._untold: deque[tuple[float, socket.socket]] = deque()
+        self._untold: OrderedDict[socket.socket, float] = OrderedDict()
+        """New streams, and when each came."""
         self._numbers = itertools.count()
         self._turn_of_new = False
 
@@ -38,37 +39,40 @@ class WaitingRoom:
         with contextlib.suppress(OSError):
             caller = caller_in(plain.recv(_CLIENT_HELLO_BYTES, socket.MSG_PEEK))
         if caller and caller.new:
-            self._untold.append((now_s, plain))
+            self._untold[plain] = now_s
             if self._new and has_hung_up(self._new[0]):  # Its turn might never come.
-                self._new.popleft().close()
+                self._drop_oldest()
             self._new.append(plain)
         else:
             since_s = now_s - (caller.waited_ms / 1000 if caller else 0)
             heapq.heappush(self._known, (since_s, next(self._numbers), plain))
 
     def take(self) -> socket.socket:
-        """The next in turn. Close it, or detach its descriptor, before the next call of `tell`."""
         self._turn_of_new = bool(self._new) and not (self._turn_of_new and self._known)
-        return self._new.pop() if self._turn_of_new else heapq.heappop(self._known)[2]
+        plain = self._new.pop() if self._turn_of_new else heapq.heappop(self._known)[2]
+        self._untold.pop(plain, None)
+        return plain
 
     def make_room(self) -> bool:
         """Turn away the new stream that has waited longest, if there is one."""
         if found := bool(self._new):
-            self._new.popleft().close()
+            self._drop_oldest()
         return found
 
     def tell(self, now_s: float) -> None:
         """New streams that have waited a while hear that they are in the queue. The others know the fleet's
         size."""
-        while self._untold and now_s - self._untold[0][0] >= TELL_AFTER_S:
-            if (plain := self._untold.popleft()[1]).fileno() >= 0:
-                with contextlib.suppress(OSError):
-                    plain.send(QUEUED)
+        while self._untold and now_s - next(iter(self._untold.values())) >= TELL_AFTER_S:
+            with contextlib.suppress(OSError):
+                self._untold.popitem(last=False)[0].send(QUEUED)
 
     def clear(self) -> None:
         while self:
             self.take().close()
-        self._untold.clear()
+
+    def _drop_oldest(self) -> None:
+        self._untold.pop(plain := self._new.popleft(), None)
+        plain.close()
 
 
 def has_hung_up(plain: socket.socket) -> bool:
