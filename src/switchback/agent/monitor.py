@@ -115,7 +115,7 @@ class Monitor:
             error_s = (now.high_us - now.low_us) / 2 / SECOND_US
             scrape.gauge("agent_clock_error_seconds", "The most that its fleet time can be off.", error_s)
             for name, confirmed in self._confirmations(now.middle_us).items():
-                meaning = "1 if the cache reads back as this running experiment's arm."
+                meaning = "1 if what it drives reads back as this running experiment's arm."
                 scrape.gauge("agent_cache_confirmed", meaning, confirmed, experiment=name)
         labelled = Scrape()
         labelled.merge(scrape, cluster=stream.link.cluster)

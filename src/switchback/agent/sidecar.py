@@ -30,7 +30,7 @@ from switchback.agent.http_errors import application
 from switchback.agent.monitor import Monitor
 from switchback.agent.options import Options
 from switchback.agent.preview import Previewer
-from switchback.agent.series.receiver import Receiver, refusal
+from switchback.agent.series.receiver import LINE_KEPT_S, Receiver, refusal
 from switchback.agent.series.scraper import Scraper
 from switchback.agent.series.source import MAX_SOURCES, Sources
 from switchback.agent.shipper import Shipper
@@ -235,7 +235,7 @@ async def _listen(
     if options.otlp and receiver:
         listener = _bind(*options.otlp, "--otlp")
         app = application(receiver.routes(), options.token, monitor.statuses, refusal)
-        await listening.enter_async_context(serving(app, listener))
+        await listening.enter_async_context(serving(app, listener, idle_s=LINE_KEPT_S))
         log.info("Taking OTLP at http://%s/v1/metrics.", address_of(*listener.getsockname()[:2]))
 
 

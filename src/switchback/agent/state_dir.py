@@ -53,7 +53,8 @@ class StateDir:
             return Debt()
         except msgspec.DecodeError as error:
             raise InputError(
-                f"{path} cannot be read ({error}). Put the cache on control yourself, then delete that file."
+                f"{path} cannot be read ({error}). Put what this agent drives on control yourself, "
+                "then delete that file."
             ) from error
 
     def owe(self, debt: Debt) -> None:

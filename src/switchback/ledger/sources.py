@@ -2,21 +2,33 @@
 
 Any agent that is told of a source opens a stream under the source's name. The first to be heard owns it,
 until that stream ends. An owner counts only while its grant lasts, and a silent stream is ended only after
-that, so no two owners overlap.
+that, so no two owners overlap. Exporters of one server have different names, so an owner that says which
+server it reads must own that too.
 """
 
 import msgspec
 
 from switchback.errors import FormatError
-from switchback.ledger.roster import OWNER_KEPT_US, Owner
+from switchback.ledger.roster import OWNER_KEPT_US, Owner, RosterEntry
 from switchback.ledger.state import State
 from switchback.wire.batch import Batch
 from switchback.wire.series import SourceReport
 
 
 def claim(state: State, stream_id: str) -> None:
+    stream = state.roster.streams[stream_id]
+    _claim(state, stream_id, stream.node)
+    if state.roster.owners[stream.node].stream == stream_id and (server := _server_of(stream)):
+        _claim(state, stream_id, server)
+
+
+def _server_of(stream: RosterEntry) -> str:
+    """No source's name begins with a space."""
+    return f" {stream.source.server}" if stream.source and stream.source.server else ""
+
+
+def _claim(state: State, stream_id: str, name: str) -> None:
     roster = state.roster
-    name = roster.streams[stream_id].node
     last = roster.owners.get(name)
     if last is None:
         from_us = min((tally.plan.start_us for tally in state.tallies), default=state.at_us) - OWNER_KEPT_US
@@ -30,13 +42,17 @@ def claim(state: State, stream_id: str) -> None:
 def release(state: State, stream_id: str) -> None:
     """The stream has ended."""
     stream = state.roster.streams[stream_id]
-    if (owner := state.roster.owners.get(stream.node)) and owner.stream == stream_id:
-        owner.ended_us = stream.ended_us
+    for name in stream.node, _server_of(stream):
+        if (owner := state.roster.owners.get(name)) and owner.stream == stream_id:
+            owner.ended_us = stream.ended_us
 
 
 def uncounted_from_us(state: State, name: str, stream_id: str) -> int | None:
     """No other stream has counted an increase after this. None unless this one is the owner."""
-    owner = state.roster.owners.get(name)
+    owners, stream = state.roster.owners, state.roster.streams.get(stream_id)
+    if stream and (its := owners.get(_server_of(stream))) and its.stream != stream_id:
+        return None
+    owner = owners.get(name)
     return owner.from_us if owner and owner.stream == stream_id else None
 
 
@@ -64,7 +80,12 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
     for span in report.uncertain:
         roster.add_uncertain(stream_id, msgspec.structs.replace(span, to_us=min(span.to_us, state.at_us)))
     if report.state:
-        stream.source = report.state
+        before_server, stream.source = _server_of(stream), report.state
+        if before_server != _server_of(stream):
+            if (its := roster.owners.get(before_server)) and its.stream == stream_id:
+                del roster.owners[before_server]
+            if stream.role == "source" and stream.ended_us is None:
+                claim(state, stream_id)
     for tally in state.tallies:
         if tally.plan.start_us <= report.time_us < tally.plan.end_us:
             state.caches.note_interval(tally.plan, report.interval_us)

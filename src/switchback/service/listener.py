@@ -32,15 +32,18 @@ log = logging.getLogger("switchback")
 
 @contextlib.asynccontextmanager
 async def serving(
-    app: web.Application, listener: socket.socket, tls: ssl.SSLContext | None = None
+    app: web.Application,
+    listener: socket.socket,
+    tls: ssl.SSLContext | None = None,
+    idle_s: float | None = None,
 ) -> AsyncIterator[None]:
-    """Answer on `listener`, and close it afterwards."""
+    """Answer on `listener`, and close it afterwards. `idle_s` stands in for `IDLE_TIMEOUT_S`."""
     with listener:
         app.middlewares.insert(0, _track)
         runner = web.AppRunner(app, shutdown_timeout=1)
         await runner.setup()
         assert runner.server
-        accepting = asyncio.create_task(_Callers(runner.server, tls).accept(listener))
+        accepting = asyncio.create_task(_Callers(runner.server, tls, idle_s).accept(listener))
         try:
             yield
         finally:
@@ -51,7 +54,8 @@ async def serving(
 
 
 class _Callers:
-    def __init__(self, server: web.Server, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, server: web.Server, tls: ssl.SSLContext | None, idle_s: float | None) -> None:
+        self.idle_s = idle_s
         self.server = server
         self.tls = tls
         self.connected: dict[_Caller, None] = {}
@@ -97,7 +101,7 @@ class _Caller(web.RequestHandler):
             callers.server,
             loop=loop,
             access_log=None,  # type: ignore[arg-type]
-            keepalive_timeout=IDLE_TIMEOUT_S,
+            keepalive_timeout=callers.idle_s or IDLE_TIMEOUT_S,
         )
         self.request: web.Request | None = None
         self._connected = callers.connected

@@ -46,6 +46,8 @@ class SourceProblem(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     problems: Annotated[tuple[SourceProblem, ...], Meta(max_length=MAX_PROBLEMS)] = ()
+    server: Annotated[str, Meta(max_length=MAX_LABEL_CHARACTERS)] = ""
+    """The run id of the server behind an exporter, which the stream claims as it does its own name."""
 
 
 class Uncertain(msgspec.Struct, frozen=True, array_like=True, gc=False):

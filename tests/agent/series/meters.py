@@ -76,6 +76,8 @@ def exports(body, wanted, at_s=0):
 class Bench:
     def __init__(self, *its_rules, uncounted_from_s=-600, listings=UNLISTED, possible=None, opened_s=0):
         self.listings = listings
+        self.line = object()
+        """As if the exports came on one connection, straight from an SDK. None for any other way."""
         self.meter = Meter(us(uncounted_from_s), 0, set() if possible is None else possible, us(opened_s))
         self.cadence, self._past = Cadence(deque()), Past()
         self.watermark_us, self._now_s, self._rules = 0, 0, its_rules
@@ -95,7 +97,7 @@ class Bench:
             page = parse_exposition(text.encode(), self.rules)
             page.keep_timely(us(at_s))
             self.meter.see(Reading(page, us(at_s), us(at_s + takes_s) + 1, (0, 0), True), self.rules, 30 * S)
-            if not (probe or self.meter.increases.surprised) or (text := probes()) is None:
+            if probe >= self.meter.increases.probes or (text := probes()) is None:
                 break
         self.settle(final=False)
 
@@ -106,7 +108,7 @@ class Bench:
             self._now_s = max(self._now_s, export.end_us / S - T)
             reading = Reading(export.page, export.end_us, export.end_us, (0, 0), False)
             self.meter.see(reading, self.rules, self.cadence.patience_us)
-            if lost := self.cadence.take(export):
+            if lost := self.cadence.take(export, self.line):
                 self.uncertain[""].append(lost)
 
     def settle(self, final=True):

@@ -288,7 +288,7 @@ def deltas(ends_s, steady_at_s=()):
 def test_idle_deltas_are_not_missing():
     assert not deltas([10, 50, 60, 130], steady_at_s=range(10, 200, 10)).named("one")
     assert not deltas([10, 50, 60, 130]).named("one")
-    assert deltas([10, 50, 60, 130]).cadence.ending() == "complete"
+    assert deltas([10, 50, 60, 130]).cadence.may_idle, "so it is not ended while it stays connected"
 
 
 def test_a_lost_delta_is_named():

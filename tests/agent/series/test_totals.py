@@ -111,12 +111,14 @@ def test_two_agents_count_each_request_once_with_its_exact_sums(rig):
     assert all(block["excluded"]["mixed"] for block in busy[1:])
 
 
-def test_scraped_totals_hold_through_kills_and_resets(rig):
+@pytest.mark.parametrize("listed_late", [False, True])
+def test_scraped_totals_hold_through_kills_and_resets(rig, listed_late):
+    """A sealed block cannot name a target that is listed later, so its past needs `_created`."""
     agent = scraper(rig, "--discover", listing(rig))
     create(rig)
-    services = one, two = [Service(rig, tells_created=False, starts=False) for _ in range(2)]
-    listing(rig, *services)  # A block can name only what was listed before it sealed.
-    for service in services:
+    services = one, two = [Service(rig, tells_created=listed_late, starts=listed_late) for _ in range(2)]
+    listing(rig, *services)
+    for service in () if listed_late else services:
         service.start()
     for fault in (
         one.restart,

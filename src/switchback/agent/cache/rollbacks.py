@@ -41,5 +41,5 @@ def explained(experiment: str) -> str:
     return (
         f"Somebody put it back on control during {experiment}, so it stays there, and its cluster's "
         f"treatment blocks are excluded. To end the experiment, run `switchback halt {experiment}`. To go "
-        "on, set treatment on the cache by hand."
+        "on, set treatment on it by hand."
     )

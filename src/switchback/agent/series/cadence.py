@@ -1,13 +1,16 @@
 """What the times of a source's exports say. No I/O, and no clock.
 
 OTLP has no goodbye, and no numbering. But an SDK exports by a timer, and once more when it is shut down. So a
-last export that comes early is a goodbye. A process that has only deltas exports nothing while it is idle.
+last export that comes early is a goodbye. A process that has only deltas exports nothing while it is idle,
+which is also how a lost export looks. Only its connection can tell: a request that fails is refused, or
+breaks the connection.
 """
 
 import statistics
 from collections import deque
 
 from switchback.agent.series.otlp import Export
+from switchback.agent.series.points import Point, Series
 from switchback.agent.series.source import Ending
 from switchback.clock import SECOND_US
 from switchback.spans import Span
@@ -32,8 +35,14 @@ class Cadence:
         self._peers_us = peers_us
         self._gaps_us: deque[int] = deque(maxlen=REMEMBERED)
         self._names: set[str] = set()
-        self._has_deltas = self._is_steady = self._has_idled = False
-        self._in_a_row = 0
+        self._has_deltas = self._is_steady = self._splits = self._chains = False
+        self._in_a_row = self._unbroken_from_us = 0
+        self._line: object = None
+        self._ends_us: dict[Series, int] = {}
+        self._earlier_ends_us: dict[Series, int] = {}
+        """Of the deltas in the latest export, and in the one before."""
+        self._runs: dict[str, tuple[int, int]] = {}
+        """By name, in how many exports in a row it had deltas, and when the last ended."""
 
     @property
     def every_us(self) -> int:
@@ -49,40 +58,77 @@ class Cadence:
         follows = export.start_us >= self.end_us - 1000 or bool(export.names & self._names)
         return later_us > SECOND_US or (later_us > 0 and follows)
 
-    def take(self, export: Export) -> Span | None:
-        """Return the span, by the source's clock, of any deltas that were lost before this export."""
-        is_next, last_us, lost = self.is_next(export), self.end_us, None
+    def take(self, export: Export, line: object = None) -> Span | None:
+        """Return the span, by the source's clock, of any deltas that may have been lost before this export.
+
+        `line` is the same object for as long as nothing that the process sends can go astray unnoticed.
+        """
+        is_next, last_us = self.is_next(export), self.end_us
         self._is_steady |= export.is_steady
+        if line is None or line is not self._line:
+            self._line, self._unbroken_from_us = line, export.end_us
+        deltas = {series: point for series, point in export.page.points if point.delta}
+        gaps, every_us = list[Span](), self.every_us
         if is_next and last_us:
-            from_us = export.start_us or export.end_us - self.every_us
-            every_us = max(export.end_us - from_us, self.every_us if self._gaps_us else 1)
+            from_us = export.start_us or export.end_us - every_us
+            every_us = max(export.end_us - from_us, every_us if self._gaps_us else 1)
             if from_us - last_us > every_us // 2:
-                if self._was_idle(from_us - last_us, every_us):
-                    self._has_idled = True
-                elif self._has_deltas:
-                    lost = last_us, from_us
-                self._in_a_row = 0
+                gaps += [(last_us, from_us)] * (
+                    self._has_deltas and not self._was_idle(last_us, from_us, every_us)
+                )
+                self._in_a_row, self._ends_us = 0, {}
             self._peers_us.extend(list(self._gaps_us)[-1:])
             self._gaps_us.append(export.end_us - (export.start_us or last_us))
         if is_next:
             self.end_us, self._names, self._in_a_row = export.end_us, set(), self._in_a_row + 1
+            self._earlier_ends_us, self._ends_us = self._ends_us, {}
+        if export.end_us >= self.end_us - SECOND_US:
+            self._splits |= not is_next and bool(
+                export.names - self._names or deltas.keys() - self._ends_us.keys()
+            )
+            gaps += self._short_gaps(deltas) + self._lost_parts(deltas, every_us)
         self._names |= export.names
-        self._has_deltas |= any(point.delta for _, point in export.page.points)
-        return lost
+        self._has_deltas |= bool(deltas)
+        return (min(gaps)[0], max(to_us for _, to_us in gaps)) if gaps else None
 
-    def ending(self) -> Ending:
-        """Of a source that has stopped exporting."""
+    def ending(self, outlived: bool = False) -> Ending:
+        """Of a source that has stopped exporting. It is `outlived` if its process stayed connected."""
         if self.said_goodbye():
-            return "complete"
-        if self._is_steady or self._in_a_row >= BUSY:
-            return "unread"
-        return "complete" if self._has_idled else "uncertain"
+            flushes = any(2 * gap_us <= self.every_us for gap_us in list(self._gaps_us)[1:-1])
+            return "uncertain" if outlived or flushes else "complete"
+        return "uncertain" if self.may_idle else "unread"
 
-    def _was_idle(self, gap_us: int, every_us: int) -> bool:
+    @property
+    def may_idle(self) -> bool:
+        return not self._is_steady and self._in_a_row < BUSY
+
+    def _was_idle(self, from_us: int, to_us: int, every_us: int) -> bool:
         """A process that has restarted is out of step with its old timer."""
-        turns = round(gap_us / every_us)
-        in_step = abs(gap_us - turns * every_us) <= (turns + 1) * _DRIFT_US
-        return in_step and not self._is_steady and self._in_a_row < BUSY
+        turns = round((to_us - from_us) / every_us)
+        in_step = abs(to_us - from_us - turns * every_us) <= (turns + 1) * _DRIFT_US
+        return in_step and self.may_idle and self._unbroken_from_us <= from_us
+
+    def _short_gaps(self, deltas: dict[Series, Point]) -> list[Span]:
+        """Where each delta begins exactly as the last one ended, the least gap is a lost export."""
+        gaps = []
+        for series, point in deltas.items():
+            self._ends_us[series] = point.end_us
+            if end_us := self._earlier_ends_us.get(series):
+                self._chains |= point.start_us == end_us
+                if self._chains and point.start_us > end_us + 1000 and self._unbroken_from_us > end_us:
+                    gaps.append((end_us, point.start_us))
+        return gaps
+
+    def _lost_parts(self, deltas: dict[Series, Point], every_us: int) -> list[Span]:
+        """One request of a split export may be lost while the others arrive."""
+        gaps = list[Span]()
+        for name, point in {series.name: point for series, point in deltas.items()}.items():
+            in_a_row, end_us = self._runs.get(name, (0, 0))
+            if point.start_us - end_us > every_us // 2:
+                is_lost = self._splits and in_a_row >= BUSY and self._unbroken_from_us > end_us
+                gaps, in_a_row = gaps + [(end_us, point.start_us)] * is_lost, 0
+            self._runs[name] = in_a_row + (point.end_us > end_us), max(end_us, point.end_us)
+        return gaps
 
     def said_goodbye(self) -> bool:
         earlier_us = list(self._gaps_us)[:-1]

@@ -21,6 +21,8 @@ _LINE = re.compile(
     rb'([\w:]+(?:[ \t]*\{(?:[^"}]|"(?:[^"\\]|\\.)*")*\}|(?=[ \t])))[ \t]*(\S+)(?:[ \t]+([^#\s]+))?\s*(?:#.*)?'
 )
 """The series, its value and its time. An exemplar may follow."""
+_RUN_ID = re.compile(rb'run_id="([0-9a-f]{40})"')
+_DOWN = re.compile(rb"_up(?:\{\})? 0(?:\.0)?(?=\s|\Z)")
 _MOST = 1e100
 _MOST_SECONDS = 1e11
 _PARTS = "_bucket", "_count", "_sum", "_created"
@@ -144,8 +146,23 @@ def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Pa
     for name, why in broken.items():
         page.refuse_all(name, why)
     _as_wanted(page, samples.types, rules)
+    _read_server(body, page)
     page.keep_within_limit()
     return page
+
+
+def _read_server(body: bytes, page: Page) -> None:
+    """By convention, `NAME_up` is 0 while an exporter cannot reach the server of its series `NAME_...`."""
+    ids = [found[1] for found in _RUN_ID.finditer(body) if b"_instance_info{" in _line_before(body, found)]
+    page.server = ids[0].decode() if len(ids) == 1 else ""
+    stems = (_line_before(body, found) for found in _DOWN.finditer(body))
+    page.down = tuple(f"{stem.decode()}_" for stem in stems if stem.isalnum())
+    if page.down:  # What it still shows of that server is old.
+        page.points = [each for each in page.points if not each[0].name.startswith(page.down)]
+
+
+def _line_before(body: bytes, found: re.Match[bytes]) -> bytes:
+    return body[body.rfind(b"\n", 0, found.start()) + 1 : found.start()]
 
 
 def _assemble(samples: _Samples, page: Page) -> None:

@@ -1,5 +1,6 @@
 """One GET, with a limit on its size and its time."""
 
+import errno
 from email.utils import mktime_tz, parsedate_tz
 from typing import NamedTuple
 
@@ -9,6 +10,10 @@ from switchback.errors import InputError, UnavailableError
 
 TIMEOUT_S = 10
 """Prometheus's own default."""
+
+
+class RefusedError(UnavailableError):
+    """Nothing listens at the address."""
 
 
 class Answer(NamedTuple):
@@ -47,4 +52,5 @@ async def fetch(
         raise UnavailableError(f"it did not answer within {timeout_s:g} s") from error
     except (aiohttp.ClientError, ValueError, OverflowError) as error:
         cause = error.strerror if isinstance(error, OSError) else None
-        raise UnavailableError(f"it cannot be reached: {cause or type(error).__name__}") from error
+        kind = RefusedError if getattr(error, "errno", None) == errno.ECONNREFUSED else UnavailableError
+        raise kind(f"it cannot be reached: {cause or type(error).__name__}") from error

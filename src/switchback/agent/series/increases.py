@@ -10,7 +10,7 @@ those of the server behind it.
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from typing import NamedTuple
 
 import msgspec
@@ -33,12 +33,20 @@ _FALLS, _SOON = 3, 8
 """So many falls, each within so many readings of the last, are no resets."""
 _LEAP = 10
 """An increase of this many times the largest before may be a change of process."""
+_PROBES, _CHECKS = 8, 2
+"""The readings that follow a first or a surprising one at once, and those that follow one now and then.
+Workers that share the traffic evenly, and answer by turns, fall only between readings that close."""
+_CHECKED_EVERY = 8
+"""Or every `MEMORY` readings, if the start of a process is given finely enough to tell workers apart."""
 _IDLE = 3
 """A series that has not moved in so many readings, and then goes away, has only expired."""
+_REGROWN = 2
+"""A new process may have so small a count again by its first reading."""
 _DELTAS_KEPT = 1024
 
 LATE = "has a series that was first seen with a count of unknown age. It counts from then on"
 HIDDEN = "has a series that went away, so what it counted meanwhile is unknown"
+DOWN = "is of a server that its exporter cannot reach"
 FELL = "fell, or came from another process. It counts again from its new value"
 RESTARTED = "began again, so what it counted just before is unknown"
 TURNS = (
@@ -46,6 +54,11 @@ TURNS = (
     'use the multiprocess mode of its client. If it is a gauge, add gauge = "mean"'
 )
 TWICE = "has several series with the same labels. Keep the attribute that tells them apart"
+
+
+def is_same_start(one_us: int, other_us: int) -> bool:
+    apart_us = abs(one_us - other_us)
+    return min(apart_us, abs(apart_us - SECOND_US)) <= _ROUNDING_US
 
 
 class Increase(NamedTuple):
@@ -67,6 +80,12 @@ class Doubt(NamedTuple):
     died: bool = False
 
 
+class Standing(NamedTuple):
+    value: float = 0.0
+    falls: int = 0
+    fell_lately: bool = False
+
+
 class _Track(msgspec.Struct, gc=False):
     series: Series
     last: Point
@@ -80,6 +99,7 @@ class _Track(msgspec.Struct, gc=False):
     low_us: int = 0
     high_us: int = 0
     end_us: int = 0
+    latest_end_us: int = 0
     heard_us: int = 0
     """When it last had a new sample."""
     gap_us: int = 0
@@ -94,6 +114,9 @@ class _Track(msgspec.Struct, gc=False):
     falls: int = 0
     fell: int = 0
     fell_between: tuple[float, float] = (0.0, 0.0)
+    all_falls: int = 0
+    came_back: bool = False
+    """After a fall, it leapt to where it had been."""
 
 
 class Increases:
@@ -108,8 +131,8 @@ class Increases:
         """No increase that is still expected can end before this."""
         self.usual_us = 0
         """An increase over a longer time than this has missed a reading."""
-        self.surprised = False
-        """The unsettled readings may be of several processes, and more readings would show that."""
+        self.probes = 0
+        """So many more readings at once would show whether the unsettled ones are of several processes."""
         self._listed_us = listed_us
         self._tracks: dict[Series | tuple[Series, int], _Track] = {}
         """An export's by their start too, since processes that do not tell themselves apart share series."""
@@ -122,6 +145,13 @@ class Increases:
         self._selected_us = 0
         """When the rules or the target's labels last changed. What came before was under other labels."""
         self._started_us = self._newest_start_us = 0
+        self._servers: deque[str] = deque(maxlen=MEMORY)
+        self._flips: deque[int] = deque([-MEMORY] * 2, maxlen=2)
+        """The last rounds in which an earlier process answered again."""
+        self._was_refused = self._is_anonymous = False
+        self._resets: list[Doubt] = []
+        self._checked_in, self._checked_us = -MEMORY, 0
+        """When several readings at once last agreed on counts that were not all zero."""
         self._round, self._longest_us = 1, 0
         self._reading: Reading | None = None
         self._increases: list[Increase] = []
@@ -136,6 +166,16 @@ class Increases:
         return bool(self._fallen)
 
     @property
+    def is_anonymous(self) -> bool:
+        """It is scraped, and its page does not say which process gave it."""
+        return self._is_anonymous
+
+    @property
+    def is_shared(self) -> bool:
+        """Its pages have lately named several processes by turns."""
+        return self._round - self._flips[0] < MEMORY
+
+    @property
     def is_moving(self) -> bool:
         return any(track.moved for track in self._tracks.values())
 
@@ -144,13 +184,33 @@ class Increases:
         """Some that were in the last export are not in the unsettled ones."""
         return any(track.seen < self._round and not track.absent for track in self._tracks.values())
 
+    def standing(self, series: Series) -> Standing:
+        """Of a scraped series."""
+        track = self._tracks.get(series)
+        return Standing(track.last.count, track.all_falls, bool(track.falls)) if track else Standing()
+
+    def note_turns(self, series: Series) -> None:
+        """It has lately fallen, and that was no reset."""
+        if series in self._fallen:
+            self._tracks[series].falls = _FALLS
+
+    def note_counted_until(self, time_us: int) -> None:
+        """What began before this may have been counted under another name, or under other labels."""
+        self._selected_us = max(self._selected_us, time_us)
+        self._forgotten_us = max([self._forgotten_us, *self._deltas.values()])
+
+    def note_refusal(self) -> None:
+        """Nothing listened at its address, so whatever answers next may be a new process."""
+        self._was_refused = True
+
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         """Readings are no more than `longest_us` apart, unless one is missed."""
         self._reading, self._longest_us = reading, longest_us
         page, whole, tracks = reading.page, reading.whole, self._tracks
-        self.surprised = whole and self.read_us is None
+        self._is_anonymous = whole and not (page.started_us or page.server)
+        self._probe_if(self.read_us is None)
         if rules is not self._rules:
-            self._rules, self._selected_us = rules, self.read_us or 0
+            self._rules, self._selected_us = rules, max(self._selected_us, self.read_us or 0)
         self._see_process(reading)
         present, deltas = set[Series](), 0
         for series, point in page.points:
@@ -179,6 +239,8 @@ class Increases:
             track.low_us, track.high_us = reading.span_of(point)
             track.end_us, track.heard_us = point.end_us, reading.high_us
             track.seen, track.absent = self._round, False
+            if point.end_us > track.latest_end_us:
+                track.latest_end_us = point.end_us
         while len(self._deltas) > max(_DELTAS_KEPT, 16 * deltas) and deltas:
             self._forgotten_us = max(self._forgotten_us, self._deltas.pop(next(iter(self._deltas))))
         refused = {series: why for series, why in page.refused.items() if rules.uses(series)}
@@ -190,6 +252,9 @@ class Increases:
             elif whole and track.series not in present:
                 track.base, track.why = None, track.why if track.base is None else HIDDEN
                 self._miss(track, reading.high_us)
+        every = MEMORY if page.started_us % SECOND_US else _CHECKED_EVERY
+        if whole and self._round - self._checked_in >= every and any(each.grown for each in tracks.values()):
+            self.probes = max(self.probes, _CHECKS if self._checked_us else _PROBES)
 
     def settle(self) -> tuple[list[Increase], list[Doubt]]:
         if (reading := self._reading) is None:
@@ -197,11 +262,13 @@ class Increases:
         increases, doubts, round_ = self._increases, self._doubts, self._round
         taking_turns = self._taking_turns()
         self.complete_us, self.usual_us = reading.low_us, self._longest_us
-        shown, gone = set[str](), []
+        shown, gone, kept_count = set[str](), [], False
         for key, track in self._tracks.items():
             if track.seen == round_ and not track.absent:
                 if key in taking_turns or track.series.name in taking_turns:
                     track.base, track.why = None, TURNS
+                    track.from_us = min(track.from_us, self._checked_us or track.from_us)
+                kept_count = kept_count or bool(track.base and track.base.count > _REGROWN)
                 self._settle(track)
             if track.absent:
                 gone.append(key)
@@ -211,15 +278,25 @@ class Increases:
                 self._await(track, reading)
         for key in gone:
             track = self._tracks[key]
+            span = self.read_us or track.low_us, reading.high_us
+            if track.series.name.startswith(reading.page.down):
+                doubts.append(Doubt(track.series, *span, DOWN, died=True))
+                continue
             if reading.whole and track.series.name not in shown:  # One idle series may expire, but not all.
-                doubts.append(Doubt(track.series, self.read_us or track.low_us, reading.high_us, HIDDEN))
+                doubts.append(Doubt(track.series, *span, HIDDEN))
             if round_ - track.seen > MEMORY:
                 self.uncounted_from_us = max(self.uncounted_from_us, track.high_us)
                 self._fallen.discard(key)
                 if self._latest_starts_us.get(track.series, 0) <= track.newest_start_us:
                     self._latest_starts_us.pop(track.series, None)
                 del self._tracks[key]
-        self.read_us = max(self.read_us or 0, reading.low_us)
+        if self._resets and self._is_anonymous and not (kept_count or taking_turns):
+            doubts += self._resets  # All its counters began again, so the process did.
+            for track in (each for each in self._tracks.values() if each.absent):
+                track.last = Point()
+        if self.probes and (increases or taking_turns):
+            self._checked_in, self._checked_us = round_, reading.low_us
+        self.read_us, self.probes, self._resets = max(self.read_us or 0, reading.low_us), 0, []
         self._round, self._reading, self._increases, self._doubts = round_ + 1, None, [], []
         return increases, doubts
 
@@ -231,6 +308,7 @@ class Increases:
                     Increase(series, track.grown, track.from_us, track.high_us, track.low_us)
                 )
                 track.moved, track.moved_in = True, self._round
+                track.most = max(track.most, track.grown.count)
         elif track.last or track.why not in (LATE, HIDDEN):
             most = track.last.count if track.why in (LATE, HIDDEN) else math.inf
             self._doubts.append(Doubt(series, track.from_us, track.high_us, track.why, most))
@@ -255,22 +333,35 @@ class Increases:
         track.absent, track.moved, track.grown = True, False, None
 
     def _see_process(self, reading: Reading) -> None:
-        started_us, before_us = reading.page.started_us, self._started_us
-        apart_us = abs(started_us - before_us)
-        if started_us and before_us and min(apart_us, abs(apart_us - SECOND_US)) > _ROUNDING_US:
+        started_us, server, servers = reading.page.started_us, reading.page.server, self._servers
+        if started_us and self._started_us and not is_same_start(started_us, self._started_us):
             born_us = started_us + reading.shifts_us[1] + CLOCK_SLACK_US
-            restarted = started_us > self._newest_start_us and born_us >= (self.read_us or 0)
-            for key, track in self._tracks.items():
-                if restarted:
-                    self._doubts.append(
-                        Doubt(track.series, track.from_us, reading.high_us, RESTARTED, died=True)
-                    )
-                    track.base, track.why, track.falls, track.last = None, RESTARTED, 0, Point()
-                    track.absent = True
-                else:
-                    self._fall(key, track, 0.0, 0.0)
-            self.surprised = True
+            self._change(reading, started_us > self._newest_start_us and born_us >= (self.read_us or 0))
+        elif server and servers and server != servers[-1]:
+            self._change(reading, server not in servers)
+        elif self._was_refused and self._is_anonymous and self._tracks:
+            self._change(reading, restarted=True)
         self._started_us, self._newest_start_us = started_us, max(self._newest_start_us, started_us)
+        self._was_refused = False
+        if server and not (servers and server == servers[-1]):
+            servers.append(server)
+
+    def _change(self, reading: Reading, restarted: bool) -> None:
+        """Another process has answered: a new one, or else one that lived beside the last."""
+        for key, track in self._tracks.items():
+            if restarted:
+                self._doubts.append(Doubt(track.series, track.from_us, reading.high_us, RESTARTED, died=True))
+                track.base, track.why, track.falls, track.last = None, RESTARTED, 0, Point()
+                track.absent = True
+            else:
+                self._fall(key, track, 0.0, 0.0)
+                track.came_back = True
+        self._flips.extend([] if restarted else [self._round])
+        self._probe_if(True)
+
+    def _probe_if(self, is_surprising: bool) -> None:
+        if is_surprising and self._reading and self._reading.whole:
+            self.probes = _PROBES
 
     def _unseen_from_us(self, point: Point, reading: Reading) -> int:
         """Since when something may have been counted by a series that is seen for the first time."""
@@ -297,14 +388,15 @@ class Increases:
         self, key: Series | tuple[Series, int], track: _Track, point: Point, reading: Reading
     ) -> None:
         last = track.last
-        if track.base is None and track.why == RESTARTED and track.absent:
+        if track.base is None and track.absent and (track.why == RESTARTED or not last):
             track.last = point
             self._begin(track, point, reading)
             return
         if point.start_us != last.start_us and point.start_us and last.start_us:
             from_us = track.from_us
             if self._begin(track, point, reading):
-                self._doubts.append(Doubt(track.series, from_us, reading.high_us, RESTARTED))
+                self._doubts.append(doubt := Doubt(track.series, from_us, reading.high_us, RESTARTED))
+                self._resets.append(doubt._replace(died=True))
                 return
         elif point.total == last.total and point.buckets == last.buckets:
             return
@@ -313,9 +405,13 @@ class Increases:
                 if track.base is not None:
                     track.grown = step if track.base is last else point.minus(track.base)
                 track.last, count = point, step.count
-                self.surprised |= reading.whole and count > _LEAP * max(track.most, _LEAP)
-                track.most = max(track.most, count)
+                if count > _LEAP * _LEAP:
+                    self._probe_if(count > _LEAP * track.most)
             return
+        if point.count > last.count + _LEAP * track.most:
+            track.came_back = track.fell_between[0] > _LEAP * track.most
+        elif not self._has_just_fallen(track) and point.count < min(last.count, 2 * track.most):
+            self._resets.append(Doubt(track.series, track.from_us, reading.high_us, RESTARTED, died=True))
         self._fall(key, track, point.count, last.count)
         track.last = point
 
@@ -323,21 +419,26 @@ class Increases:
         """Its time has gone back, or it has jumped to where it fell from, as if another process answered."""
         low, high = track.fell_between
         jumped = bool(track.falls) and low < high <= point.count and 2 * track.last.count < low + high
-        return jumped or 0 < point.end_us < track.end_us
+        jumped = jumped and point.count - track.last.count > _REGROWN
+        return jumped or 0 < point.end_us <= track.latest_end_us
+
+    def _has_just_fallen(self, track: _Track) -> bool:
+        return bool(track.falls) and self._round - track.fell <= _SOON
 
     def _fall(self, key: Series | tuple[Series, int], track: _Track, to: float, start: float) -> None:
-        if track.falls < _FALLS and self._round - track.fell > _SOON:
+        if track.falls < _FALLS and not (self._has_just_fallen(track) or track.came_back):
             track.falls = 0
-        self.surprised |= track.falls < _FALLS
+        self._probe_if(track.falls < _FALLS)
         track.base, track.why, track.fell_between = None, FELL, (to, start)
         track.falls, track.fell = track.falls + 1, self._round
+        track.all_falls += 1
         self._fallen.add(key)
 
     def _taking_turns(self) -> set[object]:
         """The series that keep falling, and the names of which several do."""
         for key in list(self._fallen):
             if self._round - self._tracks[key].fell > MEMORY:
-                self._tracks[key].falls = 0
+                self._tracks[key].falls, self._tracks[key].came_back = 0, False
                 self._fallen.remove(key)
         keys = {key for key in self._fallen if self._tracks[key].falls >= _FALLS}
         names = Counter(self._tracks[key].series.name for key in keys)

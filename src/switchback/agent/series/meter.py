@@ -13,8 +13,18 @@ from switchback.agent.series.increases import Doubt, Increase, Increases
 from switchback.agent.series.levels import Level, Levels
 from switchback.agent.series.matching import Finding, Matching
 from switchback.agent.series.points import Reading
-from switchback.agent.series.rows import Columns, Table, counts_of, fill, level_rows, row_count, to_rows
+from switchback.agent.series.rows import (
+    MAX_ROWS,
+    Columns,
+    Table,
+    counts_of,
+    fill,
+    level_rows,
+    row_count,
+    to_rows,
+)
 from switchback.agent.series.rules import Rules
+from switchback.agent.series.spikes import Interval, Spikes
 from switchback.agent.series.stamps import Stamps
 from switchback.clock import SECOND_US
 from switchback.schedule.selectors import Selector
@@ -23,12 +33,11 @@ from switchback.wire.batch import Rows
 from switchback.wire.series import MAX_PROBLEM_CHARACTERS, MAX_UNCERTAIN, SourceProblem, Uncertain
 from switchback.wire.stamp import Stamp, Status
 
-MAX_ROWS = 8_000_000
-"""From one reading."""
 TOLD_FOR_US = 300 * SECOND_US
 """How long `status` gives the cause of a doubt."""
 SLIGHT = 0.1
 """A ratio of what is known stands, if no more than this share of its measurements can be unknown."""
+SHARED = "Several processes answer at this address by turns. Give each its own"
 _MATCHED_EVERY = 16
 
 
@@ -62,11 +71,18 @@ class Meter:
         self._matched: set[tuple[object, ...]] = set()
         self._causes: dict[str, tuple[str, int]] = {}
         """By metric, the latest, with its time."""
-        self._ahead: list[Increase] = []
+        self._spikes, self._ahead = Spikes(self.increases), Interval([], set())
         self._last_stamps: tuple[Stamp, ...] = ()
         self._last_span = 0, 0
         """Of the latest increases to have gone into rows."""
         self._readings = self._longest_us = self._now_us = 0
+
+    @property
+    def withheld(self) -> Span | None:
+        """Of the increases that are settled, and not yet in rows."""
+        from_us = min((each.from_us for each in self._ahead.increases), default=None)
+        times_us = [each for each in (from_us, self._spikes.held_from_us) if each is not None]
+        return (min(times_us), self._now_us) if times_us else None
 
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         """An interval over `longest_us` has missed a reading, and is excluded."""
@@ -102,23 +118,13 @@ class Meter:
         increases, doubts = self.increases.settle()
         self.is_settled, self._findings = True, self._matching.findings()
         invalid = self._name(doubts, increases, read_us, stamps, settled)
-        # A request waits one reading for its error, if that is in a series whose samples come later.
-        ready, self._ahead, complete_us = self._ahead, [], self.increases.complete_us
-        for each in increases:
-            is_ahead = each.low_us - complete_us > (each.low_us - each.from_us) // 10 > 0
-            (self._ahead if is_ahead and not final else ready).append(each)
-        for its_stamps, time_us, its in self._by_stamps(ready, stamps, earliest_us):
-            confirmed = {stamp for stamp in its_stamps if stamp.status is Status.CONFIRMED}
-            if not confirmed.issubset(self._last_stamps):
-                self._drop_waiting(settled)
-            span, rules = (min(each.from_us for each in its), time_us), stamps.rules_at(time_us)
-            self._last_stamps, self._last_span = its_stamps, span
-            table = self._columns.take(((each.series, each.point) for each in its), rules)
-            self._mark(table, rules, invalid)
-            self._limit(table, rules, span, settled)
-            if rows := to_rows(table, its_stamps, time_us):
-                settled.parts.append(Part(rows, time_us, max(time_us - span[0], 0) * bool(confirmed)))
-        last_us = self._last_span[1]
+        (*earlier, latest), doubts = self._spikes.sift(
+            Interval(increases, invalid), stamps.rules_at(self._now_us), self._now_us, final
+        )
+        self._name(doubts, [], read_us, stamps, settled)
+        for interval in *earlier, self._ready(latest, final):
+            self._make_rows(interval, stamps, earliest_us, settled)
+        last_us, complete_us = self._last_span[1], self.increases.complete_us
         if final or (
             complete_us > last_us and stamps.period_at(complete_us)[0] != stamps.period_at(last_us)[0]
         ):
@@ -126,8 +132,31 @@ class Meter:
         self._causes |= {metric: (why, self._now_us) for metric, why in self._columns.problems.items()}
         self._columns.problems.clear()
         self._settle_gauges(stamps, earliest_us, read_us, settled)
-        settled.watermark_us = self.complete_us = min(complete_us, self._levels.complete_us)
+        self.complete_us = min(complete_us, self._levels.complete_us)
+        settled.watermark_us = min(self.complete_us, self._spikes.held_from_us or self.complete_us)
         return settled
+
+    def _ready(self, interval: Interval, final: bool) -> Interval:
+        """A request waits one reading for its error, if that is in a series whose samples come later."""
+        (ready, invalid), ahead, complete_us = self._ahead, list[Increase](), self.increases.complete_us
+        for each in interval.increases:
+            is_ahead = each.low_us - complete_us > (each.low_us - each.from_us) // 10 > 0
+            (ahead if is_ahead and not final else ready).append(each)
+        self._ahead = Interval(ahead, interval.invalid if ahead else set())
+        return Interval(ready, invalid | interval.invalid)
+
+    def _make_rows(self, interval: Interval, stamps: Stamps, earliest_us: int, settled: Settled) -> None:
+        for its_stamps, time_us, its in self._by_stamps(interval.increases, stamps, earliest_us):
+            confirmed = {stamp for stamp in its_stamps if stamp.status is Status.CONFIRMED}
+            if not confirmed.issubset(self._last_stamps):
+                self._drop_waiting(settled)
+            span, rules = (min(each.from_us for each in its), time_us), stamps.rules_at(time_us)
+            self._last_stamps, self._last_span = its_stamps, span
+            table = self._columns.take(((each.series, each.point) for each in its), rules)
+            self._mark(table, rules, interval.invalid)
+            self._limit(table, rules, span, settled)
+            if rows := to_rows(table, its_stamps, time_us):
+                settled.parts.append(Part(rows, time_us, max(time_us - span[0], 0) * bool(confirmed)))
 
     def _drop_waiting(self, settled: Settled) -> None:
         why = "One side of the ratio grew, and the other did not within the same block"
@@ -207,7 +236,8 @@ class Meter:
 
     def _settle_gauges(self, stamps: Stamps, earliest_us: int, read_us: int | None, settled: Settled) -> None:
         by_stamps: dict[tuple[str, tuple[Stamp, ...]], list[Level]] = defaultdict(list)
-        for each in self._levels.settle(earliest_us, stamps.rules_at, stamps.period_at, stamps.ticks_us):
+        levels = self._levels.settle(earliest_us, stamps.rules_at, stamps.period_at, stamps.ticks_us)
+        for each in () if self.increases.is_shared else levels:
             by_stamps[
                 each.rule.metric, stamps.stamped((each.time_us, each.time_us), 0, each.sound)[0]
             ].append(each)
@@ -220,7 +250,9 @@ class Meter:
             settled.parts.append(last._replace(rows=last.rows + rows))
         span = read_us or max(self._opened_us, self.increases.uncounted_from_us), self._now_us
         for rule in stamps.rules_at(self._now_us).rules:
-            if rule.tick_us and span[1] - span[0] > (self._longest_us if read_us else rule.tick_us):
+            if rule.tick_us and self.increases.is_shared:
+                settled.uncertain.append(self._doubt(rule.metric, span, SHARED))
+            elif rule.tick_us and span[1] - span[0] > (self._longest_us if read_us else rule.tick_us):
                 settled.uncertain.append(
                     self._doubt(rule.metric, span, "The source was not read for a while")
                 )

@@ -63,6 +63,7 @@ class Export(NamedTuple):
 
 class Resource(NamedTuple):
     service: str
+    labels: dict[str, str]
     parts: list[proto.ResourceMetrics]
 
 
@@ -123,7 +124,7 @@ def by_source(request: ExportMetricsServiceRequest) -> dict[str, Resource]:
         service = labels.get("service_name", "unknown_service")
         words = service[:50], instance[:64], digest
         name = "".join(c if c.isprintable() else "?" for c in " ".join(filter(None, words)))
-        found.setdefault(name, Resource(service, [])).parts.append(each)
+        found.setdefault(name, Resource(service, labels, [])).parts.append(each)
     return found
 
 
@@ -131,7 +132,7 @@ def exports_of(resource: Resource, rules: Rules, wall_us: int) -> list[Export]:
     """In order of time."""
     exports, keys = [], Counter[tuple[Series, int, int]]()
     for part in resource.parts:
-        export = _export(part, rules, wall_us)
+        export = _export(part, _resource_labels(resource.labels), rules, wall_us)
         keys.update((series, p.start_us, p.end_us) for series, p in export.page.points if not p.delta)
         exports += _by_time(export)
     twice = {series: TWICE for (series, *_), count in keys.items() if count > 1}
@@ -142,11 +143,10 @@ def exports_of(resource: Resource, rules: Rules, wall_us: int) -> list[Export]:
     return sorted((each for each in exports if each.end_us or each.page.refused), key=attrgetter("end_us"))
 
 
-def _export(resource: proto.ResourceMetrics, rules: Rules, wall_us: int) -> Export:
+def _export(resource: proto.ResourceMetrics, of_resource: Labels, rules: Rules, wall_us: int) -> Export:
     page, end_us, start_us, is_steady = Page(), 0, 0, False
     metrics = [(scope.scope, metric) for scope in resource.scope_metrics for metric in scope.metrics]
     names = frozenset(plain_name(metric.name) for _, metric in metrics)
-    of_resource = _resource_labels(resource)
     for scope, metric in metrics:
         if (kind := metric.WhichOneof("data")) is None or not (points := getattr(metric, kind).data_points):
             continue
@@ -241,9 +241,8 @@ def _point(each: Any, kind: str, is_gauge: bool, temporality: int, wall_us: int)
     return Point(total, buckets, start_us, end_us, temporality == _DELTA)
 
 
-def _resource_labels(resource: proto.ResourceMetrics) -> Labels:
+def _resource_labels(labels: dict[str, str]) -> Labels:
     """With `job` and `instance`, as Prometheus makes them."""
-    labels = dict(_labels(resource.resource.attributes))
     job = "/".join(filter(None, (labels.get("service_namespace"), labels.get("service_name"))))
     return frozenset(({"job": job, "instance": labels.get("service_instance_id", "")} | labels).items())
 

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import msgspec
@@ -94,6 +94,10 @@ class Page:
     """For the names whose type it declares."""
     started_us: int = 0
     """When the process began, by its own clock, if it says."""
+    server: str = ""
+    """What names this run of the server behind an exporter, if it says."""
+    down: tuple[str, ...] = ()
+    """How the names begin of the series of a server that its exporter cannot reach."""
 
     def keep_within_limit(self) -> None:
         """By refusing the names that have the most series, so that the others are still read."""
@@ -109,6 +113,14 @@ class Page:
             }:
                 self.refused |= dict.fromkeys(untimely, UNTIMELY)
                 each[:] = [pair for pair in each if pair[0] not in untimely]
+
+    def without(self, names: set[str]) -> "Page":
+        return replace(
+            self,
+            points=[each for each in self.points if each[0].name not in names],
+            levels=[each for each in self.levels if each[0].name not in names],
+            refused={series: why for series, why in self.refused.items() if series.name not in names},
+        )
 
     def refuse_all(self, name: str, why: str) -> None:
         named = (series for series, _ in self.points + self.levels if series.name == name)

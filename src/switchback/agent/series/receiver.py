@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from dataclasses import dataclass, field
+from weakref import WeakKeyDictionary
 
 from aiohttp import web
 from google.protobuf import json_format
@@ -11,8 +12,9 @@ from google.protobuf.message import Message
 from google.rpc.status_pb2 import Status
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceResponse
 
+from switchback.agent.series.aliases import Aliases
 from switchback.agent.series.cadence import EXPORT_TIMEOUT_US, REMEMBERED, Cadence
-from switchback.agent.series.otlp import Export, by_source, exports_of, parse_export
+from switchback.agent.series.otlp import Export, Resource, by_source, exports_of, parse_export
 from switchback.agent.series.points import Page, Reading
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.source import MAX_SOURCES, NOT_OWNER, Source, Sources, warn_once
@@ -25,6 +27,14 @@ MAX_BODY_BYTES = 20 << 20
 """What the protocol recommends, after decompression."""
 REST_WITHIN_US = SECOND_US
 """The rest of an export that was split over several requests is awaited this long, or longer if it is due."""
+LINE_KEPT_S = 600
+"""For an idle connection, which shows that an SDK has had nothing to send."""
+LOST = (
+    "An export of deltas may not have arrived. If the process was only idle, have it export a gauge too, so "
+    "that it is heard in every interval"
+)
+_EXIT_WITHIN_US = 2 * SECOND_US
+"""A process that is connected for longer after its last export may have gone on serving."""
 _GRANT_WITHIN_S = 5.0
 _PROTOBUF, _JSON = "application/x-protobuf", "application/json"
 _SAMPLED = 8
@@ -32,6 +42,13 @@ _SAMPLED = 8
 
 class _NotTakenError(UnavailableError):
     """It will not pass soon, so it must not hold up the other sources in a request."""
+
+
+@dataclass(eq=False)
+class _Line:
+    """A connection straight from a process's SDK, since the last request that was refused on it."""
+
+    transport: asyncio.Transport
 
 
 @dataclass
@@ -44,6 +61,14 @@ class _Exporter:
     """When it last sent anything."""
     delays_us: deque[int] = field(default_factory=lambda: deque(maxlen=REMEMBERED))
     """From a point's own time to its arrival. Its clock is behind fleet time by no more than the least."""
+    line: _Line | None = None
+    labels: dict[str, str] | None = None
+    connected_us: int = 0
+    """When its line was last seen open."""
+
+    @property
+    def is_connected(self) -> bool:
+        return bool(self.line and not self.line.transport.is_closing())
 
 
 class Receiver:
@@ -57,6 +82,8 @@ class Receiver:
         self._gaps_us: dict[str, deque[int]] = {}
         """By service."""
         self._latest: deque[tuple[bytes, bool]] = deque(maxlen=_SAMPLED)
+        self._aliases = Aliases()
+        self._lines: WeakKeyDictionary[object, _Line] = WeakKeyDictionary()
         self._tasks: asyncio.TaskGroup | None = None
         self._stopping = asyncio.Event()
 
@@ -93,7 +120,12 @@ class Receiver:
         cadence, now_us = exporter.cadence, self._clock.monotonic_us
         async with self._sources.opened(name) as source:
             exporter.opened.set_result(source)
-            while not self._stopping.is_set() and now_us() - exporter.heard_us < cadence.patience_us:
+            while not self._stopping.is_set():
+                exporter.connected_us = now_us() if exporter.is_connected else exporter.connected_us
+                if now_us() - exporter.heard_us >= cadence.patience_us:
+                    if not (exporter.is_connected and cadence.may_idle and source.owns):
+                        break
+                    source.idle(cadence.patience_us)
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._stopping.wait(), REST_WITHIN_US / SECOND_US)
                 if (meter := source.meter) and not meter.is_settled:
@@ -107,26 +139,30 @@ class Receiver:
                 if len(kept) > MAX_SOURCES:
                     del kept[next(iter(kept))]
             goes_on = self._stopping.is_set() and not cadence.said_goodbye()
-            source.end("handed_over" if goes_on else cadence.ending())
+            outlived = exporter.connected_us - exporter.arrived_us > _EXIT_WITHIN_US
+            source.end("handed_over" if goes_on else cadence.ending(outlived))
 
     async def _export(self, request: web.Request) -> web.Response:
         if (kind := request.content_type) not in (_PROTOBUF, _JSON):
             return refusal(request, 415, f"Send {_PROTOBUF} or {_JSON}.")
+        line = self._lines.pop(request.protocol, None) or _line_of(request)
         try:
-            response = await self._take_all(await read_body(request, MAX_BODY_BYTES), kind == _JSON)
+            response = await self._take_all(await read_body(request, MAX_BODY_BYTES), kind == _JSON, line)
         except web.HTTPError as error:
             return refusal(request, error.status, error.text or "")
         except InputError as error:
             warn_once(f"An export was refused: {error}")
             raise
+        if line:
+            self._lines[request.protocol] = line
         return _answer(kind, 200, response)
 
-    async def _take_all(self, body: bytes, is_json: bool) -> ExportMetricsServiceResponse:
+    async def _take_all(self, body: bytes, is_json: bool, line: _Line | None) -> ExportMetricsServiceResponse:
         if self._stopping.is_set() or not (self._stream.ready and (arrived := self._stream.now())):
             raise UnavailableError("The agent is stopping, or has not reached a Switchback server yet.")
         wall_us, rules = self._clock.wall_us(), self._sources.past.wanted(self._stream.grant_state, 0)
         async with self._sources.turn():
-            resources = by_source(parse_export(body, is_json, rules.names))
+            resources = self._aliases.merged(by_source(parse_export(body, is_json, rules.names)))
             exports = {name: exports_of(each, rules, wall_us) for name, each in resources.items()}
         self._latest.append((body, is_json))
         wanted = {name: its for name, its in exports.items() if any(_is_wanted(each.page) for each in its)}
@@ -139,7 +175,7 @@ class Receiver:
         }
         offset_us = arrived.middle_us - wall_us
         takes = (
-            self._take(n, resources[n].service, its, rules, arrived, offset_us) for n, its in taken.items()
+            self._take(n, resources[n], its, rules, arrived, offset_us, line) for n, its in taken.items()
         )
         outcomes = await asyncio.gather(*takes, return_exceptions=True)
         accepted, refused = 0, list[str]()
@@ -159,10 +195,17 @@ class Receiver:
         return response
 
     async def _take(
-        self, name: str, service: str, exports: list[Export], rules: Rules, arrived: Interval, offset_us: int
+        self,
+        name: str,
+        resource: Resource,
+        exports: list[Export],
+        rules: Rules,
+        arrived: Interval,
+        offset_us: int,
+        line: _Line | None,
     ) -> None:
         """`offset_us` turns the agent's wall clock into fleet time."""
-        exporter = self._exporters.get(name) or self._open(name, service)
+        exporter = self._exporters.get(name) or self._open(name, resource.service)
         source = await asyncio.shield(exporter.opened)
         await source.until_ready(_GRANT_WITHIN_S)
         if self._exporters.get(name) is not exporter or not source.rules.names <= rules.names:
@@ -173,6 +216,9 @@ class Receiver:
             exporter.delays_us.extend([arrived.high_us - end_us] if end_us else [])
         if source.is_anothers:
             raise _NotTakenError(NOT_OWNER)
+        if source.meter and exporter.labels not in (None, resource.labels):
+            source.meter.increases.note_counted_until(arrived.low_us)
+        exporter.line, exporter.labels = line, resource.labels
         # Its clock may agree with the agent's, and the rest be delay. Or the least delay is all its clock's.
         most_us = min([arrived.high_us - end_us, *exporter.delays_us])
         least_us = min(offset_us, most_us)
@@ -183,8 +229,8 @@ class Receiver:
             source.see(
                 Reading(export.page, *span, (least_us, most_us), False), source.rules, cadence.patience_us
             )
-            if export.end_us and (lost := cadence.take(export)):
-                source.doubt((lost[0] + least_us, lost[1] + most_us), "An export of deltas did not arrive")
+            if export.end_us and (lost := cadence.take(export, line)):
+                source.doubt((lost[0] + least_us, lost[1] + most_us), LOST)
 
     def _open(self, name: str, service: str) -> _Exporter:
         if not self._tasks or self._stopping.is_set():
@@ -198,6 +244,14 @@ class Receiver:
         self._exporters[name] = exporter
         self._tasks.create_task(self._keep(name, exporter))
         return exporter
+
+
+def _line_of(request: web.Request) -> _Line | None:
+    """A Collector or a proxy can lose an export and keep its connection."""
+    headers = request.headers
+    is_sdk = headers.get("User-Agent", "").startswith(("OTel-OTLP-Exporter", "OTel Go OTLP"))
+    is_relayed = any(name in headers for name in ("Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Proto"))
+    return _Line(request.transport) if is_sdk and not is_relayed and request.transport else None
 
 
 def _is_wanted(page: Page) -> bool:

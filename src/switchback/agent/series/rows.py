@@ -17,6 +17,9 @@ from switchback.wire.labels import column_name, with_labels
 from switchback.wire.series import SeriesRule
 from switchback.wire.stamp import Stamp
 
+MAX_ROWS = 8_000_000
+"""From one reading."""
+
 Runs = list[tuple[float, int]]
 """Values, and how many times each stands in a row."""
 Table = dict[Labels, dict[str, Runs]]

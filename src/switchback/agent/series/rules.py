@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from functools import lru_cache
 from typing import NamedTuple
 
-from switchback.agent.series.points import MAX_SERIES, Labels, Series
+from switchback.agent.series.points import MAX_SERIES, Labels, Page, Series
 from switchback.errors import InputError
 from switchback.schedule.selectors import Selector, matches, parse_selectors, plain_name
 from switchback.wire.series import SeriesRule
@@ -60,6 +60,10 @@ class Rules:
         """For a target. Those that differ only in labels that no rule names get the same object."""
         named = frozenset(frozenset(pair for pair in each if pair[0] in self._named) for each in listings)
         return rules_of(self.rules, named)
+
+    def reads_any(self, page: Page) -> bool:
+        counters, gauges = ((series for series, _ in each) for each in (page.points, page.levels))
+        return any(map(self.uses, counters)) or any(map(self.gauge_uses, gauges))
 
     def labels_of(self, series: Series) -> Iterator[dict[str, str]]:
         """As Prometheus stores them: a target's label wins, and the series' own becomes `exported_NAME`."""

@@ -9,9 +9,10 @@ from urllib.parse import urlsplit
 import aiohttp
 
 from switchback.agent.options import Scraping
+from switchback.agent.series.census import Counts, counts_of, likeness_of, twins_among
 from switchback.agent.series.discovery import Discovery, Target, Targets, given, merged
 from switchback.agent.series.exposition import ACCEPT, parse_exposition
-from switchback.agent.series.fetch import TIMEOUT_S, Answer, fetch, new_session
+from switchback.agent.series.fetch import TIMEOUT_S, Answer, RefusedError, fetch, new_session
 from switchback.agent.series.points import Page, Reading
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.source import NOT_OWNER, Ending, Source, Sources
@@ -24,8 +25,8 @@ from switchback.wire.source_names import name_of
 
 MAX_BODY_BYTES = 64 << 20
 FILES_EVERY_S = 1.0
-PROBES, PROBES_WITHIN_S = 8, 1.0
-"""After a first or a surprising reading, more follow at once, to show processes that answer by turns."""
+PROBES_WITHIN_S = 1.0
+"""For the readings that follow another at once, to show processes that answer by turns."""
 UNLISTED_WITHIN_US = 5 * SECOND_US
 """A target that stops answering may be being scaled in, until this long after its next scrape."""
 SAMPLED, SAMPLED_WITHIN_S = 8, 2.0
@@ -38,7 +39,10 @@ class _Followed:
     unlisted: bool = False
     changed: asyncio.Event = field(default_factory=asyncio.Event)
     aside_since_us: int = 0
-    """Since when it has been taken for another name of some other target."""
+    aside_at_us: int = 0
+    """Its first and its latest reading since it was taken for another name of some other target."""
+    claim: str = ""
+    """The run id of the server that its latest reading counts."""
 
 
 class Scraper:
@@ -51,6 +55,7 @@ class Scraper:
         """By discovery."""
         self._followed: dict[str, _Followed] = {}
         self._twins, self._turnover = Twins(), Turnover()
+        self._census = asyncio.Lock()
         self._lists: list[Source] = []
         self._stopping = asyncio.Event()
 
@@ -70,17 +75,14 @@ class Scraper:
 
     async def sample(self, rules: Rules) -> list[tuple[Page, Rules]]:
         """What some of the targets that answer now have for these rules, each under its own labels."""
-
-        async def read(each: _Followed) -> list[tuple[Page, Rules]]:
-            with contextlib.suppress(SwitchbackError, TimeoutError):
-                answer = await asyncio.wait_for(_get(session, each), SAMPLED_WITHIN_S)
-                return [(_page(answer, rules), rules.under(each.target.listings))]
-            return []
-
         followed = sorted(self._followed.values(), key=lambda each: each.url)
+        followed, found = followed[:: len(followed) // SAMPLED + 1], []
         async with new_session() as session:
-            found = await asyncio.gather(*map(read, followed[:: len(followed) // SAMPLED + 1]))
-        return [pair for each in found for pair in each]
+            answers = await asyncio.gather(*(_sample(session, each, SAMPLED_WITHIN_S) for each in followed))
+        for each, answer in zip(followed, answers, strict=True):
+            with contextlib.suppress(InputError):
+                found += [(_page(answer, rules), rules.under(each.target.listings))] if answer else []
+        return found
 
     def _follow(self, tasks: asyncio.TaskGroup, session: aiohttp.ClientSession, listed_us: int) -> None:
         listed = merged(pair for each in self._listed.values() for pair in each.items())
@@ -140,7 +142,8 @@ class Scraper:
                 answered = await self._scrape(session, followed, source)
                 if leaving:
                     break
-                rules, source.listings = source.rules, listings
+                others = (self._followed[each].target.listings for each in self._twins.of(url))
+                rules, source.listings = source.rules, listings.union(*others)
                 if source.rules is rules:  # Or else what follows counts under other labels, from now.
                     every_s = self._every_s_of(followed)
                     await _wait(followed.changed, (phase * every_s - loop.time()) % every_s)
@@ -178,14 +181,24 @@ class Scraper:
 
     async def _scrape(self, session: aiohttp.ClientSession, followed: _Followed, source: Source) -> bool:
         try:
-            if not (source.rules.rules and (source.owns or self._twins.of(followed.url))):
+            # Another agent's target is read too, if it may be or cease to be another name for some server.
+            is_watched = source.is_anothers and bool(source.server or self._sources.owns_any)
+            if not (source.rules.rules and (source.owns or is_watched)):
                 source.say(NOT_OWNER if source.is_anothers else "")
             elif await self._count(session, followed, source):
+                if source.is_anothers:
+                    source.rest(patience_us=None)
                 return True
         except SwitchbackError as error:
+            if source.meter and isinstance(error, RefusedError):
+                source.meter.increases.note_refusal()
             source.say(
                 NOT_OWNER if source.is_anothers else f"It is not read, since {str(error).rstrip('.')}."
             )
+        self._twins.retire(followed.url)
+        if self._twins.of(followed.url) and (now := source.now()):  # Another name may count until it is back.
+            followed.aside_since_us = followed.aside_since_us or now.low_us - source.silent_us
+            source.claim("")
         source.rest(patience_us=self._patience_us(followed))
         return False
 
@@ -203,34 +216,98 @@ class Scraper:
             async with self._sources.turn():
                 (page := _page(answer, rules)).keep_timely(ended.middle_us - shift_us)
                 reading = Reading(page, began.low_us, ended.high_us, (shift_us,) * 2, True)
-                self._twins.see(url, reading)
-                if not self._stands_aside(followed, source, reading):
-                    source.see(reading, rules, longest_us)
-                    source.say("")
+                self._twins.see(url, reading, likeness_of(page, answer.body))
+            if self._twins.census_for(url):
+                await self._hold_census(
+                    session, url, SAMPLED_WITHIN_S + 2 * (ended.high_us - began.low_us) / SECOND_US
+                )
+            if own := self._own_part(followed, source, reading):
+                source.see(own, rules, longest_us)
             return True
 
         increases = source.meter.increases if source.meter else None
         if not await read(not increases or increases.read_us is None or increases.has_fallen):
             return False
-        if source.meter and source.meter.increases.surprised:
-            until_s = loop.time() + min(self._every_s_of(followed), PROBES_WITHIN_S)
-            with contextlib.suppress(SwitchbackError):
-                for _ in range(PROBES):
-                    if loop.time() < until_s:
-                        await read(afresh=True)
+        probes, until_s = 0, loop.time() + min(self._every_s_of(followed), PROBES_WITHIN_S)
+        with contextlib.suppress(SwitchbackError):
+            # The first may use the connection that was kept, so two are made however long they take.
+            while (
+                source.meter
+                and probes < source.meter.increases.probes
+                and (probes < 2 or loop.time() < until_s)
+            ):
+                probes += 1
+                await read(afresh=True)
         source.settle()
+        if followed.claim:  # A server's first reading is no increase, so it could be settled before this.
+            source.claim(followed.claim)
         return True
 
-    def _stands_aside(self, followed: _Followed, source: Source, reading: Reading) -> bool:
-        if (first := min(self._twins.of(followed.url) | {followed.url})) != followed.url:
-            followed.aside_since_us = followed.aside_since_us or reading.low_us
-            source.say(f"It is not counted, since it is another name for {name_of(first)}.")
+    async def _hold_census(self, session: aiohttp.ClientSession, url: str, within_s: float) -> None:
+        """One at a time, since it settles every target that was waiting for one."""
+
+        async def read_all(urls: set[str]) -> dict[str, Counts]:
+            followed = [each for each in self._followed.values() if each.url in urls]
+            answers = await asyncio.gather(*(_sample(session, each, within_s) for each in followed))
+            counts: dict[str, Counts] = {}
+            for each, answer in zip(followed, answers, strict=True):
+                async with self._sources.turn():
+                    counts |= {each.url: counts_of(answer.body, likeness)} if answer else {}
+            return counts
+
+        async with self._census:
+            if not (due := self._twins.census_for(url)):
+                return
+            likeness, urls = due
+            first = await read_all(urls)
+            second = await read_all(set(first))
+            if url not in second:
+                self._twins.note_census(url, set(), {})
+            for each in second:
+                async with self._sources.turn():
+                    if self._twins.awaits_census(each):
+                        self._twins.note_census(each, set(second), dict(twins_among(first, second, each)))
+
+    def _own_part(self, followed: _Followed, source: Source, reading: Reading) -> Reading | None:
+        """Without the series that another name of its server counts. None if that leaves nothing."""
+        url, page, followed.claim = followed.url, reading.page, ""
+        if source.is_anothers:
+            self._twins.note_anothers(url)
+            source.claim(source.server and page.server)
+            source.say(NOT_OWNER)
+            return None
+        if page.down and self._twins.of(url):
+            self._twins.retire(url)
+            source.claim("")
+        elif (leader := self._twins.leader_of(url)) != url:
+            source.claim("")
+            source.say(f"It is not counted, since it is another name for {name_of(leader)}.")
+            page = page.without(self._twins.shared(url, leader))
+            is_empty = not (page.points or page.levels or page.refused)
+            if not self._twins.is_sure(url, leader):
+                source.doubt((followed.aside_at_us or reading.low_us, reading.high_us), "")
+            if is_empty or not followed.aside_at_us:
+                source.stand_aside()
+            followed.aside_since_us, followed.aside_at_us = (
+                followed.aside_since_us or reading.low_us,
+                reading.high_us,
+            )
+            return None if is_empty else reading._replace(page=page)
+        elif followed.aside_since_us:
+            source.doubt((self._twins.covered_us(url) or followed.aside_since_us, reading.high_us), "")
             source.stand_aside()
-            return True
-        if since_us := followed.aside_since_us:
-            source.doubt((since_us, reading.high_us), "")
-            followed.aside_since_us = 0
-        return False
+            followed.aside_since_us = followed.aside_at_us = 0
+        elif source.meter and source.meter.increases.read_us is None and self._twins.has_moved_here(url):
+            source.meter.increases.note_counted_until(reading.low_us)
+        followed.claim = page.server if page.server and source.rules.reads_any(page) else source.server
+        source.say("")
+        return reading
+
+
+async def _sample(session: aiohttp.ClientSession, followed: _Followed, within_s: float) -> Answer | None:
+    with contextlib.suppress(SwitchbackError, TimeoutError):
+        return await asyncio.wait_for(_get(session, followed), within_s)
+    return None
 
 
 async def _get(session: aiohttp.ClientSession, followed: _Followed, afresh: bool = False) -> Answer:

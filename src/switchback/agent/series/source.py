@@ -41,7 +41,7 @@ from switchback.wire.vouch import CacheReport
 
 MAX_SOURCES = 1000
 """For one agent."""
-NOT_OWNER = "Another agent owns it. This one will take over when that one stops."
+NOT_OWNER = "Another agent owns it, or its server. This one will take over when that one stops."
 Ending = Literal["complete", "uncertain", "unread", "handed_over"]
 """What is named of the time since the last reading. The last names the time to come as well."""
 
@@ -65,6 +65,11 @@ class Source(AgentStream):
         self.listings = UNLISTED
         self.meter: Meter | None = None
         """None unless it owns the source."""
+        self.server = ""
+        """The run id of the server that it claims."""
+        self.is_claiming = False
+        """No grant has answered that claim yet."""
+        self._claim_seq = 0
         self._sources = sources
         self._ever_owned = False
         self._told = SourceState()
@@ -85,6 +90,7 @@ class Source(AgentStream):
 
     def on_grant(self, grant: Grant) -> None:
         lapsed = not self.owns
+        self.is_claiming &= self._committed_seq <= self._claim_seq
         super().on_grant(grant)
         lease_us = min((each.lease_us for each in grant.experiments), default=FOREVER_US)
         self._owned_until_us = self.link.granted_us + lease_us - drift_us(lease_us)
@@ -96,9 +102,24 @@ class Source(AgentStream):
             self._begin(max(grant.uncounted_from_us, self._watermark_us if self._ever_owned else 0))
             self._ever_owned = True
 
+    def on_ack(self, next_seq: int) -> None:
+        super().on_ack(next_seq)
+        if self.is_claiming and next_seq > self._claim_seq:
+            self.link.renew()
+
+    def claim(self, server: str) -> None:
+        """Of all the agents' streams that claim one server, the first counts it."""
+        if server != self.server:
+            self.server, self.is_claiming = server, bool(server)
+            self._report(self._watermark_us)
+            self._claim_seq = self.spool.progress.next_seq - 1
+            self.link.poke(hurry=True)
+
     def _begin(self, uncounted_from_us: int) -> None:
         if self.meter:  # A series may have been counted past the watermark, which waits for the slowest.
             uncounted_from_us = max(uncounted_from_us, self.meter.increases.read_us or 0)
+            if span := self.meter.withheld:
+                self.doubt(span, "")
         self.meter = Meter(uncounted_from_us, self.listed_us, self._sources.possible, self._born_us)
 
     async def until_ready(self, timeout_s: float) -> None:
@@ -126,6 +147,8 @@ class Source(AgentStream):
     def settle(self, *, final: bool = False) -> None:
         """The readings since the last call make a whole."""
         if not (meter := self.meter) or (meter.is_settled and not final) or not self.owns:
+            return
+        if self.is_claiming and not final:
             return
         earliest_us = max(self._watermark_us, self._born_us, meter.increases.uncounted_from_us)
         settled = meter.settle(self._stamps(), earliest_us, final)
@@ -156,7 +179,7 @@ class Source(AgentStream):
                 self.cut([], Observations(), self._watermark_us)
                 self.link.renew()
         elif not self.rules.rules:
-            self.settle()
+            self.settle(final=self.meter.withheld is not None or not self.meter.is_settled)
             self.stand_aside()
         elif patience_us is not None and self.silent_us >= patience_us and self._has_ended_block(now.low_us):
             self._report(now.low_us, [(self._unread_from_us, now.low_us)])
@@ -170,6 +193,13 @@ class Source(AgentStream):
             if unread or self._is_due(now.low_us):
                 self._report(now.low_us, unread)
             self.meter.complete_us = self.meter.increases.read_us = now.low_us
+
+    def idle(self, lag_us: int) -> None:
+        """It is known to have had nothing to count, until so long ago."""
+        if self.owns and self.meter and self.meter.is_settled and (now := self.now()):
+            self.meter.complete_us = max(self.meter.complete_us, now.low_us - lag_us)
+            if self._is_due(self.meter.complete_us):
+                self._report(self.meter.complete_us)
 
     def name_unread(self, from_us: int) -> None:
         if now := self.now():
@@ -221,7 +251,7 @@ class Source(AgentStream):
     def _new_state(self) -> SourceState | None:
         problems = [SourceProblem("unread", self.problem[:MAX_PROBLEM_CHARACTERS])] if self.problem else []
         problems += self.meter.problems() if self.meter else ()
-        told, self._told = self._told, SourceState(tuple(problems[:MAX_PROBLEMS]))
+        told, self._told = self._told, SourceState(tuple(problems[:MAX_PROBLEMS]), self.server)
         for each in set(self._told.problems) - set(told.problems):
             if each.metric:
                 warn_once(f"The metric {each.metric}, at one source or more: {each.text}.")
@@ -256,6 +286,10 @@ class Sources:
         """Those that some source has shown it could match."""
         self._spools = spools
         self._turn = asyncio.Lock()
+
+    @property
+    def owns_any(self) -> bool:
+        return any(each.owns and each.spool.origin.role == "source" for each in self.open)
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:

@@ -1,64 +1,194 @@
-"""Targets that are one process under several names. No I/O.
+"""Targets that are one server under several names, of which one counts. No I/O.
 
-Names that resolve to one address, with the same port, path and parameters, are taken for one process until
-their pages show otherwise, as those of virtual hosts do. Only the first in order is counted.
+There are three kinds of evidence. Names that resolve to one address, with the same port, path and parameters,
+are taken for one process until their pages show otherwise, as those of virtual hosts do. Exporters may give
+their server's run id. And targets that look alike are compared in a census.
 """
 
-from collections.abc import Iterable
+from collections import defaultdict, deque
+from collections.abc import Hashable, Iterable
+from dataclasses import dataclass, field
 
+from switchback.agent.series.census import Likeness
+from switchback.agent.series.increases import MEMORY
 from switchback.agent.series.points import Reading, Series
 
 Place = tuple[str, int, str, str]
 """An IP address, a port, a path and a query."""
+_RECOUNTED_EVERY = 16
+"""Readings, for those that a census took for twins."""
+
+
+@dataclass
+class _Name:
+    places: set[Place]
+    last: Reading | None = None
+    fallen: set[Series] = field(default_factory=set)
+    """These are no evidence."""
+    apart: set[str] = field(default_factory=set)
+    """Virtual hosts at its places."""
+    server: str = ""
+    said_server: str = ""
+    """The first is presumed from a twin's page, until it has been read again."""
+    likeness: Likeness | None = None
+    matches: dict[str, bool] = field(default_factory=dict)
+    """Its twins by census, each with whether that is sure."""
+    census_in: float = 0
+    """So many readings from now, it needs one."""
+    counts: bool = False
+    is_anothers: bool = False
+    """Another agent owns it."""
+    covered_us: int = 0
+    """Until when another name has counted for it."""
 
 
 class Twins:
     def __init__(self) -> None:
-        self._urls: dict[Place, set[str]] = {}
-        self._places: dict[str, set[Place]] = {}
-        self._last: dict[str, Reading] = {}
-        self._fallen: dict[str, set[Series]] = {}
-        """These are no evidence."""
-        self._apart: set[frozenset[str]] = set()
+        self._names: dict[str, _Name] = {}
+        self._urls: dict[Hashable, set[str]] = defaultdict(set)
+        """By place, by run id and by likeness."""
+        self._left: deque[set[int]] = deque(maxlen=MEMORY)
+        """The series of the latest targets to have stopped answering, hashed with when they began."""
 
     def add(self, url: str, places: Iterable[Place]) -> None:
-        self._places[url] = set(places)
-        for place in self._places[url]:
-            self._urls.setdefault(place, set()).add(url)
+        self._names[url] = _Name(set(places))
+        for place in self._names[url].places:
+            self._move(url, None, place)
 
     def remove(self, url: str) -> None:
-        for place in self._places.pop(url, ()):
-            self._urls[place].remove(url)
-            if not self._urls[place]:
-                del self._urls[place]
-        self._last.pop(url, None)
-        self._fallen.pop(url, None)
-        self._apart = {pair for pair in self._apart if url not in pair}
+        self.retire(url)
+        name = self._names.pop(url)
+        for key in *name.places, name.server, name.likeness:
+            self._move(url, key, None)
+        for other in name.apart | name.matches.keys():
+            self._names[other].apart.discard(url)
+            self._names[other].matches.pop(url, None)
+
+    def retire(self, url: str) -> None:
+        """It has stopped counting, so another name may begin."""
+        if (name := self._names[url]).counts and name.last:
+            self._left.append(_beginnings(name.last))
+            for other in self.of(url):
+                self._names[other].covered_us = name.last.low_us
+        name.counts, name.is_anothers, name.census_in = False, False, 0
 
     def of(self, url: str) -> set[str]:
         """Its other names."""
-        others = {each for place in self._places.get(url, ()) for each in self._urls[place]} - {url}
-        return {each for each in others if frozenset((url, each)) not in self._apart}
+        name = self._names[url]
+        return (self._at_its_places(url) | self._urls.get(name.server, set()) | name.matches.keys()) - {url}
 
-    def see(self, url: str, reading: Reading) -> None:
-        if not (others := self.of(url)):
-            return
-        own, self._last[url] = self._last.get(url), reading
-        if not own or own.page.started_us != reading.page.started_us:
-            return
-        before, now, fallen = _counts(own), _counts(reading), self._fallen.setdefault(url, set())
-        fallen |= {series for series, count in before.items() if now.get(series, 0) < count}
+    def note_anothers(self, url: str) -> None:
+        self._names[url].counts, self._names[url].is_anothers = False, True
+
+    def leader_of(self, url: str) -> str:
+        """The name that counts for it. That is itself, from now on, unless another already does.
+
+        Between agents that each own some of the names, the first in order counts.
+        """
+        name, others = self._names[url], ((each, self._names[each]) for each in self.of(url))
+        leader = min(
+            (each for each, its in others if its.counts or (its.is_anothers and each < url)), default=url
+        )
+        name.is_anothers = False
+        name.counts, name.covered_us = leader == url, name.covered_us * (leader == url)
+        return leader
+
+    def covered_us(self, url: str) -> int:
+        """Until when a name that has stopped counted for this one. 0 if none did."""
+        return self._names[url].covered_us
+
+    def shared(self, url: str, other: str) -> set[str]:
+        """The names of the series that both have from one server."""
+        name, page = self._names[url], last.page if (last := self._names[other].last) else None
+        prefix = name.likeness.prefix if name.likeness and other not in self._at_its_places(url) else ""
+        its = [*(series for series, _ in page.points + page.levels), *page.refused] if page else []
+        return {series.name for series in its if series.name.startswith(prefix)}
+
+    def is_sure(self, url: str, other: str) -> bool:
+        return self._names[url].matches.get(other, True) or other in self._at_its_places(url)
+
+    def has_moved_here(self, url: str) -> bool:
+        """Some of its series began with those of a target that has stopped answering."""
+        own = _beginnings(last) if (last := self._names[url].last) else set()
+        return any(not own.isdisjoint(each) for each in self._left)
+
+    def see(self, url: str, reading: Reading, likeness: Likeness | None = None) -> None:
+        name, server = self._names[url], reading.page.server
+        if likeness and likeness != name.likeness:
+            self._move(url, name.likeness, likeness)
+            name.likeness, name.census_in = likeness, 0
+        if server:
+            is_new = server != name.said_server
+            for each in {url, *(self._urls.get(name.server, ()) if is_new else ())}:
+                self._move(each, self._names[each].server, server)
+                self._names[each].server = server
+            name.said_server = server
+        own, name.last, name.census_in = name.last, reading, name.census_in - 1
+        if own and own.page.started_us != reading.page.started_us:
+            name.census_in = 0
+        elif own and (others := self._at_its_places(url) - {url}):
+            self._compare(url, own, reading, others)
+
+    def census_for(self, url: str) -> tuple[Likeness, set[str]] | None:
+        """The targets to compare, if this one has counted something and may be another name for one."""
+        name = self._names[url]
+        if name.census_in > 0 or name.server or not (name.likeness and _has_counted(name)):
+            return None
+        if len(urls := self._urls[name.likeness]) > 1:
+            return name.likeness, set(urls)
+        name.census_in = float("inf")
+        return None
+
+    def awaits_census(self, url: str) -> bool:
+        return url in self._names and self._names[url].census_in <= 0 and _has_counted(self._names[url])
+
+    def note_census(self, url: str, answered: set[str], matches: dict[str, bool]) -> None:
+        name = self._names[url]
+        for other in answered & self._names.keys() - {url}:
+            for one, its in (name, other), (self._names[other], url):
+                one.matches.pop(its, None)
+                one.matches |= {its: matches[other]} if other in matches else {}
+        name.census_in = _RECOUNTED_EVERY if name.matches or url not in answered else float("inf")
+
+    def _at_its_places(self, url: str) -> set[str]:
+        name = self._names[url]
+        return {each for place in name.places for each in self._urls[place]} - name.apart
+
+    def _move(self, url: str, old: Hashable, new: Hashable) -> None:
+        if old:
+            self._urls[old].remove(url)
+            if not self._urls[old]:
+                del self._urls[old]
+        if new:
+            self._urls[new].add(url)
+
+    def _compare(self, url: str, own: Reading, reading: Reading, others: set[str]) -> None:
+        before, now, name = _counts(own), _counts(reading), self._names[url]
+        name.fallen |= {series for series, count in before.items() if now.get(series, 0) < count}
         for other in others:
-            if (its := self._last.get(other)) and own.high_us <= its.low_us and its.high_us <= reading.low_us:
+            its = self._names[other].last
+            if its and own.high_us <= its.low_us and its.high_us <= reading.low_us:
                 # One process's counts would lie between those that it gave before and after.
                 between = _counts(its)
                 fit = [
                     before.get(series, 0) <= between.get(series, 0) <= now.get(series, 0)
-                    for series in (now.keys() | between.keys()) - fallen
+                    for series in (now.keys() | between.keys()) - name.fallen
                 ]
                 if its.page.started_us != own.page.started_us or fit.count(False) > fit.count(True):
-                    self._apart.add(frozenset((url, other)))
+                    name.apart.add(other)
+                    self._names[other].apart.add(url)
 
 
 def _counts(reading: Reading) -> dict[Series, float]:
     return {series: point.count for series, point in reading.page.points if point}
+
+
+def _has_counted(name: _Name) -> bool:
+    """Processes that were born together and have served nothing are too alike. Exporters' servers are not."""
+    if name.likeness and name.likeness.prefix and name.last and name.last.page.levels:
+        return True
+    return bool(name.last and any(point for _, point in name.last.page.points))
+
+
+def _beginnings(reading: Reading) -> set[int]:
+    return {hash((series, point.start_us)) for series, point in reading.page.points if point.start_us}

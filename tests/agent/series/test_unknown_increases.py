@@ -1,0 +1,219 @@
+"""What cannot be known to have happened is named, and not counted: changes of worker, deaths, deltas."""
+
+import json
+import random
+from collections import Counter
+
+import pytest
+
+from switchback.agent.series.aliases import Aliases
+from switchback.agent.series.otlp import by_source, parse_export
+from tests.agent.series.meters import ERROR, Bench, T, counter, gauge, level, ratio, request, us
+from tests.agent.series.test_increases import ONE, page
+
+HIT = ratio("hit", "cache_hits_total", "cache_hits_total")
+
+
+def is_named(bench, metric, at_s):
+    return any(start <= at_s < end for start, end in bench.named(metric))
+
+
+@pytest.mark.parametrize("stays", [0, 0.8, 0.97, 0.995])
+@pytest.mark.parametrize("seed", range(15))
+def test_workers_that_seldom_change_over_invent_nothing(seed, stays):
+    chance, bench, served, worker = random.Random(seed), Bench(ONE), 0, 0
+    counts = [chance.randrange(100_000) for _ in range(4)]
+
+    def answer():
+        nonlocal worker
+        worker = worker if chance.random() < stays else chance.randrange(4)
+        return page({"200": counts[worker]})
+
+    for at_s in range(10, 1500, 10):
+        counts, served = [count + 25 for count in counts], served + 100
+        bench.scrape(at_s, answer(), probes=answer)
+        assert bench.stored["one"] <= served - 100
+
+
+@pytest.mark.parametrize("stint", [1, 2, 5, 12])
+def test_workers_that_take_turns_by_the_clock_invent_nothing(stint):
+    """In rising order, so that the first fall comes only after three steps up."""
+    bench, counts = Bench(ONE), [200, 500, 800, 1100]
+    for step in range(200):
+        counts = [count + 5 for count in counts]
+        text = page({"200": counts[step // max(stint, 2) % 4 if step > 3 else 0]})
+        bench.scrape(1 + step / 4, text, probes=lambda text=text: text)
+        assert bench.stored["one"] <= 20 * step
+    assert "own" in bench.said("one") and all(is_named(bench, "one", at_s) for at_s in range(30, 50))
+
+
+@pytest.mark.parametrize("started_s", [None, -50])
+def test_workers_that_begin_level_are_found_out_though_no_count_falls_between_scrapes(started_s):
+    bench, counts, turn = Bench(ONE), [0] * 4, 0
+
+    def answer():
+        nonlocal turn
+        turn += 1
+        return page({"200": counts[turn % 4]})
+
+    for at_s in range(10, 100, 10):
+        bench.scrape(at_s, answer(), started_s, probes=answer)
+        counts = [count + 25 + (index == at_s // 10 % 4) for index, count in enumerate(counts)]
+    assert all(is_named(bench, "one", at_s) for at_s in range(15, 90, 10))
+
+
+def test_a_swap_to_a_process_with_a_longer_past_is_not_counted():
+    bench = Bench(ONE)
+    for at_s in range(0, 100, 10):
+        bench.scrape(at_s, page({"200": 5 * at_s + 50_000 * (at_s > 30)}))
+    assert bench.stored["one"] == 400 and bench.named("one") == [(30, 40)]
+    assert "another process" in bench.said("one") and bench.watermark_us == us(90)
+
+
+@pytest.mark.parametrize(
+    "increases",
+    [[50] * 5 + [5000] * 5, [0, 700, 0, 0, 900, 0, 0, 0, 0, 0], [200] * 4 + [1500] + [200] * 5, [9000] * 10],
+    ids=["surge", "bursts", "spike", "busy"],
+)
+def test_real_traffic_is_all_counted_in_its_own_block(increases):
+    bench, count = Bench(ONE), 0
+    for at_s, more in zip(range(1, 200, 9), [0, *increases, *[0] * 8], strict=False):
+        bench.scrape(at_s, page({"200": (count := count + more)}))
+    assert bench.included("one", 0)[0] == bench.stored["one"] == count and not bench.named("one")
+
+
+def test_a_storm_of_errors_does_not_wait():
+    bench = Bench(ERROR)
+    for at_s in range(0, 60, 10):
+        bench.scrape(at_s, page({"200": 1000 * min(at_s, 40), "500": 10_000 * (at_s > 40)}))
+    assert bench.included("error") == (50_000, 10_000)
+
+
+def test_a_gauge_of_workers_that_answer_by_turns_is_not_taken_for_their_sum():
+    bench = Bench(gauge("memory", "memory"))
+    for at_s in range(0, 60, 10):
+        starts = iter([-50.03, -50.07] * 5)
+
+        def answer(starts=starts):
+            return f"memory 100\nprocess_start_time_seconds {T + next(starts)}"
+
+        bench.scrape(at_s, answer(), probes=answer)
+    assert not bench.stored and is_named(bench, "memory", 45) and "by turns" in bench.said("memory")
+
+
+def cache(count, run="a"):
+    return f'cache_up 1\ncache_instance_info{{role="master",run_id="{run * 40}"}} 1\ncache_hits_total {count}'
+
+
+def test_a_new_server_behind_an_old_exporter_is_a_death_and_brings_no_past():
+    bench = Bench(HIT)
+    for at_s, count, run in (10, 0, "a"), (20, 10, "a"), (30, 90, "b"), (40, 100, "b"):
+        bench.scrape(at_s, cache(count, run), started_s=-50.5)
+    assert bench.stored["hit"] == 20 and bench.named("hit") == [(20, 30)] and bench.unread
+
+
+@pytest.mark.parametrize("shown", ["", "cache_hits_total 10"], ids=["hidden", "stale"])
+def test_a_dead_server_behind_a_live_exporter_is_a_death_for_as_long_as_it_lasts(shown):
+    bench = Bench(HIT)
+    for at_s in range(100):
+        down = f"cache_up 0\n{shown}"
+        bench.scrape(at_s, cache(10 * at_s) if at_s < 2 or at_s > 97 else down, started_s=-50.5)
+    assert bench.stored["hit"] == 20 and bench.named("hit") == [(1, 98)]
+    assert any(start < us(90) <= end for start, end in bench.unread)
+
+
+@pytest.mark.parametrize(("after", "refused"), [(3, False), (70, True)])
+def test_a_process_with_no_start_time_is_seen_to_die(after, refused):
+    bench = Bench(ONE)
+    for at_s, count in (10, 0), (20, 50), (40, after), (50, after + 30):
+        if refused and at_s == 40:
+            bench.meter.increases.note_refusal()
+        bench.scrape(at_s, page({"200": count}))
+    assert bench.stored["one"] == 80 and bench.named("one") == [(20, 40)] and bench.unread
+
+
+@pytest.mark.parametrize("tells", ["nothing", "start", "created"])
+@pytest.mark.parametrize("seed", range(30))
+def test_scrapes_count_exactly_and_name_only_restarts_and_first_values_of_unknown_age(seed, tells):
+    chance, bench, counts, created, started_s = random.Random(seed), Bench(ONE), Counter(), {}, 95
+    for at_s in range(100, 1000, 10):
+        restarts, fails, lost = at_s > 100 and chance.random() < 0.1, chance.random() > 0.8, 0
+        if restarts := restarts and at_s - started_s > 100:
+            counts, created, started_s = Counter(), {}, at_s - 5
+        for code in (codes := ["200"] * (1 if restarts else 30) + ["500"] * fails):
+            lost += code not in counts and tells != "created"
+            created.setdefault(code, at_s - 1)
+            counts[code] += 1
+        before, text = bench.stored["one"], page(counts, created if tells == "created" else None)
+        bench.scrape(at_s, text, None if tells == "nothing" else started_s)
+        if at_s > 100:
+            assert bench.stored["one"] - before == len(codes) - lost
+            assert is_named(bench, "one", at_s - 5) == bool(restarts or lost)
+            assert any(end == us(at_s) + 1 for _, end in bench.unread) == restarts
+
+
+def relayed(*exports):
+    """Each is a list of requests, each of which is a list of metrics."""
+    bench = Bench(ONE, ratio("split", "errors", "asked_total"))
+    bench.line = None
+    for metrics in (each for requests in exports for each in requests):
+        bench.export(*metrics)
+    return bench.settle()
+
+
+def asked(from_s, to_s, name="asked_total"):
+    return counter(name, (from_s, to_s, 7), delta=True)
+
+
+def test_a_gap_in_deltas_is_named_unless_it_is_known_to_be_idle():
+    assert relayed([[asked(10, 20)]], [[asked(30, 40)]]).named("one") == [(20, 30)]
+    assert not relayed([[asked(10, 20)]], [[level("alive", 30, 1)]], [[asked(30, 40)]]).named("one")
+    bench = Bench(ONE)
+    for from_s in 10, 30, 50:
+        bench.line = object() if from_s == 50 else bench.line
+        bench.export(asked(from_s, from_s + 10))
+    assert bench.settle().named("one") == [(40, 50)], "only where the connection was broken"
+
+
+def test_a_lost_flush_is_named_however_short():
+    spans = (10, 20), (20, 30), (31, 40)
+    assert relayed(*([[asked(*span)]] for span in spans)).named("one") == [(30, 31)]
+
+
+def test_a_lost_request_of_a_split_export_is_named():
+    exports = [[[asked(at_s, at_s + 5)], [asked(at_s, at_s + 5, "errors")]] for at_s in range(0, 90, 5)]
+    assert not relayed(*exports).named("split")
+    del exports[12][1]
+    assert relayed(*exports).named("split") == [(60, 65)]
+
+
+def test_an_early_export_is_no_goodbye_if_the_process_flushes_or_lives_on():
+    def ending(times_s, outlived=False):
+        bench = Bench(ONE)
+        for at_s in times_s:
+            bench.export(counter("asked_total", (0, at_s, at_s)))
+        return bench.cadence.ending(outlived)
+
+    steady = list(range(10, 170, 10))
+    assert ending([*steady, 163]) == "complete"
+    assert ending([*steady, 163], outlived=True) == ending(sorted([*steady, 143, 163])) == "uncertain"
+
+
+def test_one_process_under_several_resources_is_one_source():
+    aliases = Aliases()
+
+    def names(*resources):
+        parts = [
+            request(asked(at_s - 10, at_s), **{"service.instance.id": "a"} | labels)["resourceMetrics"][0]
+            for at_s, labels in resources
+        ]
+        parsed = parse_export(
+            json.dumps({"resourceMetrics": parts}).encode(), True, frozenset(["asked_total"])
+        )
+        return {name: len(each.parts) for name, each in aliases.merged(by_source(parsed)).items()}
+
+    own = names((10, {}))
+    assert names((20, {"pod": "p"})) == own, "a Collector has learned its pod"
+    assert names((30, {"pod": "p", "via": "x"}), (30, {"pod": "p", "via": "y"})) == own, "two copies"
+    assert names((41, {"pod": "q"})).keys().isdisjoint(own), "another process that shares its id"
+    assert names((30, {"service.instance.id": "b"})).keys().isdisjoint(own)
