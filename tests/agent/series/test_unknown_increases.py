@@ -72,7 +72,7 @@ def test_a_swap_to_a_process_with_a_longer_past_is_not_counted():
 
 @pytest.mark.parametrize(
     "increases",
-    [[50] * 5 + [5000] * 5, [0, 700, 0, 0, 900, 0, 0, 0, 0, 0], [200] * 4 + [1500] + [200] * 5, [9000] * 10],
+    [[50] * 5 + [5000] * 5, [0, 700, 0, 0, 900, 0, 0, 0, 0, 0], [200] * 4 + [750] + [200] * 5, [9000] * 10],
     ids=["surge", "bursts", "spike", "busy"],
 )
 def test_real_traffic_is_all_counted_in_its_own_block(increases):
@@ -80,6 +80,23 @@ def test_real_traffic_is_all_counted_in_its_own_block(increases):
     for at_s, more in zip(range(1, 200, 9), [0, *increases, *[0] * 8], strict=False):
         bench.scrape(at_s, page({"200": (count := count + more)}))
     assert bench.included("one", 0)[0] == bench.stored["one"] == count and not bench.named("one")
+
+
+@pytest.mark.parametrize("start_s", [-86_400, -T])
+@pytest.mark.parametrize("apart_s", [0.001, 2.5])
+def test_exporting_workers_that_share_a_series_and_its_start_invent_nothing(start_s, apart_s):
+    bench = Bench(ONE)
+    for at_s in range(10, 100, 10):
+        for index, past in enumerate([10_000, 30_000, 50_000, 70_000]):
+            bench.export(counter("asked_total", (start_s, at_s + index * apart_s, past + at_s)))
+    assert not bench.settle().stored and all(is_named(bench, "one", at_s) for at_s in range(11, 90))
+
+
+def test_an_old_exporter_that_keeps_its_pace_does_not_wait():
+    bench = Bench(ONE)
+    for at_s in 10, 20, 30:
+        bench.export(counter("asked_total", (-1000, at_s, 500 * (1000 + at_s))))
+    assert bench.stored["one"] == 5000
 
 
 def test_a_storm_of_errors_does_not_wait():

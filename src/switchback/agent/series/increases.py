@@ -40,6 +40,8 @@ _CHECKED_EVERY = 8
 """Or every `MEMORY` readings, if the start of a process is given finely enough to tell workers apart."""
 _IDLE = 3
 """A series that has not moved in so many readings, and then goes away, has only expired."""
+_FASTER = 3
+"""Times its mean pace since it began."""
 _REGROWN = 2
 """A new process may have so small a count again by its first reading."""
 _DELTAS_KEPT = 1024
@@ -115,8 +117,17 @@ class _Track(msgspec.Struct, gc=False):
     fell: int = 0
     fell_between: tuple[float, float] = (0.0, 0.0)
     all_falls: int = 0
+    late_in: int = -MEMORY
+    """When it was first seen, if that was with a count of unknown age."""
     came_back: bool = False
     """After a fall, it leapt to where it had been."""
+
+
+def _outruns_its_past(track: _Track) -> bool:
+    if not (track.base and track.grown):
+        return False
+    took_us, age_us = track.last.end_us - track.base.end_us, track.base.end_us - track.base.start_us
+    return track.grown.count * age_us > _FASTER * track.base.count * took_us
 
 
 class Increases:
@@ -133,6 +144,8 @@ class Increases:
         """An increase over a longer time than this has missed a reading."""
         self.probes = 0
         """So many more readings at once would show whether the unsettled ones are of several processes."""
+        self.may_be_mixed = False
+        """The latest settled exports may be of several processes that share their series and their start."""
         self._listed_us = listed_us
         self._tracks: dict[Series | tuple[Series, int], _Track] = {}
         """An export's by their start too, since processes that do not tell themselves apart share series."""
@@ -185,14 +198,16 @@ class Increases:
         return any(track.seen < self._round and not track.absent for track in self._tracks.values())
 
     def standing(self, series: Series) -> Standing:
-        """Of a scraped series."""
-        track = self._tracks.get(series)
+        track = self._tracks.get(self._key_of(series))
         return Standing(track.last.count, track.all_falls, bool(track.falls)) if track else Standing()
 
     def note_turns(self, series: Series) -> None:
         """It has lately fallen, and that was no reset."""
-        if series in self._fallen:
-            self._tracks[series].falls = _FALLS
+        if (key := self._key_of(series)) in self._fallen:
+            self._tracks[key].falls = _FALLS
+
+    def _key_of(self, series: Series) -> Series | tuple[Series, int]:
+        return series if series in self._tracks else (series, self._latest_starts_us.get(series, 0))
 
     def note_counted_until(self, time_us: int) -> None:
         """What began before this may have been counted under another name, or under other labels."""
@@ -224,7 +239,8 @@ class Increases:
             key = series if whole else (series, point.start_us)
             if (track := tracks.get(key)) is None:
                 track = tracks[key] = _Track(series, point, self._unseen_from_us(point, reading))
-                self._begin(track, point, reading)
+                if not self._begin(track, point, reading) and point:
+                    track.late_in = self._round
                 self._latest_starts_us[series] = max(self._latest_starts_us.get(series, 0), point.start_us)
             elif (
                 not whole and point.end_us <= track.end_us
@@ -262,13 +278,15 @@ class Increases:
         increases, doubts, round_ = self._increases, self._doubts, self._round
         taking_turns = self._taking_turns()
         self.complete_us, self.usual_us = reading.low_us, self._longest_us
-        shown, gone, kept_count = set[str](), [], False
+        shown, gone, kept_count, self.may_be_mixed = set[str](), [], False, False
         for key, track in self._tracks.items():
             if track.seen == round_ and not track.absent:
                 if key in taking_turns or track.series.name in taking_turns:
                     track.base, track.why = None, TURNS
                     track.from_us = min(track.from_us, self._checked_us or track.from_us)
                 kept_count = kept_count or bool(track.base and track.base.count > _REGROWN)
+                if not reading.whole and (track.falls or round_ - track.late_in <= _SOON):
+                    self.may_be_mixed |= _outruns_its_past(track)
                 self._settle(track)
             if track.absent:
                 gone.append(key)

@@ -1,4 +1,4 @@
-"""Sudden increases of a target that does not say which process answered. No I/O, and no clock.
+"""Sudden increases of a source that does not say which process they are of. No I/O, and no clock.
 
 A step from one worker's count up to another's looks like a burst of traffic. Only what follows tells them
 apart: traffic goes on, or at least never falls back. So a spike waits, and its block waits with it.
@@ -13,18 +13,19 @@ from switchback.agent.series.rows import MAX_ROWS
 from switchback.agent.series.rules import Rules
 from switchback.clock import SECOND_US
 
-WAIT_US = 30 * SECOND_US
-"""Or `MEMORY` readings, if they come sooner."""
+SCRAPED_WAIT_US, EXPORTED_WAIT_US = 30 * SECOND_US, 65 * SECOND_US
+"""Or `MEMORY` readings, if they come sooner. In the second, each process exports again by default."""
 _LEAST = 100
 """No interval of so few measurements is a spike."""
-_SPIKE, _FREAK = 2, 10
-"""Times the most of any recent interval. A freak, or a spike after a fall, needs more like it to count."""
+_SPIKE, _FREAK, _STEADY_FREAK = 2, 10, 4
+"""Times the most of any recent interval. A freak, or a spike after a fall, needs more like it to count. The
+last is for traffic that never pauses."""
 _ALIKE = 4
 """So many spikes of about one size are the target's new pace."""
 
 SPIKE = (
-    "leapt as it would if another process had answered. Give each process its own address, and have it "
-    "export process_start_time_seconds"
+    "leapt as it would if it came from another process. Give each process its own address and "
+    "process_start_time_seconds, or its own service.instance.id"
 )
 
 
@@ -55,7 +56,9 @@ class Spikes:
         self._most: dict[str, float] = {}
         """By name, in any interval that was no spike."""
         self._freaks: deque[float] = deque(maxlen=_ALIKE)
-        self._reading = self._at_us = self._gap_us = 0
+        self._gaps_us: deque[int] = deque(maxlen=2 * _ALIKE)
+        self._reading = self._at_us = self._emptied = 0
+        """The last is the latest reading that had no increase."""
 
     @property
     def held_from_us(self) -> int | None:
@@ -65,12 +68,15 @@ class Spikes:
         self, interval: Interval, rules: Rules, now_us: int, final: bool
     ) -> tuple[list[Interval], list[Doubt]]:
         """Return the earlier intervals that count after all, then this or an empty one, and the doubts."""
-        if self._increases.is_anonymous:
+        self._reading, is_scraped = self._reading + 1, self._increases.is_anonymous
+        self._gaps_us.append(now_us - (self._at_us or now_us))
+        self._at_us, self._emptied = now_us, self._emptied if interval.increases else self._reading
+        if is_scraped or self._increases.may_be_mixed:
             interval = self._weigh(interval, rules, now_us)
         refuted = self._held if any(map(self._fell_back, self._held)) else []
-        counted, waiting = [], []
+        counted, waiting, wait_us = [], [], SCRAPED_WAIT_US if is_scraped else EXPORTED_WAIT_US
         for held in self._held if not refuted else ():
-            is_due = final or now_us - held.at_us >= WAIT_US or self._reading - held.reading >= MEMORY
+            is_due = final or now_us - held.at_us >= wait_us or self._reading - held.reading >= MEMORY
             if self._has_gone_on(held) or (is_due and not self._is_freak(held)):
                 counted.append(held.interval)
                 self._sizes.append(held.size)
@@ -89,15 +95,16 @@ class Spikes:
 
     def _weigh(self, interval: Interval, rules: Rules, now_us: int) -> Interval:
         """By its measurements. A storm of errors among the usual requests is no spike."""
-        gap_us, usual_us = now_us - self._at_us, self._gap_us
-        self._reading, self._at_us, self._gap_us = self._reading + 1, now_us, gap_us
+        *earlier_us, gap_us = self._gaps_us
+        usual_us = max(earlier_us, default=0)
+        was_unread = self._increases.is_anonymous and gap_us > 2 * usual_us > 0
         counts = {
             each.series: each.point.count
             for each in interval.increases
             if any(use.is_per or not use.rule.per for use in rules.uses(each.series))
             and each.point.count <= MAX_ROWS
         }
-        size = sum(counts.values()) * (usual_us / gap_us if gap_us > 2 * usual_us > 0 else 1)
+        size = sum(counts.values()) * (usual_us / gap_us if was_unread else 1)
         by_name: dict[str, float] = defaultdict(float)
         for series, count in counts.items():
             by_name[series.name] += count
@@ -126,11 +133,13 @@ class Spikes:
         if held.size <= _SPIKE * max(self._sizes, default=0):
             return True
         alike = {each.reading for each in self._held if _SPIKE * each.size >= held.size}
-        needed = _ALIKE if self._sizes or held.before.fell_lately else 2
+        is_new = self._increases.is_anonymous and not (self._sizes or held.before.fell_lately)
+        needed = 2 if is_new else _ALIKE
         return alike.issuperset(range(held.reading, held.reading + needed))
 
     def _is_freak(self, held: _Held) -> bool:
         sizes = [*self._freaks, *(each.size for each in self._held)]
         is_rare = sum(_SPIKE * size >= held.size for size in sizes) < _ALIKE
-        usual = max(max(self._sizes, default=min(sizes)), _LEAST)
-        return held.is_general and is_rare and (held.size > _FREAK * usual or held.before.fell_lately)
+        usual, is_steady = max(self._sizes, default=min(sizes)), self._emptied < held.reading < self._reading
+        most = _STEADY_FREAK * usual if is_steady else _FREAK * max(usual, _LEAST)
+        return held.is_general and is_rare and (held.size > most or held.before.fell_lately)
