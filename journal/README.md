@@ -92,6 +92,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Nothing starts blind](nothing-starts-blind.md)
 - [Measuring with the counters that apps already export](existing-metrics.md)
 - [One rule for increases](one-rule-for-increases.md)
+- [What one page or export cannot tell](what-a-page-cannot-tell.md)
 - [Fitting LRU against LFU into ten minutes](valkey-example.md)
 
 ### Counting and sealing

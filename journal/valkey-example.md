@@ -32,3 +32,15 @@ measurements for the flips and the failover. Latency's agreement is weak evidenc
 
 With a washout of 10 s, a later run agreed with the truth (+5.81 for +5.80) and was withheld for carry-over: the effect still swung by 9% of itself after the
 washout. With 16 s, two lifetimes of a fare, one run was flat and shipped, at +5.85 for +6.00. Its p90 went too, since its interval of ±25% could guard nothing.
+
+## Did the longer washout hide a fault?
+
+No. The old settings were run again, while the flipped copy's own counters were read every second with no Switchback between. The verdict was withheld again, at +6.11 for +5.88.
+
+| Seconds after the flip | 0-2 | 2-4 | 4-6 | 6-8 | 8-10 | 10-12 | 12-14 | 14-16 | 16-18 | 18-20 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The effect by the service's own counters, in points | 3.98 | 7.34 | 6.40 | 5.19 | 5.67 | 6.69 | 6.23 | 5.58 | 6.03 | 6.07 |
+
+The cache itself swings, with the period of a fare's life, and the second crest lies just after a washout of 10 s. Each block's sealed hit rate was within 0.22 points of the
+service's own, whose window is up to a scrape apart. So the check was right. The p90's interval was -53% to +28%, from buckets that are each 25% wide, against a margin of 1%.
+It could never have been decided, and it said so.
