@@ -3,8 +3,9 @@
 The busy ones are one of 120 clusters with blocks of 0.5 s, and three of 87 metrics that seal as fast as
 `create` allows. Each is asked for its results every second, on the first server. One quiet experiment has
 clusters of its own, and the other shares all the busy clusters. They are read on each server in turn.
-Each server has two cores. `live` is how long a server's main process, which makes the heartbeat and takes
-halts, keeps a caller waiting.
+A third, `cold`, also shares them, and is read only at the end, once on each server. `live` is how long a
+server's main process, which makes the heartbeat and takes halts, keeps a caller waiting. Each server has two
+cores.
 """
 
 import argparse
@@ -32,6 +33,7 @@ import switchback
 from switchback.cli.client import Client
 from switchback.clock import SECOND_US
 from switchback.deploy.install import Install
+from switchback.errors import UnavailableError
 from switchback.schedule.experiment import Experiment, Metric
 
 WIDE_METRICS, WIDE_CLUSTERS = 87, 22
@@ -66,6 +68,7 @@ def experiments(busy: list[str], own: list[str]) -> Iterator[Experiment]:
 
     yield experiment("apart", own, 4, 1)
     yield experiment("shared", busy, 10, 1)
+    yield experiment("cold", busy, 10, 1)
     yield experiment("fast", busy, 0.5, 1)
     for number in range(3):
         yield experiment(f"wide-{number}", busy[:WIDE_CLUSTERS], 1, WIDE_METRICS)
@@ -81,9 +84,12 @@ def read_s(config: Path, name: str, pairs: dict[str, int]) -> float | None:
     return time.monotonic() - began_s
 
 
-def live_s(client: Client) -> float:
+def live_s(client: Client) -> float | None:
     began_s = time.monotonic()
-    client.ask_any("GET", "/health/live", None, client.config.admin_token)
+    try:
+        client.get("/health/live")
+    except UnavailableError:
+        return None
     return time.monotonic() - began_s
 
 
@@ -138,18 +144,20 @@ def run(folder: Path, install: Install, clusters: int, duration_s: float) -> Non
         for experiment in experiments(busy, own):
             Client(config).post("/v1/experiments", {"experiment": experiment})
             taken_s[experiment.name] = []
-        readers = [threading.Thread(target=keep_reading, args=[name]) for name in taken_s]
+        readers = [threading.Thread(target=keep_reading, args=[name]) for name in taken_s if name != "cold"]
         readers.append(threading.Thread(target=keep_asking))
         taken_s["live"] = []
         for reader in readers:
             reader.start()
         time.sleep(duration_s)
         print_costs(install, duration_s)
+        taken_s["cold"] = [read_s(file, "cold", pairs) for file in files]
     finally:
         stop.set()
         nodes.join()
-    for reader, (name, times_s) in zip(readers, taken_s.items(), strict=True):
+    for reader in readers:
         reader.join()
+    for name, times_s in taken_s.items():
         done_s = sorted(each for each in times_s if each is not None) or [float("nan")]
         median_s, p90_s = statistics.median(done_s), done_s[len(done_s) * 9 // 10]
         print(
