@@ -5,17 +5,20 @@ whose format is the same from 3.4 to 3.7: frames of a length and a protobuf reco
 A record is counted only if its CRC holds, so a tail torn by a power cut counts as etcd will count it.
 """
 
+import threading
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import google_crc32c
 import msgspec
+from blake3 import blake3
 
 _METADATA, _ENTRY, _CRC, _SNAPSHOT = 1, 2, 4, 5
 _PLAIN_ENTRY = b"\x08\x00"
 """How an entry begins if it does not change the list of members."""
 _MAX_RECORD_BYTES = 64 << 20
+_HASHED_BYTES = 256 << 10
 
 
 class Disk(msgspec.Struct, frozen=True):
@@ -27,27 +30,68 @@ class Disk(msgspec.Struct, frozen=True):
     """No entry after this index changes the list of members."""
 
 
+class _Contents(NamedTuple):
+    """Of one file."""
+
+    member_id: int | None
+    snapshot: tuple[int, int]
+    last_entry: tuple[int, int] | None
+    members_changed_by: int
+
+
+_last_read: dict[bytes, _Contents] = {}
+"""By the file's digest."""
+_reading = threading.Lock()
+
+
 def read_disk(data_dir: Path) -> Disk | None:
     """None if the member has no log."""
     files = sorted((data_dir / "member" / "wal").glob("*.wal"))
-    member_id, entry, snapshot, changed_by = 0, None, (0, 0), 0
-    for file in reversed(files):
-        for kind, data in _records(file):
-            if kind == _METADATA:
-                member_id = _fields(data).get(1, 0)
-            elif kind == _ENTRY:
-                if not data.startswith(_PLAIN_ENTRY):
-                    changed_by = _fields(data)[3]
-                elif entry is None:
-                    changed_by = _fields(data)[3] - 1  # Earlier files are not read.
-                entry = data  # The last, not the greatest: a later record overwrites earlier ones.
-            elif kind == _SNAPSHOT:
-                fields = _fields(data)
-                snapshot = max(snapshot, (fields.get(2, 0), fields.get(1, 0)))
-        if entry is not None:
-            fields = _fields(entry)
-            return Disk(member_id, max(snapshot, (fields[2], fields[3])), changed_by)
+    member_id, snapshot = 0, (0, 0)
+    for contents in map(_contents_of, reversed(files)):
+        member_id = member_id if contents.member_id is None else contents.member_id
+        snapshot = max(snapshot, contents.snapshot)
+        if contents.last_entry:
+            return Disk(member_id, max(snapshot, contents.last_entry), contents.members_changed_by)
     return Disk(member_id, snapshot, snapshot[1]) if files else None
+
+
+def _contents_of(file: Path) -> _Contents:
+    """Each launcher asks several times in one start, and to hash a full file is eight times as quick."""
+    with _reading:
+        digest = _digest(file)
+        if (contents := _last_read.get(digest)) is None:
+            contents = _parse(file)
+            if _digest(file) == digest:
+                _last_read.clear()
+                _last_read[digest] = contents
+        return contents
+
+
+def _digest(file: Path) -> bytes:
+    hasher = blake3()
+    with file.open("rb", buffering=0) as stream:
+        while chunk := stream.read(_HASHED_BYTES):
+            hasher.update(chunk)
+    return hasher.digest()
+
+
+def _parse(file: Path) -> _Contents:
+    member_id, entry, snapshot, changed_by = None, None, (0, 0), 0
+    for kind, data in _records(file):
+        if kind == _METADATA:
+            member_id = _fields(data).get(1, 0)
+        elif kind == _ENTRY:
+            if not data.startswith(_PLAIN_ENTRY):
+                changed_by = _fields(data)[3]
+            elif entry is None:
+                changed_by = _fields(data)[3] - 1  # Earlier files are not read.
+            entry = data  # The last, not the greatest: a later record overwrites earlier ones.
+        elif kind == _SNAPSHOT:
+            fields = _fields(data)
+            snapshot = max(snapshot, (fields.get(2, 0), fields.get(1, 0)))
+    last_entry = None if entry is None else (_fields(entry)[2], _fields(entry)[3])
+    return _Contents(member_id, snapshot, last_entry, changed_by)
 
 
 def _records(file: Path) -> Iterator[tuple[int, bytes]]:
