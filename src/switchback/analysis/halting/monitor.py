@@ -12,6 +12,7 @@ import numpy as np
 
 from switchback.analysis.halting.bars import Bars
 from switchback.analysis.halting.before import Before
+from switchback.analysis.halting.clockwork import Clockwork, Spell
 from switchback.analysis.halting.signals import Flags, Floats, Signal, over
 from switchback.analysis.halting.traffic import Traffic
 
@@ -59,6 +60,9 @@ class Monitor:
         """A level that was already bad when treatment began. Treatment is not blamed for it."""
         self._passed = np.full((HABIT_SPELLS, 2, *shape), -np.inf)
         """The end and the length of the latest bad spells that passed by themselves."""
+        self._clockwork, self._any_treated_s = Clockwork(), -np.inf
+        self.on_time = np.zeros(shape, bool)
+        """So far, its bad spell is just like a scheduled job's, which says nothing about treatment."""
 
     @property
     def calm(self) -> Flags:
@@ -138,6 +142,7 @@ class Monitor:
         full, calm, was_bad = self._score_s >= self._full_s, self.calm, self.bad
         self.bad = (was_bad | full) & ~calm
         self.last_bad_s[full & heard] = now_s
+        self._note_jobs(was_bad, treated)
         self._worst = np.where(calm, 0, np.fmax(self._worst, self._beyond(self.bars.usual)))
         self._note_spells(was_bad, treated[:, None], flipped_s[:, None], passed_s)
         self.began_s[calm] = now_s
@@ -166,11 +171,21 @@ class Monitor:
         began_untreated = ~treated & (self.began_s >= flipped_s + MOST_CREDIT_S)
         treated_throughout = treated & (flipped_s <= self.began_s + MOST_CREDIT_S)
         began, ended = self.bad & ~was_bad, was_bad & ~self.bad
-        self.unaided = (began & began_untreated) | (ended & treated_throughout)
+        self.unaided = ((began & began_untreated) | (ended & treated_throughout)) & ~self.on_time
         self.ever_unaided |= self.unaided
         self.warms_up |= (ended & treated_throughout & (self.began_s < flipped_s + 2 * SETTLED_S)).any(axis=0)
         self.spells = self.spells * np.exp(-passed_s / SPELLS_S) + self.unaided
         self._note_passed(ended & (began_untreated | treated_throughout), self.last_bad_s - self.began_s)
+
+    def _note_jobs(self, was_bad: Flags, treated: Flags) -> None:
+        self._any_treated_s = self._looked_s if treated.any() else self._any_treated_s
+        worst, self.on_time[:] = np.fmax(self._worst, self._beyond(self.bars.usual)), False
+        for row, column in np.argwhere(was_bad | self.bad).tolist():
+            began_s = self.began_s[cell := (row, column)]
+            spell = Spell(began_s, self.last_bad_s[cell] - began_s, worst[cell])
+            self.on_time[cell] = self._clockwork.explains(cell, spell)
+            if not self.bad[cell]:
+                self._clockwork.learn(cell, spell, untreated=began_s > self._any_treated_s)
 
     def _note_passed(self, passed: Flags, lengths_s: Floats) -> None:
         if passed.any():

@@ -121,7 +121,7 @@ class Suspender:
         if (cell := self._cell(one)) is None:
             return replace(one, until_us=now_us), False
         if monitor.bad[cell] and one.recovered_us is not None:
-            return replace(_refuted(one), until_us=now_us), False
+            return one if monitor.on_time[cell] else replace(_refuted(one), until_us=now_us), False
         if monitor.bad[cell]:
             grave = monitor.grave[cell] and monitor.bars.learned[cell]
             wait_us = LONGEST_HEALING_US if monitor.healing[cell] else LONGEST_WAIT_US
@@ -188,7 +188,7 @@ class Suspender:
 
     def _suspicion(self, suspensions: list[Suspension], now_us: int) -> Suspension | None:
         monitor, treated = self.monitor, self.exposure.treated
-        bad = monitor.still_bad & treated[:, None]
+        bad = monitor.still_bad & treated[:, None] & ~monitor.on_time
         if not bad.any():
             return None
         traffic = self._traffic()
