@@ -106,3 +106,8 @@ A call for the time was dropped after 0.5 s, and two such misses made a server c
 
 The separate loops broke a test that the shared one had passed by luck of timing. After 5 s without etcd a server said that it was alone, though its peers
 answered, and the first to reach etcd again declared it dead, in 8 of 79 seeds. It now says so only when no peer answers.
+
+A bookmark allows for no drift during the outage, since an hour's allowance would take two hours to narrow. So after 98 s down, three simulated
+servers carried on with intervals that did not overlap. A follower then intersected its own with the keeper's, and as the gap was shorter than the round
+trip, it kept a false lower bound for seconds. A node was later contradicted by 33 µs, and seven good rows were excluded as `clock`. The first reading
+from a keeper now replaces whatever a server had.

@@ -77,6 +77,8 @@ class FleetTime:
         self.fix: Fix | None = None
         self._kept: Fix | None = None
         """The last that this server made as the keeper."""
+        self._heard_keeper = False
+        """Until then its time may come from a bookmark, which allows for no drift during the outage."""
         self._membership = membership
         self._health = health
         self._meta = meta
@@ -162,7 +164,9 @@ class FleetTime:
         self._walls[name] = now_us, offset_us
         keeper_is_near = keeper in self._wall_offsets_us()
         if reading.fleet and (name == keeper or not (self.fix and keeper_is_near)):
-            self.fix = observe(self.fix, sent_us, reading.fleet, now_us)
+            known = self.fix if self._heard_keeper or name != keeper else None
+            self.fix = observe(known, sent_us, reading.fleet, now_us)
+            self._heard_keeper |= name == keeper
         for stream, fleet_us in reading.witnessed_us.items():
             self.witness(stream, fleet_us - now_us)
 
