@@ -49,6 +49,13 @@ constant was left over, which cancels in the estimate and not in its scatter. Ce
 was about 0.2 ms, while the estimate's distance from the truth had a standard deviation of 0.06 over twelve runs; in `peak/`, coverage is 99-100%. Successive
 differences would remove that. We kept the plain formula: the extra width comes only with a large effect, when the verdict is safe anyway.
 
+## Which pairs count, and how much
+
+Where most short pairs are on the fleet's toss, only those are used, since the others cannot see a shared effect. A cluster that was held or lost for a while
+is weighted up, to keep its share of the requests. Traffic is left out of the fleet's regression if treatment clearly moves it. Each value of a label gets the
+same estimator on its own requests, which also tests whether treatment changed its share. A pair that is set aside keeps its arms, since later blocks depend on
+them, but is read as if it had no requests.
+
 ## Speed
 
 `results` on 400 clusters, 1,008 blocks and three metrics first took 1.2-1.6 s. Each cluster had its own array of records,
