@@ -36,4 +36,6 @@ The batch interval delays only the database file; the log is still synced before
 goes with it. After a burst of 48,000 writes of 6 kB, a member's resident size was 550 MiB. About a minute later, compaction and the launcher's
 defragmentation (about 0.1 s a member) had taken its file from 281 MiB to under 1 MiB.
 
+We have since [put `GOGC` back to its default](server-memory.md), since it cost 260 MB at fiftyfold.
+
 What remains is about 2.6 ms of CPU for each transaction. Fewer transactions is the lever that is left.

@@ -12,8 +12,8 @@ Users kill, pause and wipe servers and then run `up`, so `up` must know what is 
 
 These were argued, not measured. The cost was measured: three launchers together use 0.2% of a core, and each holds 45 MiB.
 
-A server process starts only once etcd confirms that it has not been removed, since one heartbeat would enrol it again. So on a cold start
-the server's imports no longer overlap etcd's election.
+A server keeps away from etcd until etcd confirms that it has not been removed, since one heartbeat would enrol it again.
+[It starts meanwhile.](quick-start.md)
 
 Rolling the servers' token would need them to accept two tokens. They accept one, so that rotation restarts them together: 6.5 s for the whole command.
 
