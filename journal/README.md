@@ -125,6 +125,8 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [etcd's settings](etcd-settings.md)
 - [One transaction, two stores](metadata-stores.md)
 - [The launcher and `up`](launcher.md)
+- [Starting quickly after an outage](quick-start.md)
+- [Where a server's memory went](server-memory.md)
 - [Servers in containers](containers.md)
 - [Using every core, and moving shards](workers-and-balance.md) (since replaced)
 

@@ -50,4 +50,4 @@ safety rests on this answer, and a write can land after its file's time was set.
 
 I expected to find sleeps between the first heartbeat and the first claim. That stretch takes about 0.1 s, as watches carry the news.
 
-[The reader](reader-process.md) starts once the server is ready, and its imports take 0.7 CPU-seconds while shards are replayed and nodes shake hands. It also watches for harm, so we did not delay it further.
+The reader starts once the server is ready, and its imports take 0.7 CPU-seconds while shards are replayed and nodes shake hands. It also watches for harm, so we did not delay it further.

@@ -47,7 +47,10 @@ Trimming the heap lowered the resident size between peaks and left the peaks. Re
 ## What is left
 
 With 10,000 streams and 10 million measurements a second, a server has two doors of 165 MB, two owners of 135 to 170, a main process of 140 to 155, a reader of 95 to 140 and a launcher of 50.
-That is 1.0 GB without etcd. From the second minute to the fifth, no process grew by more than 1 MB in 15 s.
+The largest server peaked at 1.12 GB in a run of 260 s, of which etcd had 0.1. Ten servers have more connections between them, and their etcd has 0.18.
+
+After the second minute only the doors kept growing, by 2 MB a minute. Each closed connection was left in a cycle with its transport, and by our thresholds a door makes a full collection only after hours.
+With the collector off, doors gathered six objects for each closed connection, and no other process gathered any.
 
 OpenSSL holds 17.6 kB for each connection, which is half of a door, and Python offers no way to make that smaller. An idle reader's 95 MB is all code.
 
@@ -55,4 +58,4 @@ OpenSSL holds 17.6 kB for each connection, which is half of a door, and Python o
 
 One run's seals could be read only after 23 s. The logs had nothing, but 396 of its 400 seals appeared in the same instant, and the main process of the server that we asked was busy for the 9 s before it.
 So one read had been slow. The rig also calls `status` every 5 s, which made that process digest the seals of all nine experiments, by turns with the one that we had asked for.
-That is our reading of the meters and the code: we did not reproduce it at that size. A read that somebody waits for [now goes first](reader-process.md).
+That is our reading of the meters and the code: we did not reproduce it at that size. A read that somebody waits for now goes first.
