@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from switchback.analysis.halting.before import Before
+from switchback.analysis.halting.evidence import calm_to_halt_us
 from switchback.analysis.halting.signals import signals_of
+from switchback.schedule.versions import Suspension, Trip
 from switchback.server.halting.growth import Differences, ShardTotals
 from tests.halting.test_suspending import PLAIN, from_second, live
 from tests.schedule.world import S, experiment
@@ -100,3 +102,26 @@ def test_harm_from_every_flip_that_is_slow_to_heal_is_halted_within_an_hour_of_i
 
     run = live(PLAIN, errors, 9000, clusters=2, washout_us=1800 * S)
     assert run.trip and 5 * len(failed_s) < 2400
+
+
+def test_half_a_hang_in_a_washout_is_suspended_though_it_began_with_silence():
+    def requests(second, age_s, _):
+        return 100 if age_s is None or second < 600 else 50 * (second >= 620)
+
+    assert live(PLAIN, steady, 900, requests, every_s=5, washout_us=1800 * S).spans_s[0][0] < 720
+
+
+def test_callers_that_wait_for_a_cold_cache_are_no_hang():
+    def latency(second, *_):
+        return 30 if 600 <= second < 1200 else 10
+
+    assert not live(PLAIN, latency, 1500, lambda *at: 1000 / latency(*at), washout_us=1800 * S).spans_s
+
+
+def test_a_job_that_comes_as_treatment_resumes_must_be_seen_to_stay_away_before_a_halt():
+    def spell(harmed_s, **fields):
+        times = {"treated_us": harmed_s * S, "harmed_us": harmed_s * S, "from_us": (harmed_s + 60) * S}
+        return Suspension(trip=Trip(metric="x", rule="twice_as_bad"), witness="a", **times, **fields)
+
+    earlier = spell(0, recovered_us=600 * S, until_us=10_800 * S)
+    assert calm_to_halt_us(spell(10_800, recovered_us=11_400 * S), [earlier], 3600 * S) > 10_800 * S

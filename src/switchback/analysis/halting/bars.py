@@ -36,7 +36,7 @@ class Bars:
         self._sums, self._pending = np.zeros((4, *shape)), np.zeros((4, *shape))
         """Weighted sums of a reading's three parts, and of its squared distance from the usual level."""
         self._factor = np.full(shape, float(FACTOR))
-        self._is_share = np.broadcast_to(~self.traffic, shape).copy()
+        self.is_share = np.broadcast_to(~self.traffic, shape).copy()
         self._signed, self._by_peers = np.zeros(shape, bool), np.zeros(shape, bool)
         self._only_treated = np.ones(clusters, bool)
         """All that has been learned of these clusters may be harm."""
@@ -63,7 +63,7 @@ class Bars:
         total, divisor, count, squares = self._sums
         usual = over(total, divisor * (count >= LEAST_MEASUREMENTS))
         usual[:, self.traffic] = traffic.usual[:, None]
-        noise = np.sqrt(np.maximum(squares, self._is_share * np.minimum(total, divisor - total).clip(1)))
+        noise = np.sqrt(np.maximum(squares, self.is_share * np.minimum(total, divisor - total).clip(1)))
         lenient = np.where(self.traffic, usual, usual + self.sign * 2 * over(noise, divisor))
         self._factor = np.minimum(FACTOR * np.exp(SLACK_PER_SPELL * spells.clip(0, 100)), GRAVE_FACTOR)
         self._factor[:, self.traffic] = traffic.factor[:, None]
@@ -109,11 +109,11 @@ class Bars:
 
     def _note_kinds(self, reading: Floats) -> None:
         total, divisor, _ = reading
-        self._is_share &= (total % 1 == 0) & (total <= divisor) & (total >= 0)
+        self.is_share &= (total % 1 == 0) & (total <= divisor) & (total >= 0)
         self._signed |= total < 0
 
     def _event(self, reading: Floats) -> Floats:
-        return np.where(self._is_share, 1, 2 * self.gap * over(reading[1], reading[2]))
+        return np.where(self.is_share, 1, 2 * self.gap * over(reading[1], reading[2]))
 
     def _against_peers(self, usual: Floats, bar: Floats) -> tuple[Floats, Floats]:
         """A cluster that starts on treatment may be no more than gravely worse than those that did not."""
@@ -133,4 +133,4 @@ class Bars:
         failing = np.where(rising, level, 1 - level).clip(0, 1)
         worse = np.maximum(factor * failing / (1 + (factor - 1) * failing), failing + LEAST_SHARE_CHANGE)
         as_share = np.where(rising, worse, np.maximum(1 - worse, level / factor))
-        return np.asarray(np.where(self._is_share | (level == 0), as_share, level * factor**self.sign))
+        return np.asarray(np.where(self.is_share | (level == 0), as_share, level * factor**self.sign))

@@ -155,6 +155,7 @@ def calm_to_resume_us(one: Suspension, draw: Random) -> float:
 
 def calm_to_halt_us(one: Suspension, earlier: Sequence[Suspension], block_us: int) -> float:
     """A job that runs every few hours looks like a meltdown, until its next run comes without treatment."""
+    period_us = 1.1 * (one.harmed_us - earlier[-1].harmed_us) if earlier else 0
     if any(of_same_age(one, other, block_us) for other in earlier[-LOOK_BACK:]):
-        return min(max(1.5 * (one.from_us + lag_us(one) - one.treated_us), LAST_CALM_US), LONGEST_TEST_US)
-    return LAST_CALM_US
+        period_us = 1.5 * (one.from_us + lag_us(one) - one.treated_us)
+    return min(max(period_us, LAST_CALM_US), LONGEST_TEST_US)

@@ -92,6 +92,12 @@ class Monitor:
         return np.asarray(self._beyond(self.bars.usual) < 0.6 * self._worst)
 
     @property
+    def slowed(self) -> Flags:
+        """By cluster: something like a latency has risen as far as traffic must fall to be bad."""
+        risen = self._level > self.traffic.factor[:, None] * self.bars.usual
+        return np.asarray((risen & (self.bars.sign > 0) & ~self.bars.is_share).any(axis=1))
+
+    @property
     def mended(self) -> Flags:
         """Not just within the bar, but near what is usual."""
         return np.asarray(~(self._beyond(self.bars.usual) > self.bars.gap / 4))

@@ -112,6 +112,8 @@ class Suspender:
     def _returned(self, earlier: list[Suspension], witness: str, harmed_us: int) -> float:
         if not (earlier and (last := earlier[-1]).until_us and last.recovered_us):
             return 0
+        if harmed_us < last.until_us - BLUR_US:
+            return 0  # It was back before treatment was.
         treated_us = self.exposure.scheduled_us(witness, last.until_us, harmed_us)
         return evidence.of_return(treated_us, harmed_us - last.recovered_us)
 
@@ -244,8 +246,8 @@ class Suspender:
             least_us = max(least_us, SILENCE_S * SECOND_US)
             if returned < evidence.PROMPT_RETURN:
                 wait_us = min(wait_us, MOST_PATIENCE_FOR_TRAFFIC_US)
-            if in_washout and monitor.healing[cell] and not monitor.grave[cell]:
-                return math.inf
+            if in_washout and monitor.slowed[cell[0]] and not monitor.grave[cell]:
+                return math.inf  # Callers that wait for a cold cache send less. Its own signal judges that.
         elif signal.limit is not None:
             least_us = 0
         elif in_washout:
