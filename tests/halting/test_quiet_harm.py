@@ -6,10 +6,11 @@ import pytest
 from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.evidence import calm_to_halt_us
 from switchback.analysis.halting.signals import signals_of
+from switchback.analysis.halting.suspending import Suspender
 from switchback.schedule.versions import Suspension, Trip
 from switchback.server.halting.growth import Differences, ShardTotals
 from tests.halting.test_suspending import PLAIN, from_second, live
-from tests.schedule.world import S, experiment
+from tests.schedule.world import T0, S, experiment
 
 
 def steady(*_):
@@ -104,11 +105,18 @@ def test_harm_from_every_flip_that_is_slow_to_heal_is_halted_within_an_hour_of_i
     assert run.trip and 5 * len(failed_s) < 2400
 
 
-def test_half_a_hang_in_a_washout_is_suspended_though_it_began_with_silence():
-    def requests(second, age_s, _):
-        return 100 if age_s is None or second < 600 else 50 * (second >= 620)
-
-    assert live(PLAIN, steady, 900, requests, every_s=5, washout_us=1800 * S).spans_s[0][0] < 720
+def test_half_a_hang_from_the_first_moment_is_known_by_what_came_before():
+    """The first look hears nothing, so the hang seems to get better."""
+    history = live(PLAIN, steady, 0, washout_us=1800 * S).history
+    suspender = Suspender(history.versions[0], T0)
+    before = Before(1, suspender.signals, T0, T0)
+    before.add(0, T0 // (60 * S) - 1, {"x": (6000, 120_000)})
+    suspender.monitor.recall_before(before)
+    for second in range(5, 125, 5):
+        count = 250.0 * (second > 5)
+        reading = np.array([[each.read({"x": (count, 20 * count)}, 5) for each in suspender.signals]])
+        suspensions, _ = suspender.look(history, reading.transpose(2, 0, 1), T0 + second * S)
+    assert [one.trip.rule for one in suspensions] == ["traffic_vanished"]
 
 
 def test_callers_that_wait_for_a_cold_cache_are_no_hang():
