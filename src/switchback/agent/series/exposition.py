@@ -6,7 +6,10 @@ name and labels are known. After that a line costs a look-up, and the reading of
 
 import math
 import re
+from collections import defaultdict
 from functools import lru_cache
+from itertools import compress, pairwise
+from operator import sub
 from typing import Any, NamedTuple
 
 from prometheus_client.parser import text_string_to_metric_families
@@ -94,7 +97,7 @@ class _Samples:
 
     def __init__(self) -> None:
         self.parts: dict[str, dict[Series, float]] = {part: {} for part in ("", *_PARTS)}
-        self.buckets: dict[Series, dict[float | Bucket, float]] = {}
+        self.buckets: dict[Series, dict[float | Bucket, float]] = defaultdict(dict)
         self.times_us: dict[Series, int] = {}
         self.types: dict[str, str] = {}
 
@@ -105,17 +108,17 @@ def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Pa
     levels: dict[Series, Point] = {}
     broken: dict[str, str] = {}
     for text in lines.pattern.findall(b"\n" + body.removeprefix(b"\xef\xbb\xbf")):
-        if text.startswith(b"#"):
-            name, kind = [*text.decode(errors="replace").split()[2:], ""][:2]
-            samples.types[name] = kind
-            continue
         head, _, number = text.rpartition(b" ")
-        time = b""
-        if head not in known:
+        line, time = known.get(head), b""
+        if line is None:
+            if text.startswith(b"#"):
+                name, kind = [*text.decode(errors="replace").split()[2:], ""][:2]
+                samples.types[name] = kind
+                continue
             (head, _, number), time = head.rpartition(b" "), number
         try:
             try:
-                line, value, at = known[head], float(number), float(time or 0)
+                line, value, at = line or known[head], float(number), float(time) if time else 0.0
             except (KeyError, ValueError):
                 line, value, at = lines.parse(text)
             at_us = at and max(int(at * unit_us), 1)
@@ -130,7 +133,7 @@ def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Pa
         if series is None:
             continue
         if part == "_bucket":
-            first = buckets.setdefault(series, {}).setdefault(edge, value)
+            first = buckets[series].setdefault(edge, value)
         else:
             first = parts[part].setdefault(series, value)
         if first != value and value == value:
@@ -192,7 +195,6 @@ def _assemble(samples: _Samples, page: Page) -> None:
 
 
 def _buckets(given: dict[Any, float], count: float | None) -> dict[Bucket, int]:
-    buckets, lower, before = dict[Bucket, int](), -math.inf, 0
     if isinstance(next(iter(given), None), tuple):
         buckets = {(low, high): int(each) for (low, high), each in given.items() if each}
         if not all(0 < each < _MOST and low <= high for (low, high), each in buckets.items()):
@@ -200,13 +202,22 @@ def _buckets(given: dict[Any, float], count: float | None) -> dict[Bucket, int]:
         return buckets
     if count is not None:
         given.setdefault(math.inf, count)
-    for upper, below in sorted(given.items()):
-        if not (before <= (below := int(below)) < _MOST and lower <= upper):
-            raise ValueError(given)
-        if below > before:
-            buckets[lower, upper] = below - before
-        lower, before = upper, below
-    return buckets
+    uppers, ranges = _in_order(tuple(given))
+    below = [0, *map(int, map(given.__getitem__, uppers))]
+    counts = list(map(sub, below[1:], below))
+    if min(counts, default=0) < 0 or below[-1] >= _MOST:
+        raise ValueError(given)
+    return dict(compress(zip(ranges, counts, strict=True), counts))
+
+
+@lru_cache(256)
+def _in_order(edges: tuple[float, ...]) -> tuple[list[float], list[Bucket]]:
+    """Histograms share these. New ones for each would be most of the agent's objects."""
+    uppers = sorted(edges)
+    buckets = list(pairwise([-math.inf, *uppers]))
+    if not all(low <= high for low, high in buckets):
+        raise ValueError(edges)
+    return uppers, buckets
 
 
 def _as_wanted(page: Page, types: dict[str, str], rules: Rules) -> None:

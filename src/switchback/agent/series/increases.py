@@ -268,9 +268,9 @@ class Increases:
             elif whole and track.series not in present:
                 track.base, track.why = None, track.why if track.base is None else HIDDEN
                 self._miss(track, reading.high_us)
-        every = MEMORY if page.started_us % SECOND_US else _CHECKED_EVERY
+        every = MEMORY if (is_fine := page.started_us % SECOND_US) else _CHECKED_EVERY
         if whole and self._round - self._checked_in >= every and any(each.grown for each in tracks.values()):
-            self.probes = max(self.probes, _CHECKS if self._checked_us else _PROBES)
+            self.probes = max(self.probes, _CHECKS if self._checked_us or is_fine else _PROBES)
 
     def settle(self) -> tuple[list[Increase], list[Doubt]]:
         if (reading := self._reading) is None:

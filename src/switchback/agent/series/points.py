@@ -3,6 +3,8 @@
 from bisect import bisect_left
 from collections import Counter
 from dataclasses import dataclass, field, replace
+from itertools import compress
+from operator import sub
 from typing import NamedTuple
 
 import msgspec
@@ -66,6 +68,10 @@ class Point(msgspec.Struct, gc=False):
         if self.buckets is None or old.buckets is None:
             grew = self.buckets is old.buckets and self.total >= old.total
             return Point(self.total - old.total) if grew else None
+        if list(self.buckets) == list(old.buckets):  # As nearly always, once it has run for a while.
+            counts = list(map(sub, self.buckets.values(), old.buckets.values()))
+            grown = dict(compress(zip(self.buckets, counts, strict=True), counts))
+            return None if min(counts, default=0) < 0 else Point(self.total - old.total, grown)
         left = dict(self.buckets)
         for bucket, count in old.buckets.items():
             if bucket not in left:

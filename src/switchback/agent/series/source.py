@@ -27,6 +27,7 @@ from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US
 from switchback.schedule.selectors import Selector
 from switchback.spans import Span, union
+from switchback.wire.batch import Rows
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import Grant, Role
 from switchback.wire.series import (
@@ -67,9 +68,9 @@ class Source(AgentStream):
         """None unless it owns the source."""
         self.server = ""
         """The run id of the server that it claims."""
-        self.is_claiming = False
-        """No grant has answered that claim yet."""
-        self._claim_seq = 0
+        self._unsent: list[tuple[list[Rows], SourceReport, int]] | None = None
+        """Until a grant answers that claim: each report, with its rows and its watermark."""
+        self._claim_seq = self._claimed_us = 0
         self._sources = sources
         self._ever_owned = False
         self._told = SourceState()
@@ -90,7 +91,8 @@ class Source(AgentStream):
 
     def on_grant(self, grant: Grant) -> None:
         lapsed = not self.owns
-        self.is_claiming &= self._committed_seq <= self._claim_seq
+        if self._committed_seq > self._claim_seq:
+            self._send_unsent(with_rows=grant.uncounted_from_us is not None)
         super().on_grant(grant)
         lease_us = min((each.lease_us for each in grant.experiments), default=FOREVER_US)
         self._owned_until_us = self.link.granted_us + lease_us - drift_us(lease_us)
@@ -104,16 +106,30 @@ class Source(AgentStream):
 
     def on_ack(self, next_seq: int) -> None:
         super().on_ack(next_seq)
-        if self.is_claiming and next_seq > self._claim_seq:
+        if self._unsent is not None and next_seq > self._claim_seq:
             self.link.renew()
 
     def claim(self, server: str) -> None:
         """Of all the agents' streams that claim one server, the first counts it."""
         if server != self.server:
-            self.server, self.is_claiming = server, bool(server)
+            self._give_up_claim()
+            self.server = server
             self._report(self._watermark_us)
-            self._claim_seq = self.spool.progress.next_seq - 1
+            self._unsent = [] if server else None
+            self._claim_seq, self._claimed_us = self.spool.progress.next_seq - 1, self._watermark_us
             self.link.poke(hurry=True)
+
+    def _give_up_claim(self) -> None:
+        had_rows = any(rows for rows, *_ in self._unsent or ())
+        self._send_unsent(with_rows=False)
+        if had_rows and (now := self.now()):
+            self.doubt((self._claimed_us, now.high_us), "")
+
+    def _send_unsent(self, *, with_rows: bool) -> None:
+        unsent, self._unsent = self._unsent or [], None
+        for rows, report, watermark_us in unsent:
+            seen = Observations(CacheReport(source=report))
+            self.cut(rows if with_rows else [], seen, watermark_us if with_rows else self._claimed_us)
 
     def _begin(self, uncounted_from_us: int) -> None:
         if self.meter:  # A series may have been counted past the watermark, which waits for the slowest.
@@ -148,8 +164,6 @@ class Source(AgentStream):
         """The readings since the last call make a whole."""
         if not (meter := self.meter) or (meter.is_settled and not final) or not self.owns:
             return
-        if self.is_claiming and not final:
-            return
         earliest_us = max(self._watermark_us, self._born_us, meter.increases.uncounted_from_us)
         settled = meter.settle(self._stamps(), earliest_us, final)
         *earlier, last = settled.parts or [_NO_ROWS]
@@ -175,7 +189,7 @@ class Source(AgentStream):
         monotonic_us = self._clock.monotonic_us()
         if not self.meter:  # As of its last grant, the source was another's.
             self._watermark_us = now.low_us - (monotonic_us - self.link.granted_us)
-            if self.link.caught_up:
+            if self.link.caught_up and self._unsent is None:
                 self.cut([], Observations(), self._watermark_us)
                 self.link.renew()
         elif not self.rules.rules:
@@ -208,6 +222,7 @@ class Source(AgentStream):
     def end(self, ending: Ending) -> None:
         if self.spool.origin.role == "source":
             self.settle(final=True)
+            self._give_up_claim()
         if not (self.meter and (now := self.now())):
             return
         from_us, unread, uncertain = self._unread_from_us, [], []
@@ -272,7 +287,10 @@ class Source(AgentStream):
             by_metric[each.metric].append(each)
         named = tuple(reduce(Uncertain.joined, each) for each in by_metric.values())[:MAX_GROUPS]
         report = SourceReport(part.interval_us, part.time_us, spans, named, self._new_state())
-        self.cut(part.rows, Observations(CacheReport(source=report)), self._watermark_us)
+        if self._unsent is None:
+            self.cut(part.rows, Observations(CacheReport(source=report)), self._watermark_us)
+        else:
+            self._unsent.append((part.rows, report, self._watermark_us))
 
 
 class Sources:
