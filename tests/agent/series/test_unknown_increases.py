@@ -139,6 +139,13 @@ def test_a_dead_server_behind_a_live_exporter_is_a_death_for_as_long_as_it_lasts
     assert any(start < us(90) <= end for start, end in bench.unread)
 
 
+def test_an_app_that_counts_the_errors_of_a_dead_server_is_still_read():
+    bench = Bench(ratio("error", "cache_errors_total", "cache_errors_total + cache_hits_total"))
+    for at_s in range(0, 50, 10):
+        bench.scrape(at_s, f"cache_up 0\ncache_hits_total 7\ncache_errors_total {at_s}", started_s=-50.5)
+    assert bench.included("error") == (40, 40) and not bench.unread
+
+
 @pytest.mark.parametrize(("after", "refused"), [(3, False), (70, True)])
 def test_a_process_with_no_start_time_is_seen_to_die(after, refused):
     bench = Bench(ONE)

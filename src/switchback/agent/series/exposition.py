@@ -160,8 +160,6 @@ def _read_server(body: bytes, page: Page) -> None:
     page.server = ids[0].decode() if len(ids) == 1 else ""
     stems = (_line_before(body, found) for found in _DOWN.finditer(body))
     page.down = tuple(f"{stem.decode()}_" for stem in stems if stem.isalnum())
-    if page.down:  # What it still shows of that server is old.
-        page.points = [each for each in page.points if not each[0].name.startswith(page.down)]
 
 
 def _line_before(body: bytes, found: re.Match[bytes]) -> bytes:

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from switchback.agent.series.points import MAX_SERIES, Point, Reading, Series
+from switchback.agent.series.points import MAX_SERIES, Page, Point, Reading, Series
 from switchback.agent.series.rules import Rules
 from switchback.clock import SECOND_US
 
@@ -162,6 +162,7 @@ class Increases:
         self._flips: deque[int] = deque([-MEMORY] * 2, maxlen=2)
         """The last rounds in which an earlier process answered again."""
         self._was_refused = self._is_anonymous = False
+        self._down: tuple[str, ...] = ()
         self._resets: list[Doubt] = []
         self._checked_in, self._checked_us = -MEMORY, 0
         """When several readings at once last agreed on counts that were not all zero."""
@@ -228,8 +229,9 @@ class Increases:
             self._rules, self._selected_us = rules, max(self._selected_us, self.read_us or 0)
         self._see_process(reading)
         present, deltas = set[Series](), 0
+        down = self._down = tuple(each for each in page.down if self._is_stale(page, each, rules))
         for series, point in page.points:
-            if not rules.uses(series):
+            if not rules.uses(series) or (down and series.name.startswith(down)):
                 continue
             present.add(series)
             if point.delta:
@@ -297,7 +299,7 @@ class Increases:
         for key in gone:
             track = self._tracks[key]
             span = self.read_us or track.low_us, reading.high_us
-            if track.series.name.startswith(reading.page.down):
+            if track.series.name.startswith(self._down):
                 doubts.append(Doubt(track.series, *span, DOWN, died=True))
                 continue
             if reading.whole and track.series.name not in shown:  # One idle series may expire, but not all.
@@ -363,6 +365,14 @@ class Increases:
         self._was_refused = False
         if server and not (servers and server == servers[-1]):
             servers.append(server)
+
+    def _is_stale(self, page: Page, prefix: str, rules: Rules) -> bool:
+        """An exporter may go on showing a dead server's last counts. An app's own counts of a server move."""
+        return all(
+            (track := self._tracks.get(series)) and track.last.count == point.count
+            for series, point in page.points
+            if series.name.startswith(prefix) and rules.uses(series)
+        )
 
     def _change(self, reading: Reading, restarted: bool) -> None:
         """Another process has answered: a new one, or else one that lived beside the last."""

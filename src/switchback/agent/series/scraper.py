@@ -294,7 +294,7 @@ class Scraper:
             )
             return None if is_empty else reading._replace(page=page)
         elif followed.aside_since_us:
-            source.doubt((self._twins.covered_us(url) or followed.aside_since_us, reading.high_us), "")
+            source.doubt((max(self._twins.covered_us(url), followed.aside_since_us), reading.high_us), "")
             source.stand_aside()
             followed.aside_since_us = followed.aside_at_us = 0
         elif source.meter and source.meter.increases.read_us is None and self._twins.has_moved_here(url):
