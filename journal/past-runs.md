@@ -580,3 +580,43 @@ The rate falls when a block ends, and answers wait for up to 191 s. Nothing was 
   minutes into a 30-second outage. The three runs were at d60ac47, at the same time on separate cores.
 - **Overload** should keep 90% of capacity at three times capacity, and **this is not shown.** With three servers on one core, `--row overload` took 16.5 million
   a second of 40 offered, and 20.3 of 49.5, over 20 s each. Its first step was already overloaded, so it found no true capacity.
+
+## Runs at earlier commits of release 0.4.0
+
+These were not repeated on the final code.
+
+### A fleet that changes
+
+These are single runs on a busy machine of the same kind.
+
+`main_job.py --changing --processes 22`, at dc1f41e, ran 2 million requests a second through a compressed day, on 2,150 to 3,830 nodes. Deploys replaced 8,974 nodes, and 150
+vanished with their disks. Of 600,010,892 measurements, 599,543,398 were sealed, and the rest were within what the nodes named as missing had unanswered.
+The verdict was `better`, by 0.380 ms (0.331 to 0.430), and the truth was 0.383. `--treatment` chooses other cases, such as one that kills nodes.
+
+`late_day.py --servers 1 --every 240`, at 120d25d, sent 64.8 million late batches in 2,486 s. Every answer was right, and the server ended with 289 MB of memory.
+
+### Quiet reads
+
+`python -m benchmarks.quiet_reads` times the command `results` for a quiet experiment, beside one of 120 clusters with 0.5 s blocks and three of 87 metrics. In three runs at 49e4da4, none
+of 150 failed, and nine in ten took 2.0 s or less. The worst of each run took 2.2 to 8.0 s, so **the goal of 2 s is missed.** With 0.3.0, 20 of 79 failed.
+
+### Reading existing metrics
+
+```sh
+.venv/bin/python -m benchmarks.series --seconds 20
+```
+
+One agent reads every source each 10 s, and one server seals the result. The series are histograms of ten lines each, and the large cases count 80,000 requests a
+second. The first row is one run and the rest are three, on a 32-core AMD EPYC virtual machine that other work kept at a load of 30 to 50. In every case, the seals held exactly what the sources counted.
+
+| Sources | Series in each | Of those, wanted | The agent's share of a core | Its memory |
+|---|---|---|---|---|
+| 1, scraped or OTLP | 50 | 50 | 0.4 to 0.5% | 64 MB |
+| 100 scraped | 5,000 | 100 | 9 to 10% | 118 MB |
+| The same | 5,000 | 5,000 | 36 to 42% | 175 MB |
+| The same, with timestamps | 5,000 | 5,000 | 42 to 48% | 198 MB |
+| 100 by OTLP, in protobuf | 5,000 | 5,000 | 38 to 41% | 238 MB |
+| 100 by OTLP, in JSON | 5,000 | 100 | 24 to 28% | 82 MB |
+| The same | 5,000 | 5,000 | **60 to 95%** | 240 MB |
+
+The server took 8% of a core at most. An agent is one thread, so for large exports use protobuf, or OTLP's usual interval of a minute.
