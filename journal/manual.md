@@ -42,13 +42,16 @@ The manual had grown back to 14 pages and 30,000 words by `wc`, because every ch
 
 | Option | Why, or why not |
 |---|---|
-| Move more specifications beside the code | That was the first cut's method, and it hides words rather than removing them. Nothing was moved this time but a few reasons. |
+| Move more specifications beside the code | That was the first cut's method, and it hides words rather than removing them. This time only a few reasons and old figures were moved. |
 | Drop the reference's tables, since `/openapi.json` has the fields | The commands' JSON and the exports are not in it, and programs were written from those tables. |
 | **Keep what a user must do or can observe, and drop how it is worked out** | Chosen |
 
 Three kinds of text made up most of the cut. The first was a rule's inner steps, such as how many readings clear a counter that fell, which the journal
 already had with their measurements. The second was whatever the product says at the moment of need: the agent's table of options is its `--help`, and
 the page explains its own grid. The third was a fact on two or three pages. Operating joined the page on servers, and existing metrics joined the agent's.
+
+It ended at 12 pages and the README, with about 20,500 words by `wc`, or 18,400 without the bars of its tables. The cost is detail: the calibration
+gives the worst world of each kind, and the benchmarks of earlier commits went to [past runs](past-runs.md).
 
 The same script compared the names in code font with those of release 0.3.0. It showed that the first draft had dropped real behaviour with the prose,
 such as S3's default region and the name `(other caches)`, so those went back.
