@@ -151,7 +151,7 @@ def test_a_process_with_no_start_time_is_seen_to_die(after, refused):
     bench = Bench(ONE)
     for at_s, count in (10, 0), (20, 50), (40, after), (50, after + 30):
         if refused and at_s == 40:
-            bench.meter.increases.note_refusal()
+            bench.meter.increases.lives.was_refused = True
         bench.scrape(at_s, page({"200": count}))
     assert bench.stored["one"] == 80 and bench.named("one") == [(20, 40)] and bench.unread
 

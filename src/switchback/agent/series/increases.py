@@ -15,20 +15,15 @@ from typing import NamedTuple
 
 import msgspec
 
-from switchback.agent.series.points import MAX_SERIES, Page, Point, Reading, Series
+from switchback.agent.series.lives import Lives
+from switchback.agent.series.points import CLOCK_SLACK_US, MAX_SERIES, MEMORY, Page, Point, Reading, Series
 from switchback.agent.series.rules import Rules
 from switchback.clock import SECOND_US
 
-CLOCK_SLACK_US = 2 * SECOND_US
-"""How far a scraped account of when something began may be off, by rounding or by the clock."""
-MEMORY = 64
-"""For this many readings, a series that has vanished or fallen is remembered."""
 MAX_WAIT_US = 900 * SECOND_US
 """For a series that has its own times."""
 _YOUNG_US = 60 * SECOND_US
 """An older series is not counted from 0. Its whole past would be stored in one block, as excluded."""
-_ROUNDING_US = 5000
-"""Linux dates a process to 10 ms, from a boot time in whole seconds that moves as the clock is set."""
 _FALLS, _SOON = 3, 8
 """So many falls, each within so many readings of the last, are no resets."""
 _LEAP = 10
@@ -56,11 +51,6 @@ TURNS = (
     'use the multiprocess mode of its client. If it is a gauge, add gauge = "mean"'
 )
 TWICE = "has several series with the same labels. Keep the attribute that tells them apart"
-
-
-def is_same_start(one_us: int, other_us: int) -> bool:
-    apart_us = abs(one_us - other_us)
-    return min(apart_us, abs(apart_us - SECOND_US)) <= _ROUNDING_US
 
 
 class Increase(NamedTuple):
@@ -142,6 +132,7 @@ class Increases:
         """No increase that is still expected can end before this."""
         self.usual_us = 0
         """An increase over a longer time than this has missed a reading."""
+        self.lives = Lives()
         self.probes = 0
         """So many more readings at once would show whether the unsettled ones are of several processes."""
         self.may_be_mixed = False
@@ -157,11 +148,8 @@ class Increases:
         self._rules: Rules | None = None
         self._selected_us = 0
         """When the rules or the target's labels last changed. What came before was under other labels."""
-        self._started_us = self._newest_start_us = 0
-        self._servers: deque[str] = deque(maxlen=MEMORY)
         self._flips: deque[int] = deque([-MEMORY] * 2, maxlen=2)
         """The last rounds in which an earlier process answered again."""
-        self._was_refused = self._is_anonymous = False
         self._down: tuple[str, ...] = ()
         self._resets: list[Doubt] = []
         self._checked_in, self._checked_us = -MEMORY, 0
@@ -178,11 +166,6 @@ class Increases:
     @property
     def has_fallen(self) -> bool:
         return bool(self._fallen)
-
-    @property
-    def is_anonymous(self) -> bool:
-        """It is scraped, and its page does not say which process gave it."""
-        return self._is_anonymous
 
     @property
     def is_shared(self) -> bool:
@@ -215,19 +198,15 @@ class Increases:
         self._selected_us = max(self._selected_us, time_us)
         self._forgotten_us = max([self._forgotten_us, *self._deltas.values()])
 
-    def note_refusal(self) -> None:
-        """Nothing listened at its address, so whatever answers next may be a new process."""
-        self._was_refused = True
-
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         """Readings are no more than `longest_us` apart, unless one is missed."""
         self._reading, self._longest_us = reading, longest_us
         page, whole, tracks = reading.page, reading.whole, self._tracks
-        self._is_anonymous = whole and not (page.started_us or page.server)
         self._probe_if(self.read_us is None)
         if rules is not self._rules:
             self._rules, self._selected_us = rules, max(self._selected_us, self.read_us or 0)
-        self._see_process(reading)
+        if change := self.lives.see(reading, self.read_us or 0):
+            self._change(reading, restarted=change == "restarted")
         present, deltas = set[Series](), 0
         down = self._down = tuple(each for each in page.down if self._is_stale(page, each, rules))
         for series, point in page.points:
@@ -310,7 +289,7 @@ class Increases:
                 if self._latest_starts_us.get(track.series, 0) <= track.newest_start_us:
                     self._latest_starts_us.pop(track.series, None)
                 del self._tracks[key]
-        if self._resets and self._is_anonymous and not (kept_count or taking_turns):
+        if self._resets and self.lives.is_anonymous and not (kept_count or taking_turns):
             doubts += self._resets  # All its counters began again, so the process did.
             for track in (each for each in self._tracks.values() if each.absent):
                 track.last = Point()
@@ -351,20 +330,6 @@ class Increases:
             why = RESTARTED if died else HIDDEN
             self._doubts.append(Doubt(track.series, track.from_us, to_us, why, died=died))
         track.absent, track.moved, track.grown = True, False, None
-
-    def _see_process(self, reading: Reading) -> None:
-        started_us, server, servers = reading.page.started_us, reading.page.server, self._servers
-        if started_us and self._started_us and not is_same_start(started_us, self._started_us):
-            born_us = started_us + reading.shifts_us[1] + CLOCK_SLACK_US
-            self._change(reading, started_us > self._newest_start_us and born_us >= (self.read_us or 0))
-        elif server and servers and server != servers[-1]:
-            self._change(reading, server not in servers)
-        elif self._was_refused and self._is_anonymous and self._tracks:
-            self._change(reading, restarted=True)
-        self._started_us, self._newest_start_us = started_us, max(self._newest_start_us, started_us)
-        self._was_refused = False
-        if server and not (servers and server == servers[-1]):
-            servers.append(server)
 
     def _is_stale(self, page: Page, prefix: str, rules: Rules) -> bool:
         """An exporter may go on showing a dead server's last counts. An app's own counts of a server move."""

@@ -17,6 +17,10 @@ MAX_AGE_US, MAX_AHEAD_US = 3600 * SECOND_US, 60 * SECOND_US
 UNTIMELY = "has a sample that is over an hour old, or over a minute ahead of the agent's clock"
 MAX_SERIES = 100_000
 """Of one source, among those that some rule reads."""
+CLOCK_SLACK_US = 2 * SECOND_US
+"""How far a scraped account of when something began may be off, by rounding or by the clock."""
+MEMORY = 64
+"""For this many readings, a series that has vanished or fallen is remembered."""
 
 Bucket = tuple[float, float]
 """Its lower and its upper edge."""

@@ -15,6 +15,7 @@ from switchback.agent.series.exposition import ACCEPT, parse_exposition
 from switchback.agent.series.fetch import TIMEOUT_S, Answer, RefusedError, fetch, new_session
 from switchback.agent.series.points import Page, Reading
 from switchback.agent.series.rules import Rules
+from switchback.agent.series.share import Share
 from switchback.agent.series.source import NOT_OWNER, Ending, Source, Sources
 from switchback.agent.series.stamps import blocks_at
 from switchback.agent.series.turnover import Turnover
@@ -38,11 +39,8 @@ class _Followed:
     target: Target
     unlisted: bool = False
     changed: asyncio.Event = field(default_factory=asyncio.Event)
-    aside_since_us: int = 0
-    aside_at_us: int = 0
-    """Its first and its latest reading since it was taken for another name of some other target."""
-    claim: str = ""
-    """The run id of the server that its latest reading counts."""
+    share: Share = field(init=False, repr=False)
+    """Once its source is open."""
 
 
 class Scraper:
@@ -125,6 +123,7 @@ class Scraper:
         url, loop = followed.url, asyncio.get_running_loop()
         async with self._sources.opened(name_of(url)) as source:
             source.listed_us, source.listings = listed_us, followed.target.listings
+            followed.share = Share(url, source, self._twins)
             self._twins.add(url, await _places(url))
             while not (source.ready or followed.unlisted):
                 await source.until_ready(FILES_EVERY_S)
@@ -191,14 +190,11 @@ class Scraper:
                 return True
         except SwitchbackError as error:
             if source.meter and isinstance(error, RefusedError):
-                source.meter.increases.note_refusal()
+                source.meter.increases.lives.was_refused = True
             source.say(
                 NOT_OWNER if source.is_anothers else f"It is not read, since {str(error).rstrip('.')}."
             )
-        self._twins.retire(followed.url)
-        if self._twins.of(followed.url) and (now := source.now()):  # Another name may count until it is back.
-            followed.aside_since_us = followed.aside_since_us or now.low_us - source.silent_us
-            source.claim("")
+        followed.share.note_silence()
         source.rest(patience_us=self._patience_us(followed))
         return False
 
@@ -221,7 +217,7 @@ class Scraper:
                 await self._hold_census(
                     session, url, SAMPLED_WITHIN_S + 2 * (ended.high_us - began.low_us) / SECOND_US
                 )
-            if own := self._own_part(followed, source, reading):
+            if own := followed.share.of(reading):
                 source.see(own, rules, longest_us)
             return True
 
@@ -239,8 +235,7 @@ class Scraper:
                 probes += 1
                 await read(afresh=True)
         source.settle()
-        if followed.claim:  # A server's first reading is no increase, so it could be settled before this.
-            source.claim(followed.claim)
+        followed.share.claim()
         return True
 
     async def _hold_census(self, session: aiohttp.ClientSession, url: str, within_s: float) -> None:
@@ -267,41 +262,6 @@ class Scraper:
                 async with self._sources.turn():
                     if self._twins.awaits_census(each):
                         self._twins.note_census(each, set(second), dict(twins_among(first, second, each)))
-
-    def _own_part(self, followed: _Followed, source: Source, reading: Reading) -> Reading | None:
-        """Without the series that another name of its server counts. None if that leaves nothing."""
-        url, page, followed.claim = followed.url, reading.page, ""
-        if source.is_anothers:
-            self._twins.note_anothers(url)
-            source.claim(source.server and page.server)
-            source.say(NOT_OWNER)
-            return None
-        if page.down and self._twins.of(url):
-            self._twins.retire(url)
-            source.claim("")
-        elif (leader := self._twins.leader_of(url)) != url:
-            source.claim("")
-            source.say(f"It is not counted, since it is another name for {name_of(leader)}.")
-            page = page.without(self._twins.shared(url, leader))
-            is_empty = not (page.points or page.levels or page.refused)
-            if not self._twins.is_sure(url, leader):
-                source.doubt((followed.aside_at_us or reading.low_us, reading.high_us), "")
-            if is_empty or not followed.aside_at_us:
-                source.stand_aside()
-            followed.aside_since_us, followed.aside_at_us = (
-                followed.aside_since_us or reading.low_us,
-                reading.high_us,
-            )
-            return None if is_empty else reading._replace(page=page)
-        elif followed.aside_since_us:
-            source.doubt((max(self._twins.covered_us(url), followed.aside_since_us), reading.high_us), "")
-            source.stand_aside()
-            followed.aside_since_us = followed.aside_at_us = 0
-        elif source.meter and source.meter.increases.read_us is None and self._twins.has_moved_here(url):
-            source.meter.increases.note_counted_until(reading.low_us)
-        followed.claim = page.server if page.server and source.rules.reads_any(page) else source.server
-        source.say("")
-        return reading
 
 
 async def _sample(session: aiohttp.ClientSession, followed: _Followed, within_s: float) -> Answer | None:

@@ -7,8 +7,8 @@ apart: traffic goes on, or at least never falls back. So a spike waits, and its 
 from collections import defaultdict, deque
 from typing import NamedTuple
 
-from switchback.agent.series.increases import MEMORY, Doubt, Increase, Increases, Standing
-from switchback.agent.series.points import Series
+from switchback.agent.series.increases import Doubt, Increase, Increases, Standing
+from switchback.agent.series.points import MEMORY, Series
 from switchback.agent.series.rows import MAX_ROWS
 from switchback.agent.series.rules import Rules
 from switchback.clock import SECOND_US
@@ -68,7 +68,7 @@ class Spikes:
         self, interval: Interval, rules: Rules, now_us: int, final: bool
     ) -> tuple[list[Interval], list[Doubt]]:
         """Return the earlier intervals that count after all, then this or an empty one, and the doubts."""
-        self._reading, is_scraped = self._reading + 1, self._increases.is_anonymous
+        self._reading, is_scraped = self._reading + 1, self._increases.lives.is_anonymous
         self._gaps_us.append(now_us - (self._at_us or now_us))
         self._at_us, self._emptied = now_us, self._emptied if interval.increases else self._reading
         if is_scraped or self._increases.may_be_mixed:
@@ -97,7 +97,7 @@ class Spikes:
         """By its measurements. A storm of errors among the usual requests is no spike."""
         *earlier_us, gap_us = self._gaps_us
         usual_us = max(earlier_us, default=0)
-        was_unread = self._increases.is_anonymous and gap_us > 2 * usual_us > 0
+        was_unread = self._increases.lives.is_anonymous and gap_us > 2 * usual_us > 0
         counts = {
             each.series: each.point.count
             for each in interval.increases
@@ -133,7 +133,7 @@ class Spikes:
         if held.size <= _SPIKE * max(self._sizes, default=0):
             return True
         alike = {each.reading for each in self._held if _SPIKE * each.size >= held.size}
-        is_new = self._increases.is_anonymous and not (self._sizes or held.before.fell_lately)
+        is_new = self._increases.lives.is_anonymous and not (self._sizes or held.before.fell_lately)
         needed = 2 if is_new else _ALIKE
         return alike.issuperset(range(held.reading, held.reading + needed))
 

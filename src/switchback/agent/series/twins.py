@@ -10,8 +10,7 @@ from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 
 from switchback.agent.series.census import Likeness
-from switchback.agent.series.increases import MEMORY
-from switchback.agent.series.points import Reading, Series
+from switchback.agent.series.points import MEMORY, Reading, Series
 
 Place = tuple[str, int, str, str]
 """An IP address, a port, a path and a query."""

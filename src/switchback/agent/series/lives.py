@@ -1,0 +1,42 @@
+"""Whether a scraped page is of the same process, and the same server behind it, as the last. No I/O."""
+
+from collections import deque
+from typing import Literal
+
+from switchback.agent.series.points import CLOCK_SLACK_US, MEMORY, Reading
+from switchback.clock import SECOND_US
+
+_ROUNDING_US = 5000
+"""Linux dates a process to 10 ms, from a boot time in whole seconds that moves as the clock is set."""
+
+Change = Literal["restarted", "returned"]
+"""A new process has answered, or one that lived beside the last."""
+
+
+class Lives:
+    def __init__(self) -> None:
+        self.is_anonymous = False
+        """It is scraped, and its page does not say which process gave it."""
+        self.was_refused = False
+        """Nothing listened at its address, so whatever answers next may be a new process."""
+        self._started_us = self._newest_start_us = 0
+        self._servers: deque[str] = deque(maxlen=MEMORY)
+
+    def see(self, reading: Reading, read_us: int) -> Change | None:
+        """The last settled reading was at `read_us`."""
+        started_us, server, servers = reading.page.started_us, reading.page.server, self._servers
+        self.is_anonymous = reading.whole and not (started_us or server)
+        apart_us = abs(started_us - self._started_us)
+        change: Change | None = None
+        if started_us and self._started_us and min(apart_us, abs(apart_us - SECOND_US)) > _ROUNDING_US:
+            born_us = started_us + reading.shifts_us[1] + CLOCK_SLACK_US
+            change = "restarted" if started_us > self._newest_start_us and born_us >= read_us else "returned"
+        elif server and servers and server != servers[-1]:
+            change = "returned" if server in servers else "restarted"
+        elif self.was_refused and self.is_anonymous:
+            change = "restarted"
+        self._started_us, self._newest_start_us = started_us, max(self._newest_start_us, started_us)
+        self.was_refused = False
+        if server and not (servers and server == servers[-1]):
+            servers.append(server)
+        return change

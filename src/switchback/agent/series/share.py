@@ -1,0 +1,62 @@
+"""What one target counts of a server that may have other names, and what it names when that changes."""
+
+from switchback.agent.series.points import Reading
+from switchback.agent.series.source import NOT_OWNER, Source
+from switchback.agent.series.twins import Twins
+from switchback.wire.source_names import name_of
+
+
+class Share:
+    def __init__(self, url: str, source: Source, twins: Twins) -> None:
+        self._url, self._source, self._twins = url, source, twins
+        self._aside_since_us = self._aside_at_us = 0
+        """Its first and its latest reading since another name may have counted for it."""
+        self._server = ""
+        """The run id of the server that its latest reading counts."""
+
+    def of(self, reading: Reading) -> Reading | None:
+        """Without the series that another name counts. None if that leaves nothing."""
+        url, source, twins, page, self._server = self._url, self._source, self._twins, reading.page, ""
+        if source.is_anothers:
+            twins.note_anothers(url)
+            source.claim(source.server and page.server)
+            source.say(NOT_OWNER)
+            return None
+        if page.down and twins.of(url):
+            twins.retire(url)
+            source.claim("")
+        elif (leader := twins.leader_of(url)) != url:
+            return self._beside(leader, reading)
+        elif self._aside_since_us:
+            source.doubt((max(twins.covered_us(url), self._aside_since_us), reading.high_us), "")
+            source.stand_aside()
+            self._aside_since_us = self._aside_at_us = 0
+        elif source.meter and source.meter.increases.read_us is None and twins.has_moved_here(url):
+            source.meter.increases.note_counted_until(reading.low_us)
+        self._server = page.server if page.server and source.rules.reads_any(page) else source.server
+        source.say("")
+        return reading
+
+    def claim(self) -> None:
+        """Once the readings are settled. A server's first has no increase, so it needs no claim."""
+        if self._server:
+            self._source.claim(self._server)
+
+    def note_silence(self) -> None:
+        """Another name may count until it is read again."""
+        self._twins.retire(self._url)
+        if self._twins.of(self._url) and (now := self._source.now()):
+            self._aside_since_us = self._aside_since_us or now.low_us - self._source.silent_us
+            self._source.claim("")
+
+    def _beside(self, leader: str, reading: Reading) -> Reading | None:
+        source, page = self._source, reading.page.without(self._twins.shared(self._url, leader))
+        source.claim("")
+        source.say(f"It is not counted, since it is another name for {name_of(leader)}.")
+        is_empty = not (page.points or page.levels or page.refused)
+        if not self._twins.is_sure(self._url, leader):
+            source.doubt((self._aside_at_us or reading.low_us, reading.high_us), "")
+        if is_empty or not self._aside_at_us:
+            source.stand_aside()
+        self._aside_since_us, self._aside_at_us = self._aside_since_us or reading.low_us, reading.high_us
+        return None if is_empty else reading._replace(page=page)
