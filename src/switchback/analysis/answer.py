@@ -91,11 +91,13 @@ class Answer:
             return math.inf
         estimate = self.allowed[1 if self.settled else 0]
         reach = estimate.half_width(NOISE_ERROR * self.look.share)
-        if self.look.final or not self.settled:
+        if not self._length:
             return reach
-        # Waiting is cheap. One standard error towards harm is too much, and haste excuses no more of it.
-        leaning = (self._bound(estimate).high or 0) - estimate.value + estimate.se
-        return min(leaning, reach * math.sqrt(min((self._length or 0) / EARLY_RUN, 1)))
+        reach *= math.sqrt(min(self._length / EARLY_RUN, 1))  # Haste excuses no more harm.
+        if self.look.final:
+            return reach
+        # Waiting is cheap, so one standard error towards harm is too much.
+        return min(reach, (self._bound(estimate).high or 0) - estimate.value + estimate.se)
 
     @property
     def unnarrowed(self) -> Interval:
