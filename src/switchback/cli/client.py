@@ -166,7 +166,7 @@ class Client:
             if time.monotonic() >= deadline:
                 doubt = "\nThe change may have been made. Check before you rely on either outcome."
                 raise NoServerError(
-                    "No server could answer. `switchback up DIR` restarts those that are down."
+                    "No server could answer. Start them; on one machine, run `switchback up DIR`."
                     + _listed(problems)
                     + (doubt if sent and method != "GET" else ""),
                     answers,
