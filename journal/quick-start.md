@@ -49,5 +49,8 @@ safety rests on this answer, and a write can land after its file's time was set.
 | A faster heartbeat in etcd, for a shorter election | Not built. The election now ends at about the time that the imports do, and [heartbeats cost CPU all day](etcd-settings.md). |
 
 I expected to find sleeps between the first heartbeat and the first claim. That stretch takes about 0.1 s, as watches carry the news.
+But owners are now up so early that they may claim their old shards just before the assigner, which has no fleet time yet, places all shards afresh. That is safe, and wastes about 0.2 s. We left it.
+
+With all of these, and the reader below, six starts on a machine at a load of 35 to 55 opened the doors in 1.8 to 3.2 s, and served the last shard in 3.0 to 3.9. We had no quiet machine for the final code.
 
 The reader starts once the server is ready, and its imports take 0.7 CPU-seconds while shards are replayed and nodes shake hands. It also watches for harm, so we did not delay it further.

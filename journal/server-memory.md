@@ -50,7 +50,7 @@ With 10,000 streams and 10 million measurements a second, a server has two doors
 The largest server peaked at 1.12 GB in a run of 260 s, of which etcd had 0.1. Ten servers have more connections between them, and their etcd has 0.18.
 
 After the second minute only the doors kept growing, by 2 MB a minute. Each closed connection was left in a cycle with its transport, and by our thresholds a door makes a full collection only after hours.
-With the collector off, doors gathered six objects for each closed connection, and no other process gathered any.
+With the collector off, doors gathered six objects for each closed connection, and no other process gathered any. A transport now lets go of its connection as it closes, and they gather none.
 
 OpenSSL holds 17.6 kB for each connection, which is half of a door, and Python offers no way to make that smaller. An idle reader's 95 MB is all code.
 
