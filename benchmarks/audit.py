@@ -122,7 +122,10 @@ def timed(install: Install, node: switchback.Node, what: str, *command: str | Pa
     def cpu_s() -> np.ndarray:
         own = server.cpu_times()
         return np.array(
-            [sum(own[:2]), sum(own[2:4]) + sum(sum(c.cpu_times()[:2]) for c in server.children())]
+            [
+                sum(own[:2]),
+                sum(own[2:4]) + sum(sum(c.cpu_times()[:4]) for c in server.children(recursive=True)),
+            ]
         )
 
     began, cpu, waits_s = time.monotonic(), cpu_s(), []

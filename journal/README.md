@@ -146,6 +146,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 - [Summaries: no server needs every seal](summaries.md)
 - [Reading beside a busy experiment](busy-neighbours.md)
+- [The reader: analysis in a process of its own](reader-process.md)
 - [Where audits and exports run](audit-and-export.md)
 - [The web page](web-page.md)
 - [The command line and the experiment file](command-line.md)

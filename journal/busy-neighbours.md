@@ -18,7 +18,7 @@ of its own, and *shared* has all 120 of the busy ones. Someone also asks for eac
 | A follower and a chain of summaries for each experiment | A late note can come at any time, so a finished experiment would have to walk every later link. See [summaries](summaries.md). |
 | A follower for each experiment, beside the publisher | The publishing server would take in every seal twice, and taking in was already over half of its core. |
 | **Find links by shard, and decode them by experiment** | Chosen. A read follows only its own clusters' chains, and only peeks at whose each report is. Each experiment has a queue of encoded reports, which is decoded when someone needs it. |
-| Analyze in other processes | Not built. It is what the remaining tail needs. |
+| Analyze in other processes | [Built later](reader-process.md), for the remaining tail. |
 
 The publisher needs every experiment cut at the same cursors, while reads go on draining the queues. So it puts a mark in each queue,
 and whoever reaches a mark leaves the cut there. A read uses a mark too, so that `audit` gets heads that lead to exactly its seals.
@@ -59,7 +59,8 @@ the new reader and the old data path, a third of the quiet reads still failed, s
 - **Stretches of 16 kB with gaps were worse than no gaps.** Each gap hands the interpreter to an analysis for 5 ms, so the busy
   experiments fell behind for good, and a quarter of their reads failed. Stretches of 128 kB keep up.
 
-## What is left
+## What was left
 
-Taking in, analysis and the API share one interpreter on each server, and this load fills it. A quiet read still waits up to 1.5 s for
-such a server's report on its shards. The wide experiments' own reads take up to 9 s, since large analyses take turns, and 3 of 44 failed.
+Taking in, analysis and the API shared one interpreter on each server, and this load filled it. A quiet read still waited up to 1.5 s for
+such a server's report on its shards. The wide experiments' own reads took up to 9 s, since large analyses take turns, and 3 of 44 failed.
+[The reader](reader-process.md) came next.

@@ -108,7 +108,8 @@ workers for. The default stops at 8, since more workers would take a server past
   One that runs and says nothing is killed after 15 s.
 - **A busy door took its own lag for its server's silence,** and sent every node away. Its last briefing was old only because the newer ones were unread. The independent
   check found that on a starved machine, where a lone server dropped 1,919 of 2,045 connections. A door now judges no silence just after a stall, and a lone server is cut off only if its heartbeat fails.
-- **A reader process for verdicts** looked like the way to keep reads from ingest. But owners and doors are already apart from the main process, where reads run.
+- **A reader process for verdicts** looked like the way to keep reads from ingest. But owners and doors are already apart from the main process, where reads ran. The heartbeat and halts were not,
+  so [it was built later](reader-process.md).
 
 ## What is still wrong
 

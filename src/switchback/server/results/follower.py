@@ -223,7 +223,7 @@ class Follower:
         async with followed.turns[shard]:
             if followed.is_full or followed.reached.get(shard, (0,))[0] >= look.number:
                 return
-            links, found = await self._links_since(followed, head.reports, shard), []
+            links, found = await self._links_since(followed.cursors.get(shard), head.reports, shard), []
             try:
                 while links and not followed.is_full:
                     ref, held = links.pop()
@@ -241,16 +241,15 @@ class Follower:
             followed.reached[shard] = look.number, head
 
     async def _links_since(
-        self, followed: _Followed, ref: Ref | None, shard: str
+        self, cursor: Ref | None, ref: Ref | None, shard: str
     ) -> list[tuple[Ref, Link | None]]:
         """The newest is first."""
         links: list[tuple[Ref, Link | None]] = []
         held_bytes = 0
-        while ref != followed.cursors.get(shard):
+        while ref != cursor:
             if ref is None:
                 raise _OtherHistoryError(shard)
             link = await read_link(self._store, ref)
-            followed.stretches.links_read += 1
             held_bytes += link.size_bytes
             links.append((ref, link if held_bytes <= _HELD_BYTES or not links else None))
             ref = link.previous

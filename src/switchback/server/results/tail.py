@@ -22,8 +22,8 @@ _TURN_BYTES = 128 << 10
 _REPORT_BYTES = 4 << 10
 """A report's fixed cost, in the bytes that take as long."""
 _GAP_S = 0.002
-_LONGEST_GAP = 10
-"""In `_GAP_S`."""
+"""Between any two stretches, of whichever tails. Following a chain takes many short turns of the event loop,
+and each would otherwise wait for a stretch of every busy experiment."""
 
 
 class Recent(msgspec.Struct, frozen=True):
@@ -69,19 +69,8 @@ class Turns:
     """All tails share these."""
 
     def __init__(self) -> None:
+        self.gap = asyncio.Lock()
         self.unasked = asyncio.Lock()
-        self.links_read = 0
-        self._in_gap = asyncio.Lock()
-
-    async def gap(self) -> None:
-        """Between any two stretches, of whichever tails. It goes on while chains are being followed, which
-        takes many short turns of the event loop. Each would otherwise wait for a stretch."""
-        async with self._in_gap:
-            for _ in range(_LONGEST_GAP):
-                before = self.links_read
-                await asyncio.sleep(_GAP_S)
-                if self.links_read == before:
-                    return
 
 
 class Tail:
@@ -109,8 +98,8 @@ class Tail:
     async def up_to(self, mark: Mark, asked: bool = False) -> Cut:
         """Each experiment that a user has `asked` for gets as many turns as all other work together."""
         while (cut := self._stretch(mark)) is None:
-            async with self._asked if asked else self._turns.unasked:
-                await self._turns.gap()
+            async with self._asked if asked else self._turns.unasked, self._turns.gap:
+                await asyncio.sleep(_GAP_S)
         return cut
 
     def _stretch(self, mark: Mark) -> Cut | None:
