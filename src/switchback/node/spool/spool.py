@@ -224,6 +224,9 @@ class Spool:
 
     def contradicts(self, ack: Ack) -> bool:
         """Whether the server's last batch is not the one that was cut here under that number."""
+        progress = self.progress
+        if progress.ended and not progress.lost and ack.next_seq > progress.next_seq:
+            return True  # Its Close will claim that nothing is lost, so no batch may be given up in silence.
         ours = self._checksum_before(ack.next_seq)
         return None not in (ours, ack.checksum) and ours != ack.checksum
 
