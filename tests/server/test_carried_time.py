@@ -26,3 +26,20 @@ async def test_the_keeper_s_time_then_lies_in_every_server_s_interval(drifts_ppm
     await world.started()
     intervals = [machine.server.core.time.now() for machine in machines]
     assert max(each.low_us for each in intervals) <= min(each.high_us for each in intervals)
+
+
+@simulated
+async def test_a_reboot_between_experiments_contradicts_no_node():
+    world = World(1, 3)
+    await world.started()
+    node = world.node("cache-01", rate=0)
+    await asyncio.sleep(6)
+    before = node.stream.grant_state.fix
+    for machine in world.install.machines.values():
+        machine.server.process.kill()
+        machine.clock.booted_us += 1
+        machine.clock.wall_error_us += 12_000
+        machine.start()
+    await world.started()
+    ours, theirs = before.at(node.clock.monotonic_us()), machine.server.core.time.now()
+    assert ours.low_us <= theirs.high_us and theirs.low_us <= ours.high_us

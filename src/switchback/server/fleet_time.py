@@ -216,7 +216,7 @@ class FleetTime:
         if self.fix:
             self.fix = self._kept = Fix(now_us, self._steered(self.fix, now_us))
         elif agreed and (start := self._start(now_us, wall_us, alone=len(walls_us) == 1)):
-            error_us = _REBOOT_ERROR_US if self._may_have_nodes(wall_us) else 0
+            error_us = _REBOOT_ERROR_US if self._reached_us else 0  # Nodes may still have the old time.
             self.fix = self._kept = Fix(now_us, Interval(start.low_us - error_us, start.high_us + error_us))
 
     def _steered(self, fix: Fix, now_us: int) -> Interval:
