@@ -67,8 +67,13 @@ async def queue(tmp_path, monkeypatch):
 
 
 async def test_the_oldest_batch_goes_first(queue):
-    await queue.call(idle=Caller(), recent=Caller(waited_ms=20_000), oldest=Caller(waited_ms=40_000))
-    assert await queue.serve() == ["oldest", "recent", "idle"]
+    await queue.call(
+        idle=Caller(waited_ms=-9000),
+        plain=Caller(),
+        recent=Caller(waited_ms=20_000),
+        oldest=Caller(waited_ms=40_000),
+    )
+    assert await queue.serve() == ["oldest", "recent", "plain", "idle"]
     assert not queue.told
 
 
@@ -94,6 +99,6 @@ async def test_new_streams_that_gave_up_do_not_pile_up_under_the_others(queue):
 
 
 def test_a_claim_has_a_limit():
-    assert caller_in(b"\x16..switchback-waited-99999..") == Caller(waited_ms=LONGEST_WAIT_MS)
+    assert caller_in(b"\x16..switchback-waited:+99999..") == Caller(waited_ms=LONGEST_WAIT_MS)
     assert caller_in(Caller(waited_ms=10**9).label.encode()) == Caller(waited_ms=LONGEST_WAIT_MS)
     assert caller_in(b"GET / HTTP/1.1") is None

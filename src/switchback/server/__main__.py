@@ -23,6 +23,9 @@ from switchback.server.worker_link import started_early, to_server
 from switchback.service.logs import add_fields, start_logging
 from switchback.service.processes import usable_cores
 
+READER_NICENESS = 10
+"""Ingest goes first, also while the reader imports its code after a restart of all."""
+
 
 async def _play_role(settings: ServerSettings) -> None:
     """Each imports only what it needs. Some load numpy, which must follow the settings in `main`."""
@@ -32,6 +35,7 @@ async def _play_role(settings: ServerSettings) -> None:
 
             return await keep_door(settings, *await to_server())
         case ["reader", _]:
+            os.nice(READER_NICENESS)
             from switchback.server.reader_process import read
 
             return await read(settings)

@@ -7,7 +7,6 @@ it ends at once. journal/reader-process.md has the measurements.
 import asyncio
 import contextlib
 import functools
-import os
 import socket
 import sys
 
@@ -29,8 +28,6 @@ from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
 from switchback.server.worker_link import to_server
 
-NICENESS = 5
-"""Owners and the heartbeat go first."""
 _SWITCH_EVERY_S = 0.0002
 """Each time that the event loop or a small analysis lets go of the interpreter, a large analysis may keep it
 for this long. Python's 5 ms would make a quiet experiment's read wait for seconds."""
@@ -67,7 +64,6 @@ async def read(settings: ServerSettings) -> None:
             *findings.routes(catalog, reader),
         ]
         await process.serve_api(core, about.with_part_of_description(routes), private)
-        os.nice(NICENESS)
         async with asyncio.TaskGroup() as tasks:
             running = [
                 tasks.create_task(reader.follower.run(lambda: core.is_senior)),

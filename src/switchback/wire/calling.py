@@ -13,18 +13,18 @@ QUEUED = b"Q"
 """No TLS record begins so. It says that the door is at work, so that the node need call no other."""
 LONGEST_WAIT_MS = 60_000
 """A longer wait earns no earlier place."""
-_LABEL = re.compile(rb"switchback-(new|waited)-(\d{5})")
+_LABEL = re.compile(rb"switchback-(new|waited):([+-]\d{5})")
 
 
 class Caller(NamedTuple):
     new: bool = False
     """Its stream is on no roster yet."""
     waited_ms: int = 0
-    """For the answer to its oldest batch."""
+    """For the answer to its oldest batch. Below zero if it has none, and will cut the next in that time."""
 
     @property
     def label(self) -> str:
-        return f"switchback-{'new' if self.new else 'waited'}-{min(self.waited_ms, LONGEST_WAIT_MS):05}"
+        return f"switchback-{'new' if self.new else 'waited'}:{min(self.waited_ms, LONGEST_WAIT_MS):+06}"
 
 
 def caller_in(client_hello: bytes) -> Caller | None:

@@ -97,6 +97,7 @@ class Dialer:
         self._connected = ""
         self._pause_s: float | None = 0.0
         """Before the next call. None after a Welcome."""
+        self._scattering = False
         self._tries = 0
         self._redial_s = MAX_BACKOFF_S
         self._timer: asyncio.Task[None] | None = None
@@ -109,12 +110,19 @@ class Dialer:
             if self._timer:
                 self._timer.cancel()
 
+    def stop_scattering(self) -> None:
+        """A batch has been cut. Cuts are spread out too, so in a large fleet it need not wait for its
+        call."""
+        if self._scattering and self._in_large_fleet and self._timer:
+            self._timer.cancel()
+
     async def connect(self, *, at_once: bool = False) -> Connection:
         """Return a new connection, however long that takes."""
         now_s = asyncio.get_running_loop().time
         calls: list[_Ringing] = []
         scatter_s = self._random.uniform(0, max(SCATTER_S, self._redial_s))
         next_call_s = now_s() + (0 if at_once else scatter_s if self._pause_s is None else self._pause_s)
+        self._scattering = self._pause_s is None
         try:
             while True:
                 for ended in [call for call in calls if call.task.done()]:
@@ -128,6 +136,7 @@ class Dialer:
                     next_call_s = min(next_call_s, now_s() + self._back_off())
                 next_call_s = max(next_call_s, self._queued_until_s)
                 if now_s() >= next_call_s:
+                    self._scattering = False
                     self._call_next(calls, now_s())
                     next_call_s = now_s() + self._ring_alone_s()
                 timer = self._timer = asyncio.create_task(asyncio.sleep(next_call_s - now_s()))

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import logging
 
-from switchback.clock import SECOND_US
+from switchback.clock import SECOND_US, Clock
 from switchback.errors import FormatError
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Connection, Dialer, hang_up
@@ -18,6 +18,31 @@ from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 REFUSED_PAUSE_S = 2.0
 
 _log = logging.getLogger("switchback")
+
+
+class _Cuts:
+    """When a stream's batches were cut, as far as its place in a door's queue needs."""
+
+    def __init__(self, now_us: int) -> None:
+        self._next_seq = self._gap_us = 0
+        self._latest_us = now_us
+        self._oldest: tuple[int, int] | None = None
+        """The oldest batch that has no answer, and since when it has been that."""
+
+    def note(self, unanswered_seq: int, next_seq: int, clock: Clock) -> bool:
+        """Return whether there has been a cut since the last call."""
+        if cut := next_seq != self._next_seq:
+            now_us = clock.monotonic_us()
+            self._next_seq, self._latest_us, self._gap_us = next_seq, now_us, now_us - self._latest_us
+        if unanswered_seq == next_seq:
+            self._oldest = None
+        elif self._oldest is None or self._oldest[0] != unanswered_seq:
+            self._oldest = unanswered_seq, self._latest_us
+        return cut
+
+    def waiting_from_us(self, interval_us: int) -> int:
+        """If every batch has its answer, that is a guess at the next cut."""
+        return self._oldest[1] if self._oldest else self._latest_us + min(self._gap_us, interval_us)
 
 
 class Link(LinkState):
@@ -42,8 +67,7 @@ class Link(LinkState):
         self._timer: asyncio.TimerHandle | None = None
         self._wake_us = 0
         self._warned = ""
-        self._waiting: tuple[int, int] | None = None
-        """The oldest batch that has no answer, and since when it has been that."""
+        self._cuts = _Cuts(self._clock.monotonic_us())
 
     @property
     def connected(self) -> bool:
@@ -60,7 +84,8 @@ class Link(LinkState):
         if hurry:
             self.hurried_seq = self.awaited_seq = self.spool.progress.next_seq
         self.dialer.set_redial(self.redial_us / SECOND_US)
-        self._note_waiting()
+        if self._cuts.note(self.spool.unanswered_seq, self.spool.progress.next_seq, self._clock):
+            self.dialer.stop_scattering()
         if self._open and not self._replacement:
             session, connection = self._open
             if messages := session.to_send(self._clock.monotonic_us()):
@@ -77,15 +102,9 @@ class Link(LinkState):
             self._open[0].renew_within(0, self._clock.monotonic_us())
             self.poke()
 
-    def _note_waiting(self) -> None:
-        if (seq := self.spool.unanswered_seq) == self.spool.progress.next_seq:
-            self._waiting = None
-        elif self._waiting is None or self._waiting[0] != seq:
-            self._waiting = seq, self._clock.monotonic_us()
-
     def _caller(self) -> Caller:
-        waited_us = self._clock.monotonic_us() - self._waiting[1] if self._waiting else 0
-        return Caller(not self.on_roster, max(0, waited_us) // 1000)
+        waited_us = self._clock.monotonic_us() - self._cuts.waiting_from_us(self.interval_us)
+        return Caller(not self.on_roster, waited_us // 1000)
 
     def _stop_timer(self) -> None:
         if self._timer:

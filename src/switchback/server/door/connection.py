@@ -81,8 +81,6 @@ class Connection(asyncio.Protocol):
         self._hello_us: int | None = None
         self._early: list[NodeMessage] | None = []
         """What has followed Hello while the door lacks fleet time. None once the conversation has begun."""
-        self._answers: list[bytes] | None = None
-        """While it is taking what has arrived."""
         self._paused = False
         self._next_seq = 0
         self._unanswered_bytes, self._credit_bytes = 0, BASE_BYTES
@@ -106,10 +104,7 @@ class Connection(asyncio.Protocol):
         self.abort()
 
     def data_received(self, data: bytes) -> None:
-        """All that it says in answer leaves in one packet."""
-        self._answers = []
         self._take_all(self._frames.feed(data))
-        self._send_answers()
 
     def begin(self, now: Interval) -> None:
         """Call once it is admitted and fleet time is known, and before `use`."""
@@ -159,7 +154,6 @@ class Connection(asyncio.Protocol):
                 last = replace(last, halted=self._door.halted(self.hello))
             self.refusal = last
         self.send(last)
-        self._send_answers()
         self._end()
         self._transport.close()
 
@@ -185,15 +179,8 @@ class Connection(asyncio.Protocol):
             self._transport.resume_reading() if wanted else self._transport.pause_reading()
 
     def _write(self, data: bytes) -> None:
-        if self._answers is not None:
-            self._answers.append(data)
-        elif data and self.open and not self._transport.is_closing():
+        if data and self.open and not self._transport.is_closing():
             self._transport.write(data)
-
-    def _send_answers(self) -> None:
-        answers, self._answers = self._answers, None
-        if answers:
-            self._write(b"".join(answers))
 
     def _end(self) -> None:
         if self.open:

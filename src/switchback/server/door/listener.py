@@ -13,12 +13,12 @@ import socket
 import ssl
 from collections.abc import Callable
 
-from switchback.server.door.tls_transport import TlsTransport
+from switchback.server.door.tls_transport import Outbox, TlsTransport
 from switchback.server.door.waiting_room import WaitingRoom, has_hung_up
 from switchback.service.sockets import bind
 from switchback.wire.calling import delay_acknowledgements
 
-HANDSHAKES_PER_TURN = 4
+HANDSHAKES_PER_TURN = 8
 MOST_WAITING = 32_768
 """Or half of the descriptors that the process may have. Each holds a few kilobytes in the kernel."""
 _ACCEPTS_PER_TURN = 64
@@ -37,6 +37,7 @@ class Listener:
         self._waiting = WaitingRoom()
         self._most_waiting = min(MOST_WAITING, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
         self._turn: asyncio.Handle | None = None
+        self._outbox = Outbox()
         self._tls = tls
         self._protocol = protocol
         self._loop = asyncio.get_running_loop()
@@ -82,6 +83,6 @@ class Listener:
             if has_hung_up(plain := self._waiting.take()):
                 plain.close()
             else:
-                TlsTransport(plain, self._tls, self._protocol()).read()
+                TlsTransport(plain, self._tls, self._protocol(), self._outbox).read()
         self._waiting.tell(self._loop.time())
         self._turn = self._loop.call_soon(self._begin_handshakes) if self._waiting else None

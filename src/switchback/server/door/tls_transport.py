@@ -13,6 +13,7 @@ from typing import Any
 _RECORD_BYTES = 16 << 10
 """The most that a TLS record holds, so a read leaves nothing hidden inside OpenSSL."""
 _LINGER_S = 2.0
+_WRITES_AT_ONCE = 256
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
 _received = memoryview(bytearray(64 * _RECORD_BYTES))
 """All connections read into this. A new buffer for each record would be cut short, and fragment the heap."""
@@ -20,18 +21,45 @@ _received = memoryview(bytearray(64 * _RECORD_BYTES))
 log = logging.getLogger(__name__)
 
 
+class Outbox:
+    """The transports that have something to send. They send it one straight after another.
+
+    Packets that leave together cost a virtual machine a fifth of what lone ones do.
+    """
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._waiting: dict[TlsTransport, None] = {}
+
+    def add(self, transport: "TlsTransport") -> None:
+        """It sends by the next turn of the loop."""
+        if not self._waiting:
+            self._loop.call_soon(self._empty)
+        self._waiting[transport] = None
+        if len(self._waiting) >= _WRITES_AT_ONCE:
+            self._empty()
+
+    def _empty(self) -> None:
+        waiting, self._waiting = self._waiting, {}
+        for transport in waiting:
+            transport.send()
+
+
 class TlsTransport(asyncio.Transport):
     """The protocol gets the connection before the handshake, so that its deadline for Hello covers that."""
 
-    def __init__(self, plain: socket.socket, tls: ssl.SSLContext, protocol: asyncio.Protocol) -> None:
+    def __init__(
+        self, plain: socket.socket, tls: ssl.SSLContext, protocol: asyncio.Protocol, outbox: Outbox
+    ) -> None:
         super().__init__()
         self._loop = asyncio.get_running_loop()
         self._socket = plain
         self._session: Any = tls._wrap_socket(plain, True)  # type: ignore[attr-defined]
         self._protocol = protocol
+        self._outbox = outbox
         self._unsent = bytearray()
         self._most_unsent_bytes = 64 << 10
-        self._closing = self._closed = False
+        self._closing = self._closed = self._answering = False
         self.resume_reading()
         protocol.connection_made(self)
 
@@ -53,7 +81,10 @@ class TlsTransport(asyncio.Transport):
             ended = True
         try:
             if size:
+                self._answering = True
                 self._protocol.data_received(bytes(_received[:size]))
+                self._answering = False
+                self.send()  # At once, since a Pong's delay widens the node's clock.
         except Exception:
             log.exception("closing a node's connection after an error")
             ended = True
@@ -63,6 +94,11 @@ class TlsTransport(asyncio.Transport):
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if not self._closing:
             self._unsent += data
+            if not self._answering:
+                self._outbox.add(self)
+
+    def send(self) -> None:
+        if self._unsent:
             self._send()
             if len(self._unsent) > self._most_unsent_bytes:
                 self._protocol.pause_writing()
@@ -97,6 +133,7 @@ class TlsTransport(asyncio.Transport):
             self._loop.remove_writer(self._socket.fileno())
             self._socket.close()
             self._loop.call_soon(self._protocol.connection_lost, None)
+            self._protocol = asyncio.Protocol()  # A cycle would wait hours for a full collection.
 
     def _send(self) -> None:
         try:

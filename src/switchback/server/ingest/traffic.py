@@ -15,6 +15,8 @@ from switchback.wire.limits import MAX_METRICS
 from switchback.wire.rounding import EXACT_BITS
 
 _MANTISSA_BITS = {"f": 23, "d": EXACT_BITS}
+_SAMPLED_METERS = 50
+"""For the widths of columns. Looking at all of them took a tenth of an owner's time."""
 _RECORD_BYTES = 10
 _SEGMENT_BYTES = 270
 _CHECKPOINT_BYTES = 5000
@@ -25,12 +27,12 @@ _CHECKPOINT_BYTES_A_STREAM = 170
 class Meter:
     """Of one connection."""
 
-    __slots__ = "batches", "groups", "header_bytes", "measurements", "payload_bytes", "span_us"
+    __slots__ = "batches", "groups", "header_bytes", "last_count", "measurements", "payload_bytes", "span_us"
 
     def __init__(self) -> None:
         self.measurements = self.batches = self.span_us = 0
         self.groups: tuple[Group, ...] = ()
-        self.header_bytes = self.payload_bytes = 0
+        self.last_count = self.header_bytes = self.payload_bytes = 0
         """These and `groups` are of the last batch that had measurements."""
 
     def add(self, batch: Batch, count: int, size_bytes: int, span_us: int) -> None:
@@ -38,24 +40,31 @@ class Meter:
         self.batches += 1
         self.span_us += span_us
         if count:
-            self.groups, self.payload_bytes = batch.groups, len(batch.payload)
+            self.groups, self.last_count, self.payload_bytes = batch.groups, count, len(batch.payload)
             self.header_bytes = size_bytes - self.payload_bytes
 
 
 def traffic_of(cluster: str, meters: Collection[Meter]) -> Traffic:
     traffic, batches_per_s = Traffic(cluster), 0.0
-    for meter in meters:
-        if not (meter.groups and meter.span_us):
-            continue
+    sending = [meter for meter in meters if meter.groups and meter.span_us]
+    step = len(sending) // _SAMPLED_METERS + 1
+    sampled_per_s = 0.0
+    for number, meter in enumerate(sending):
         span_s = max(1, meter.span_us / SECOND_US)
         per_s = meter.measurements / span_s
-        repeats_per_s = per_s / sum(group.count for group in meter.groups)
+        repeats_per_s = per_s / meter.last_count
         batches_per_s += meter.batches / span_s
         traffic.measurements_per_s += per_s
         traffic.bytes_per_s += repeats_per_s * meter.payload_bytes
         traffic.bytes_per_s += meter.batches / span_s * (meter.header_bytes + _RECORD_BYTES)
-        for group in meter.groups:
-            _add_columns(traffic.columns, group, repeats_per_s * group.count)
+        if number % step == 0:
+            sampled_per_s += per_s
+            for group in meter.groups:
+                _add_columns(traffic.columns, group, repeats_per_s * group.count)
+    for column in traffic.columns.values():
+        scale = traffic.measurements_per_s / sampled_per_s
+        column.per_s, column.bits_per_s = column.per_s * scale, column.bits_per_s * scale
+        column.exact_bits_per_s *= scale
     checkpoint_bytes = _CHECKPOINT_BYTES + len(meters) * _CHECKPOINT_BYTES_A_STREAM
     commits_per_s = min(batches_per_s, SECOND_US / COMMIT_TICK_US)
     traffic.bytes_per_s += commits_per_s * (_SEGMENT_BYTES + checkpoint_bytes / CHAPTER_SEGMENTS)
