@@ -1,24 +1,29 @@
 """The nodes' port, which all of a server's doors share.
 
-A door begins only a few handshakes in each turn of its loop, after it has served the nodes that it has. So it
-admits callers at the rate at which it can finish with them. The rest go to its waiting room. They
-would not be quiet in the kernel's queue, which holds 4,096 and ignores the others, who then call again every
-second. Those who gave up while they waited are dropped unseen.
+A door begins only a few handshakes at a time, in a thread that runs when the server has nothing better to do.
+So it admits callers at the rate at which the server can finish with them. The rest go to its waiting room.
+They would not be quiet in the kernel's queue, which holds 4,096 and ignores the others, who then call again
+every second. Those who gave up while they waited are dropped unseen.
 """
 
 import asyncio
+import contextlib
 import logging
+import os
 import resource
 import socket
 import ssl
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
-from switchback.server.door.tls_transport import Outbox, TlsTransport
+from switchback.server.door.tls_transport import Outbox, Session, TlsTransport
 from switchback.server.door.waiting_room import WaitingRoom, has_hung_up
 from switchback.service.sockets import bind
 from switchback.wire.calling import delay_acknowledgements
 
 HANDSHAKES_PER_TURN = 8
+HANDSHAKE_NICENESS = 8
+"""A handshake is of no use until the replay or the commit that its node waits for has been done."""
 MOST_WAITING = 32_768
 """Or half of the descriptors that the process may have. Each holds a few kilobytes in the kernel."""
 _ACCEPTS_PER_TURN = 64
@@ -36,7 +41,8 @@ class Listener:
         self._socket: socket.socket | None = None
         self._waiting = WaitingRoom()
         self._most_waiting = min(MOST_WAITING, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
-        self._turn: asyncio.Handle | None = None
+        self._shaking: asyncio.Task[None] | None = None
+        self._thread = ThreadPoolExecutor(1, "handshakes", os.nice, (HANDSHAKE_NICENESS,))
         self._outbox = Outbox()
         self._tls = tls
         self._protocol = protocol
@@ -62,7 +68,8 @@ class Listener:
             self._loop.add_reader(self._socket.fileno(), self._accept, self._socket)
 
     def _accept(self, listening: socket.socket) -> None:
-        self._turn = self._turn or self._loop.call_soon(self._begin_handshakes)
+        self._waiting.tell(self._loop.time())
+        self._shaking = self._shaking or self._loop.create_task(self._shake_hands())
         for _ in range(_ACCEPTS_PER_TURN):
             if len(self._waiting) > self._most_waiting and not self._waiting.make_room():
                 return
@@ -78,11 +85,29 @@ class Listener:
                 self._loop.call_later(_RETRY_S, self._listen)
                 return
 
-    def _begin_handshakes(self) -> None:
-        for _ in range(min(HANDSHAKES_PER_TURN, len(self._waiting))):
+    async def _shake_hands(self) -> None:
+        try:
+            while self._waiting:
+                await self._take_turn()
+                self._waiting.tell(self._loop.time())
+        finally:
+            self._shaking = None
+
+    async def _take_turn(self) -> None:
+        begun: list[tuple[socket.socket, Session]] = []
+        while self._waiting and len(begun) < HANDSHAKES_PER_TURN:
             if has_hung_up(plain := self._waiting.take()):
                 plain.close()
             else:
-                TlsTransport(plain, self._tls, self._protocol(), self._outbox).read()
-        self._waiting.tell(self._loop.time())
-        self._turn = self._loop.call_soon(self._begin_handshakes) if self._waiting else None
+                begun.append((plain, self._tls._wrap_socket(plain, True)))  # type: ignore[attr-defined]
+        await self._loop.run_in_executor(self._thread, _answer_hellos, [session for _, session in begun])
+        for plain, session in begun:
+            TlsTransport(plain, session, self._protocol(), self._outbox).read()
+
+
+def _answer_hellos(sessions: list[Session]) -> None:
+    """This step is most of a handshake's cost, and lets go of the interpreter. Its transport meets any
+    error."""
+    for session in sessions:
+        with contextlib.suppress(OSError):
+            session.do_handshake()

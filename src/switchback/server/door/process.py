@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import os
 import ssl
 from collections.abc import AsyncIterator, Callable
 
@@ -18,15 +17,11 @@ from switchback.wire.addresses import host_and_port
 
 _READ_BYTES = 1 << 20
 _DIAL_TIMEOUT_S = 5
-NICENESS = 5
-"""A door gets a third of the CPU that an owner gets, when both want more than there is. A handshake is of no
-use until the replay or the commit that its node waits for has been done."""
 
 
 async def keep_door(
     settings: ServerSettings, briefings: AsyncIterator[Briefing], report: Callable[[Report], None]
 ) -> None:
-    os.nice(NICENESS)
     introduction = Introduce(settings.server_token, settings.name)
     dial = functools.partial(_dial, settings.calling_tls())
     door = Door(introduction, dial, SystemClock(), settings.copies_needed)

@@ -1,7 +1,6 @@
 """One node's TLS socket, as a transport.
 
 The event loop's own TLS costs more for each message, and keeps buffers for each connection that never shrink.
-The session is the C type beneath `ssl.SSLSocket`, which would make a second socket for each handshake.
 """
 
 import asyncio
@@ -17,6 +16,9 @@ _WRITES_AT_ONCE = 256
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
 _received = memoryview(bytearray(64 * _RECORD_BYTES))
 """All connections read into this. A new buffer for each record would be cut short, and fragment the heap."""
+
+Session = Any
+"""The C type beneath `ssl.SSLSocket`, which would make a second socket for each handshake."""
 
 log = logging.getLogger(__name__)
 
@@ -49,12 +51,12 @@ class TlsTransport(asyncio.Transport):
     """The protocol gets the connection before the handshake, so that its deadline for Hello covers that."""
 
     def __init__(
-        self, plain: socket.socket, tls: ssl.SSLContext, protocol: asyncio.Protocol, outbox: Outbox
+        self, plain: socket.socket, session: Session, protocol: asyncio.Protocol, outbox: Outbox
     ) -> None:
         super().__init__()
         self._loop = asyncio.get_running_loop()
         self._socket = plain
-        self._session: Any = tls._wrap_socket(plain, True)  # type: ignore[attr-defined]
+        self._session = session
         self._protocol = protocol
         self._outbox = outbox
         self._unsent = bytearray()
