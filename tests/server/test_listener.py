@@ -162,3 +162,22 @@ async def test_callers_wait_in_the_door_s_queue_and_not_in_the_kernel_s(dial, mo
         await asyncio.sleep(0.01)
     for caller in callers:
         caller.close()
+
+
+async def test_it_is_crowded_from_when_callers_have_waited_until_all_are_in(dial, monkeypatch):
+    admitting, take_turn = asyncio.Event(), Listener._take_turn
+
+    async def take_turn_later(self):
+        await admitting.wait()
+        await take_turn(self)
+
+    monkeypatch.setattr(listener, "CROWDED_AFTER_S", 0.05)
+    monkeypatch.setattr(Listener, "_take_turn", take_turn_later)
+    assert not dial.listener.is_crowded()
+    calling = asyncio.create_task(dial())
+    async with asyncio.timeout(60):
+        while not dial.listener.is_crowded():
+            await asyncio.sleep(0.01)
+    admitting.set()
+    await calling
+    assert not dial.listener.is_crowded()

@@ -55,6 +55,9 @@ class SimulatedDoor(SimulatedWorker):
         self._listeners, self._address = network.listeners, address
         super().__init__(process, partial(self.door.work, self))
 
+    def is_crowded(self) -> bool:
+        return False
+
     def open(self) -> None:
         self._listeners[self._address] = self.process, self.door.connection
 

@@ -113,7 +113,9 @@ class OwnerCore(Core):
         super().__init__(membership, meta, segments, clock, copies_needed)
         self.owned = OwnedShards(membership, self.health, self.time, self.catalog, meta, segments, clock)
         self.shards = self.owned.shards
-        self.commits = CommitLoop(self.owned, self.time, self.health, self.meters)
+        self.commits = CommitLoop(
+            self.owned, self.time, self.health, self.meters, lambda: self.feeds.has_crowded_door()
+        )
         self.feeds = Feeds(server_token, self.owned.route, lambda: self.commits.tick_us, clock)
         self._grants_due = asyncio.Event()
 

@@ -7,6 +7,7 @@
                            <-    Reply, with what to tell the node
     Detach                 ->    the node has gone, or its shard has another owner
     Probe                  ->    Echo, at once
+    Crowded                ->    again and again, while callers wait to be let in
                            <-    NextCommit, before the Replies in each write
 
 The door keeps each batch until a Reply says that it is answered. So it can attach a node to any owner at any
@@ -49,6 +50,10 @@ class Probe(Message, frozen=True, tag=68):
     pass
 
 
+class Crowded(Message, frozen=True, tag=69):
+    """Any stream that seems silent may be one of the callers."""
+
+
 class AttachAgain(Message, frozen=True, tag=80):
     """The owner has forgotten the node, because its shard has moved, split, or is being replayed."""
 
@@ -87,7 +92,7 @@ class NextCommit(Message, frozen=True, tag=83):
     in_us: int
 
 
-DoorMessage = Introduce | Attach | Forward | Detach | Probe
+DoorMessage = Introduce | Attach | Forward | Detach | Probe | Crowded
 OwnerMessage = Reply | TellOfHalts | Echo | NextCommit
 
 FROM_DOOR: "msgspec.msgpack.Decoder[DoorMessage]" = msgspec.msgpack.Decoder(DoorMessage)

@@ -33,7 +33,10 @@ _SWEEP_US = 250_000
 
 
 class Port(Protocol):
-    """Both may be called at any time, and again."""
+    """Each may be called at any time, and again."""
+
+    def is_crowded(self) -> bool:
+        """Whether callers have been waiting to be let in."""
 
     def open(self) -> None: ...
 
@@ -93,6 +96,8 @@ class Door:
                     self._stalled_us = self._swept_us
                 self._follow_health(port)
                 self._sweep()
+                for feed, _ in self._feeds.values() if port.is_crowded() else ():
+                    feed.tell_of_crowd()
 
         async with self._tasks:
             sweeping = self._tasks.create_task(sweep())

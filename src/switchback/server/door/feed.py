@@ -14,6 +14,7 @@ from switchback.server.feed_messages import (
     FROM_OWNER,
     MAX_FEED_FRAME_BYTES,
     Attach,
+    Crowded,
     Detach,
     Forward,
     Introduce,
@@ -84,6 +85,10 @@ class Feed:
         del self._connections[number := self.numbers.pop(connection)]
         if self._writer:
             self._writer.say(Detach(number), can_wait=True)
+
+    def tell_of_crowd(self) -> None:
+        if self._writer:
+            self._writer.say(Crowded())
 
     def probe_if_quiet(self) -> None:
         now_us = self._clock.monotonic_us()

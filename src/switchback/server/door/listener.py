@@ -26,6 +26,8 @@ HANDSHAKE_NICENESS = 8
 """A handshake is of no use until the replay or the commit that its node waits for has been done."""
 MOST_WAITING = 32_768
 """Or half of the descriptors that the process may have. Each holds a few kilobytes in the kernel."""
+CROWDED_AFTER_S = 1.0
+"""Of a waiting room that has not been empty."""
 _ACCEPTS_PER_TURN = 64
 _LISTEN_BACKLOG = 8192
 _RETRY_S = 1.0
@@ -43,6 +45,8 @@ class Listener:
         self._most_waiting = min(MOST_WAITING, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
         self._shaking: asyncio.Task[None] | None = None
         self._thread = ThreadPoolExecutor(1, "handshakes", os.nice, (HANDSHAKE_NICENESS,))
+        self._empty_s = 0.0
+        """When the waiting room was last empty."""
         self._outbox = Outbox()
         self._tls = tls
         self._protocol = protocol
@@ -63,6 +67,9 @@ class Listener:
             self._socket = None
         self._waiting.clear()
 
+    def is_crowded(self) -> bool:
+        return bool(self._waiting) and self._loop.time() - self._empty_s >= CROWDED_AFTER_S
+
     def _listen(self) -> None:
         if self._socket:
             self._loop.add_reader(self._socket.fileno(), self._accept, self._socket)
@@ -70,6 +77,8 @@ class Listener:
     def _accept(self, listening: socket.socket) -> None:
         self._waiting.tell(self._loop.time())
         self._shaking = self._shaking or self._loop.create_task(self._shake_hands())
+        if not self._waiting:
+            self._empty_s = self._loop.time()
         for _ in range(_ACCEPTS_PER_TURN):
             if len(self._waiting) > self._most_waiting and not self._waiting.make_room():
                 return

@@ -73,7 +73,15 @@ class _Taken(NamedTuple):
 
 
 class CommitLoop:
-    def __init__(self, owned: OwnedShards, time: FleetTime, health: HealthMonitor, meters: Meters) -> None:
+    def __init__(
+        self,
+        owned: OwnedShards,
+        time: FleetTime,
+        health: HealthMonitor,
+        meters: Meters,
+        has_crowded_door: Callable[[], bool],
+    ) -> None:
+        self._has_crowded_door = has_crowded_door
         self._meters = meters
         self._owned = owned
         self._time = time
@@ -156,7 +164,7 @@ class CommitLoop:
             if (shard := owned.held) is None:
                 continue
             share_bytes = max(1, budget_bytes // (len(shards) - done))
-            ready = None
+            ready, shard.has_crowded_door = None, self._has_crowded_door()
             with owned.containing_faults():
                 if self._full:
                     ready = shard.frozen_step(self._may_seal, owned.marks)

@@ -14,6 +14,7 @@ from switchback.server.feed_messages import (
     AckSummary,
     Attach,
     AttachAgain,
+    Crowded,
     Detach,
     DoorMessage,
     Echo,
@@ -34,6 +35,8 @@ from switchback.wire.messages import Close, Closed, Refuse, Renew, Send, ServerM
 QUIET_AFTER_US = 60 * SECOND_US
 """A door probes a feed that has nodes long before this, and closes one that has none."""
 INTRODUCED_WITHIN_US = 10 * SECOND_US
+CROWDED_FOR_US = 10 * SECOND_US
+"""After a door last said so. A busy door says it late, and its last callers have yet to be heard."""
 
 log = logging.getLogger(__name__)
 
@@ -80,12 +83,16 @@ class Feeds:
         self.route = route
         self.clock = clock
         self.open: dict[FeedProtocol, None] = {}
+        self.crowded_until_us = 0
         self._token = server_token.encode()
         self._live: set[str] = set()
 
     def protocol(self) -> "FeedProtocol":
         """The protocol factory for an owner's port."""
         return FeedProtocol(self)
+
+    def has_crowded_door(self) -> bool:
+        return self.clock.monotonic_us() < self.crowded_until_us
 
     def admits(self, token: str) -> bool:
         return secrets.compare_digest(token.encode(), self._token)
@@ -164,3 +171,5 @@ class FeedProtocol(asyncio.Protocol):
             self.end_line(message.number)
         elif isinstance(message, Probe):
             self.writer.say(Echo())
+        elif isinstance(message, Crowded):
+            self._feeds.crowded_until_us = self._feeds.clock.monotonic_us() + CROWDED_FOR_US

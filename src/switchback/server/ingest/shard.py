@@ -85,6 +85,8 @@ class Shard:
         self.cluster = ledger.state.cluster
         self.log = log
         self.ledger = ledger
+        self.has_crowded_door = False
+        """Then a silence may be the servers' own fault, and makes no stream missing or gone."""
         self._senders = senders
         self._catalog = catalog
         self._errands = ErrandList()
@@ -175,7 +177,8 @@ class Shard:
         (marked, acts), must_log = self._take_marks(step, marks), False
         if state.worked_us - self._upkeep_worked_us >= _UPKEEP_EVERY_US:
             self._upkeep_worked_us = state.worked_us
-            self._mark_gone(step)
+            if not self.has_crowded_door:
+                self._mark_gone(step)
             must_log = len(state.roster.silent_since(state.worked_us - _UPKEEP_EVERY_US)) > 0
         unfinished = self._seal(step) or self._senders.pending > 0
         must_log |= self._ready_blocks != self.log.head.ready
@@ -326,6 +329,8 @@ class Shard:
             default=inf,
         )
         queued = {sender.hello.stream for sender in waiting}
+        if self.has_crowded_door:
+            queued.update(key for key, stream in state.roster.streams.items() if not stream.marked)
         if not state.is_split:
             return _fills_step(self._close(step, sealing.due(state, queued, born_us)))
         for dropped in sealing.unscheduled(state, self._catalog.histories):
