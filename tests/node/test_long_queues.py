@@ -27,3 +27,17 @@ async def test_a_dead_node_s_spool_is_delivered_when_its_turn_comes():
         world.queue_s["a:1"] = QUEUE_S
         await asyncio.wait_for(node.adopt(), QUEUE_S + 2)
         assert world.platform.values() == list(range(7))
+
+
+@simulated
+async def test_an_adopter_does_not_queue_among_the_new_streams(monkeypatch):
+    with World() as world:
+        node = await world.ready_node()
+        node.record(7)
+        node.crash()
+        callers, open_connection = [], world._open
+        monkeypatch.setattr(
+            world, "_open", lambda *both: callers.append(both[1].caller) or open_connection(*both)
+        )
+        await node.adopt()
+        assert [caller.new for caller in callers] == [False]

@@ -104,7 +104,8 @@ class Link(LinkState):
 
     def _caller(self) -> Caller:
         waited_us = self._clock.monotonic_us() - self._cuts.waiting_from_us(self.interval_us)
-        return Caller(not self.on_roster, waited_us // 1000)
+        # An adopter has no grant, but a seal may be waiting for the stream that it finishes.
+        return Caller(self.sender is Sender.OWNER and not self.on_roster, waited_us // 1000)
 
     def _stop_timer(self) -> None:
         if self._timer:
