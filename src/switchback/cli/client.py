@@ -29,7 +29,7 @@ FIRST_CONNECT_TIMEOUT_S = 0.5
 """Doubles with each round of the servers, for far or busy ones."""
 MAX_CONNECT_TIMEOUT_S = 4.0
 RETRY_PAUSE_S = 0.25
-URGENT_GAP_S = 0.05
+URGENT_GAP_S = 0.02
 
 T = TypeVar("T")
 _Reply = tuple[str, tuple[int, bytes] | Exception]

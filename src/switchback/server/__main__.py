@@ -23,7 +23,7 @@ from switchback.server.worker_link import started_early, to_server
 from switchback.service.logs import add_fields, start_logging
 from switchback.service.processes import usable_cores
 
-READER_NICENESS = 10
+READER_NICENESS = 5
 """Ingest goes first, also while the reader imports its code after a restart of all."""
 
 

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import functools
 import socket
-import sys
 
 from msgspec.structs import replace
 
@@ -28,13 +27,8 @@ from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
 from switchback.server.worker_link import to_server
 
-_SWITCH_EVERY_S = 0.0002
-"""Each time that the event loop or a small analysis lets go of the interpreter, a large analysis may keep it
-for this long. Python's 5 ms would make a quiet experiment's read wait for seconds."""
-
 
 async def read(settings: ServerSettings) -> None:
-    sys.setswitchinterval(_SWITCH_EVERY_S)
     async with contextlib.AsyncExitStack() as cleanup:
         private = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))  # Only its server calls it.
         server, packs = identity(settings), settings.data / "segments"

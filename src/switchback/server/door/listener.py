@@ -21,7 +21,9 @@ from switchback.server.door.waiting_room import WaitingRoom, has_hung_up
 from switchback.service.sockets import bind
 from switchback.wire.calling import delay_acknowledgements
 
-HANDSHAKES_PER_TURN = 8
+HANDSHAKES_PER_TURN = 5
+_TURNS_AT_ONCE = 2
+"""So the thread has the next turn ready when it finishes one."""
 HANDSHAKE_NICENESS = 8
 """A handshake is of no use until the replay or the commit that its node waits for has been done."""
 MOST_WAITING = 32_768
@@ -43,7 +45,7 @@ class Listener:
         self._socket: socket.socket | None = None
         self._waiting = WaitingRoom()
         self._most_waiting = min(MOST_WAITING, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
-        self._shaking: asyncio.Task[None] | None = None
+        self._shaking: list[asyncio.Task[None]] = []
         self._thread = ThreadPoolExecutor(1, "handshakes", os.nice, (HANDSHAKE_NICENESS,))
         self._empty_s = 0.0
         """When the waiting room was last empty."""
@@ -76,7 +78,9 @@ class Listener:
 
     def _accept(self, listening: socket.socket) -> None:
         self._waiting.tell(self._loop.time())
-        self._shaking = self._shaking or self._loop.create_task(self._shake_hands())
+        self._shaking = [task for task in self._shaking if not task.done()]
+        if len(self._shaking) < _TURNS_AT_ONCE:
+            self._shaking.append(self._loop.create_task(self._shake_hands()))
         if not self._waiting:
             self._empty_s = self._loop.time()
         for _ in range(_ACCEPTS_PER_TURN):
@@ -95,12 +99,9 @@ class Listener:
                 return
 
     async def _shake_hands(self) -> None:
-        try:
-            while self._waiting:
-                await self._take_turn()
-                self._waiting.tell(self._loop.time())
-        finally:
-            self._shaking = None
+        while self._waiting:
+            await self._take_turn()
+            self._waiting.tell(self._loop.time())
 
     async def _take_turn(self) -> None:
         begun: list[tuple[socket.socket, Session]] = []
