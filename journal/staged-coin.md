@@ -170,3 +170,42 @@ allowance before day 5 gave 13.3%, so no gain that we could measure; we kept it,
 A tighter lean would hold up a quarter of sound guardrails at each look. We kept the cap at 25%, since a 2% gain with noisy error rates is already under its target.
 
 **Not done.** A steady leak at 60/30 is seen mostly by the step at the end of its hold, which hour-long blocks blur, so it is the world with the least margin. A cap on the threshold for leaning late harm would halve it, but that cap would be a number taken from the test world.
+
+### On fresh seeds
+
+This is one run of 200 seeds from 9,100,000. The figures are the percent wrong at any look, and the shorter runs give the worst of four fleets. The six worlds from `stepping-autoscaler` on, leaving out `late-errors`, are new.
+The primary metric's bound was fixed before they were run, but for its last step from 7% to 6%.
+
+| World | 40, 20/5 | 40, 60/30 | 4, 20/5 | 4, 60/30 | 7 days | 3 days | Right at the end |
+|---|---|---|---|---|---|---|---|
+| `shared-database` | 0 | 0.5 | 0 | 0.5 | 0.5 | 0 | 96.5 |
+| `slightly-shared` | 0.5 | 1 | 0.5 | 0 | 0.5 | 0.5 | 26.5 |
+| `saturating-database` | 0 | 0 | 0 | 0 | 0 | 0.5 | 96.5 |
+| `lagging-database` | 1.5 | 0.5 | 1 | 0.5 | 2 | 2.5 | 33.0 |
+| `autoscaler` | 5.5 | 1.5 | 8.5 | 3.5 | 4.5 | 3 | 2.5 |
+| `autoscaler-3%` | 2 | 2 | 6 | 6 | 6 | 3 | 7.0 |
+| `sluggish-autoscaler` | 8 | 5 | 7.5 | 4.5 | 5.5 | 4.5 | 8.5 |
+| `cautious-autoscaler` | 3 | 2.5 | 5.5 | 3 | 3.5 | 4.5 | 9.0 |
+| `big-clusters-autoscale` | 3 | 2.5 | 7 | 1 | 4.5 | 3 | 5.5 |
+| `biggest-cluster-autoscales` | 4 | 2.5 | 9 | 4.5 | 6.5 | 4.5 | 3.5 |
+| `shared-autoscaler` | 0.5 | 0 | 2 | 0 | 1 | 1 | 58.5 |
+| `slight-shared-autoscaler` | 4.5 | 2 | 7 | 2 | 3.5 | 3.5 | 5.0 |
+| `slow-cache` | 2.5 | 0.5 | 3.5 | 1.5 | 1.5 | 1 | 14.0 |
+| `emptied-cache` | 0.5 | 0.5 | 3.5 | 0.5 | 1.5 | 0.5 | 36.0 |
+| `hourly-job` | 0 | 0 | 0 | 0 | 0.5 | 1 | 77.5 |
+| `costly-flip` | 3.5 | 2.5 | 5.5 | 0 | 4 | 1 | 5.5 |
+| `stepping-autoscaler` | 8 | 5 | 2.5 | 5 | 3.5 | 2 | 9.0 |
+| `chained-lags` | 3.5 | 5.5 | 6 | 2.5 | 6.5 | 4.5 | 10.5 |
+| `late-step` | 5 | 2 | 5 | 2.5 | 6 | 3 | 10.0 |
+| `lopsided-autoscaler` | 2.5 | 1 | 6 | 5.5 | 4 | 3 | 6.0 |
+| `split-blame` | 10 | 3.5 | 4 | 3.5 | 4 | 3 | 4.0 |
+| `late-errors` | 1.5 | 3 | 2.5 | 1.5 | 2 | 1 | 79.0 |
+| `steady-guardrail-creeps` | 9 | 5.5 | 9.5 | 12 | 19 | 19 | 99.0 |
+
+With a true share near 7% and a standard error of 2 points, the worst of so many set-ups will often touch 10%, as `split-blame` does. More margin than that costs the power targets.
+
+The creeping guardrail was at first wrong in 30% to 38% of 3-day runs, because the allowance grew at a short run's end. We then held it down there as at an early look, and drew new seeds (9,200,000) for the
+3-day runs of the two guardrail worlds, which are all that it touches. That is the only change since the fresh run began. An allowance sized for 14 days at every look should bring the world under 10%, but by our arithmetic it would hold up
+over a third of sound, noisy guardrails on day 5. We did not build it. A stated `margin` avoids the question.
+
+The set-ups with other coins, files or a false `settles_within`, and `recorded/`, `peer/`, `caches/` and the suites on loss, were not run again at this size.
