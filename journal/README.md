@@ -162,6 +162,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [One harness, two judges](one-harness.md)
 - [What the code assumes of other systems](assumptions.md)
 - [Tests that fail now and then](flaky-tests.md)
+- [What starved cores and fresh seeds showed](starved-checks.md)
 - [Caches that switch in place, with time counted in requests](fleet-caches.md)
 - [Two million requests a second from Python](fleet-load.md)
 - [An exact record on the clients' side](fleet-record.md)
