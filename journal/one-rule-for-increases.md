@@ -1,5 +1,7 @@
 # One rule for increases
 
+What it says of workers, second names and idle deltas was [later tightened](what-a-page-cannot-tell.md).
+
 ## The problem
 
 Release 0.3 counted a new process from zero if `process_start_time_seconds` was recent, a late series from zero always, and a fallen counter as a reset. Each

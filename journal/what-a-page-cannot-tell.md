@@ -57,6 +57,8 @@ for the claim would have halved every share of loss.
 
 The first name in order used to count, so a newcomer could displace the name that was counting, and the time between them was not named. Now the one that counts goes on, and has the labels of both.
 
+At first a stream ran its readings together until its claim was answered. On a busy machine that took two seconds, and an interval crossed into the next block. Now the rows wait, each with its own times.
+
 Three more cases of this kind had been counted twice or invented: a young process that moves to a new address, a resource that gains an attribute in a Collector, and a new server behind an old exporter.
 
 ## Deaths and lost deltas
@@ -71,7 +73,21 @@ is named for every idle interval, until it exports one gauge. The agent closed i
 | One lost request of a split export | A gap in a metric that had been in eight exports in a row |
 | A crash while idle, or after a flush | The connection closing later than the last export, or earlier flushes |
 | A restart with no start time | A refused connection, or every counter beginning again |
-| A dead server behind a live exporter, which was only loss, and for only 64 readings | `NAME_up` |
+| A dead server behind a live exporter, which was only loss, and for only 64 readings | `NAME_up`, unless the counts still move, as an app's own count of errors does |
+
+## Cost
+
+A profile of the agent with 100 targets of 5,000 wanted lines had 13% in making a new pair of edges for every bucket, and in collecting them. These are three runs of `benchmarks/series.py`, with all four
+versions at once on a busy machine. Each row adds to the one above.
+
+| Change | Share of a core | Memory |
+|---|---|---|
+| None | 45.2, 40.2, 45.2% | 229 MB |
+| Histograms share their edges | 38.7, 31.8, 37.0% | 181 MB |
+| Fewer steps for a known line, and for buckets that are as before | 34.8, 31.7, 36.5% | 181 MB |
+| A higher threshold for the garbage collector. Not kept, since it is within the noise. | 34.9, 28.7, 35.3% | 180 MB |
+
+On a quiet machine the result is 29.6, 25.0 and 29.7%. Release 0.3 had 26 to 28%, which was not measured side by side. Over half is still the loop over lines. Reading a page by a cached layout would cut that, and was not tried.
 
 ## What could not be done
 
