@@ -58,6 +58,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [One key guards the catalog](catalog-key.md)
 - [A halt needs no quorum](halts-without-quorum.md)
 - [Suspend first, and halt on evidence](suspensions.md)
+- [Harm that is partial, or slow to heal](quiet-harm.md)
 - [A job that keeps time](clockwork.md)
 - [The webhook](webhook.md)
 - [Fleet time has a keeper](fleet-time.md)

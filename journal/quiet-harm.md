@@ -1,0 +1,66 @@
+# Harm that is partial, or slow to heal
+
+[Suspensions](suspensions.md) stopped a plain meltdown in minutes, but three kinds of harm ran on. A hang of half the traffic was never suspended.
+Harm that took five minutes to heal, and kept no time, cost 67 to 85 minutes. A threefold slowdown cost 140 at 60/30. Figures here are medians
+of 4 to 24 tuning seeds, on 4 clusters at 60/30. The other entry has those on fresh seeds.
+
+## Half the traffic
+
+A request that hangs is never reported, so all we see is less traffic. The bar was a quarter of a ten-minute average. At 70%, a loss of half fills the
+score in about 80 s. But a bar so near needs a much better idea of what is usual.
+
+| Try | Outcome |
+|---|---|
+| Keep the average, and raise the bar | Half a hang took 80 to 90 s. A first batch that came early doubled the average, and a healthy cluster was suspended at 55 s. Spikes and backlogs do the same. |
+| Limit how fast the average may rise | Each limit needed an exception: fleets that start, backlogs, first blocks on treatment. Not finished. |
+| **Medians of two-minute bins (chosen)** | A spike of 20 minutes, a backlog and a late start all leave it alone, with no exceptions. |
+| Also allow for restless traffic | Six hours of bins gave so noisy an allowance that a suspicion stood in 3 of 8 wild runs. A whole day's gave 1 of 8. |
+| Also compare with yesterday | Half a hang that creeps up over an hour went from never halted to halted. Each spell runs for most of that hour. |
+
+The score's length follows how lumpy the reports are, so an agent that scrapes every 30 s takes up to 150 s. After an outage of ours, and while a shard is
+behind, the bar is about a quarter again, since late traffic is not lost traffic.
+
+We first excused a dip inside a washout while it was "getting better". Every simulation passed. On real servers half a hang then ran for the whole test,
+because the first look after the start hears nothing, and half is better than nothing. What we meant to excuse was callers who wait for a cold cache, so now a
+dip is excused only while a latency is up by as much.
+
+## What is usual at the start
+
+The ramp's clusters may begin on treatment, and then knew nothing of themselves. Our simulator hid that: its first look brought a clean report from before the
+start, which real servers never get. Without it, half a hang ran for its whole first block.
+
+Watching before the start does not work, since running totals cover only open blocks. But the totals by the minute are already stored, so the watch now reads
+the last day of them. One minute is enough for levels: half a hang went from 3,600 s to 100 s. A server that takes over now takes traffic from the last 20 minutes or
+the last block, not the last three, so half a hang that began just before went from 22 hours to 5 minutes.
+
+## Slow healing
+
+If harm takes five minutes to go, its going proves nothing, and each try costs those five minutes. Time without treatment costs no failures, so we buy evidence with that.
+
+| Change | World | Failures before, and after |
+|---|---|---|
+| After three costly spells, stay suspended for four times their usual age | After 2 to 5 hours, heals in 5 minutes | 67 minutes, 42 |
+| Count only time past an hour on treatment as exposed, if no spell came sooner, and credit a share down to 0.15 | The same | 42, 30 |
+| Wait out a flip's harm only if it began within five minutes of the flip | The same; and after 10 to 40 minutes | 30, 22; 65, 41 |
+| Give a flip's harm its chance to pass only once, carry its evidence out of the ramp's clusters, and stay calm for as long as it took to heal | From every flip, heals in 5 minutes | 96, 34 |
+| Give harm a whole washout only once | Three times slower | 140, 31 |
+| Resume only near the usual level, not just within the bar | Three times slower, fades over 30 minutes | 81 to 2,106; 86 to 405 |
+
+We did not build a test that varies the wait and sees whether healing takes as long. On paper it needs as many spells, and it fails if healing times vary.
+Nor did we shorten the first washout. A flat slowdown of 20 minutes may be a real warm-up, and the user's washout says that it is allowed.
+
+The long suspensions brought one false halt. One ended just as a three-hourly job began, which passed for a prompt return. Harm that is back before
+treatment is now no evidence, and the last suspension always outlasts the gap between the last two spells.
+
+## Should a halt come sooner?
+
+The live meltdown takes 56 minutes to its halt. The first 33 pass before anything fails, treatment is withdrawn 30 s after that, and failures last under five
+minutes in all. The last eight minutes are spent on control. So a quicker halt would save a user one spell of two minutes, and the third spell is what tells a meltdown
+from two blips. We left it.
+
+## Left open
+
+- Slow healing with no timing, among daily incidents, cost 112 to 201 minutes, and one run of four was not halted. One spell without treatment voids the count.
+- A threefold slowdown that also heals slowly costs about an hour. One that creeps up over an hour, or fades over half of one, costs one to seven.
+- Half a hang that creeps up is missed until the servers know a day of traffic.
+- A fleet that first reports at the start has nothing usual. In its first block it is judged only by its limits and by untreated clusters.
