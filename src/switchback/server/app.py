@@ -65,7 +65,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             segments, pack_routes = open_bucket(settings.s3, settings.install), []
             upkeep = functools.partial(segments.run, settings.name)
         else:
-            disk = FolderDisk(settings.data / "segments")
+            disk = FolderDisk(settings.segments_dir)
             segments = DiskSegments(
                 settings.name, disk, membership.peers, settings.copies_needed, process.transport
             )

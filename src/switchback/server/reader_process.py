@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from switchback.clock import SystemClock
 from switchback.log.retention import Retention
-from switchback.segments.replicated.nearby import NearbyFirst
 from switchback.segments.store import Peer
 from switchback.server.core import ReaderCore
 from switchback.server.halting.growth import TotalsSource
@@ -31,7 +30,7 @@ from switchback.server.worker_link import to_server
 async def read(settings: ServerSettings) -> None:
     async with contextlib.AsyncExitStack() as cleanup:
         private = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))  # Only its server calls it.
-        server, packs = identity(settings), settings.data / "segments"
+        server = identity(settings)
         me = replace(
             server,
             name=f"{settings.name}/reader",
@@ -39,17 +38,15 @@ async def read(settings: ServerSettings) -> None:
             api_url=f"https://127.0.0.1:{private.getsockname()[1]}",
         )
         process = Process(settings, me, cleanup)
-        meta, transport, remote = process.meta, process.transport, process.remote_segments()
-        segments = remote if settings.s3 else NearbyFirst(packs, remote)
+        meta, transport, segments = process.meta, process.transport, process.remote_segments()
         pass_on_halt = functools.partial(peer_halts.pass_on, transport, process.membership)
         core = ReaderCore(*process.core_parts(segments), pass_on_halt)
         catalog, reader = core.catalog, Reader(meta, segments)
         owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(owners.close)
         survey = ServerSurvey(transport, Peer(server.name, server.api_url, True))
-        scans = ScanPool(
-            remote, meta, Retention(meta, remote, core.time.now, SystemClock().monotonic_us), packs
-        )
+        retention = Retention(meta, segments, core.time.now, SystemClock().monotonic_us)
+        scans = ScanPool(segments, meta, retention, settings.segments_dir)
         cleanup.push_async_callback(scans.close)
         routes = [
             *blocks.routes(catalog, reader, owners, scans),

@@ -1,6 +1,7 @@
 """The seam between the segment store and a disk, and the real disk: one folder of files."""
 
 import asyncio
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -79,6 +80,14 @@ class FolderDisk:
 
     async def read(self, name: str, offset: int, size: int, *, cached: bool = True) -> bytes:
         return await self._run(self._readers, 0, lambda: self._read(name, offset, size, cached))
+
+    def read_from_memory(self, name: str, offset: int, size: int) -> bytes:
+        """As much as the kernel has cached, which needs no thread."""
+        if sys.platform == "linux":
+            with contextlib.suppress(OSError), open(self._folder / name, "rb", buffering=0) as file:
+                found = os.preadv(file.fileno(), [data := bytearray(size)], offset, os.RWF_NOWAIT)
+                return bytes(memoryview(data)[:found])
+        return b""
 
     async def delete(self, name: str) -> None:
         await self._run(self._writers, 0, lambda: (self._folder / name).unlink(missing_ok=True))

@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 from switchback.errors import UnavailableError
 from switchback.segments import pack as packs
 from switchback.segments.replicated.disks import CLOSE_GRACE_S, OwnDisk, read_checked
-from switchback.segments.replicated.folder import Disk
+from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.transport import Replica, Transport
 from switchback.segments.replicated.writer import Writer
 from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
@@ -26,7 +26,7 @@ class RemoteSegments:
         copies_needed: int,
         transport: Transport,
         rng: random.Random | None = None,
-        disk: Disk | None = None,
+        disk: FolderDisk | None = None,
     ) -> None:
         self._peers = peers
         self._transport = transport
@@ -40,6 +40,11 @@ class RemoteSegments:
         return await self._writer.put(kind, segments, group)
 
     async def get(self, ref: Ref) -> bytes:
+        packs.check_place(ref.pack, ref.offset, ref.size)
+        if self._disk and packs.matches(
+            ref, found := self._disk.read_from_memory(ref.pack, ref.offset, ref.size)
+        ):
+            return found
         peers = sorted(self._peers(), key=lambda peer: (not peer.live, peer.name != self._last_source))
         asks = [functools.partial(self._read, peer, ref) for peer in peers]
         winner, segment = await self._own.or_else(ref, functools.partial(self._read_disk, ref), asks)
