@@ -181,3 +181,21 @@ async def test_it_is_crowded_from_when_callers_have_waited_until_all_are_in(dial
     admitting.set()
     await calling
     assert not dial.listener.is_crowded()
+
+
+async def test_a_full_waiting_room_does_not_spin_and_everyone_gets_in(dial, monkeypatch):
+    admitting, take_turn, tries = asyncio.Event(), Listener._take_turn, []
+
+    async def take_turn_later(self):
+        await admitting.wait()
+        await take_turn(self)
+
+    monkeypatch.setattr(Listener, "_take_turn", take_turn_later)
+    monkeypatch.setattr(dial.listener, "_most_waiting", 3)
+    monkeypatch.setattr(dial.listener._waiting, "make_room", lambda: tries.append(time.monotonic()))
+    calls = [asyncio.create_task(dial()) for _ in range(10)]
+    while len(tries) < 5:
+        await asyncio.sleep(0.01)
+    assert tries[4] - tries[0] > 0.05
+    admitting.set()
+    await asyncio.gather(*calls)

@@ -33,6 +33,7 @@ CROWDED_AFTER_S = 1.0
 _ACCEPTS_PER_TURN = 64
 _LISTEN_BACKLOG = 8192
 _RETRY_S = 1.0
+_FULL_RETRY_S = 0.02
 
 log = logging.getLogger(__name__)
 
@@ -85,7 +86,7 @@ class Listener:
             self._empty_s = self._loop.time()
         for _ in range(_ACCEPTS_PER_TURN):
             if len(self._waiting) > self._most_waiting and not self._waiting.make_room():
-                return
+                return self._rest(listening, _FULL_RETRY_S)
             try:
                 self._waiting.add(listening.accept()[0], self._loop.time())
             except BlockingIOError:
@@ -94,9 +95,12 @@ class Listener:
                 continue
             except OSError as error:  # It is out of descriptors, say. Callers stay in the queue.
                 log.warning("cannot accept a node's connection: %s", error)
-                self._loop.remove_reader(listening.fileno())
-                self._loop.call_later(_RETRY_S, self._listen)
-                return
+                return self._rest(listening, _RETRY_S)
+
+    def _rest(self, listening: socket.socket, rest_s: float) -> None:
+        """A loop that spun on callers whom it cannot accept would starve the thread that shakes hands."""
+        self._loop.remove_reader(listening.fileno())
+        self._loop.call_later(rest_s, self._listen)
 
     async def _shake_hands(self) -> None:
         while self._waiting:
