@@ -76,4 +76,6 @@ Four more were not measured by themselves:
 - Large analyses take turns, so a large quiet experiment waits for those of busy ones. So does a small one if four other small ones are being analyzed.
 - A wide experiment's panel grows with its blocks, by 27 MB a minute in this benchmark. A reader that runs out of memory no longer takes its server with it, but
   the harm watch must then learn the usual levels again, as on a server that takes over.
-- The harm watch stays with the senior server. If only that server's reader cannot start at all, nobody watches, and only its log and its `status` say so.
+- The harm watch stays with the senior server, so a reader that could not start there left nobody watching. A server that has had no steady reader for 30 s now says so
+  in its heartbeat, and any other becomes senior to it. Fleet time and the announcements move too, which saves a second election. Nobody watches for those 30 s.
+  To move at once would make every restart of a reader two takeovers.

@@ -62,7 +62,10 @@ class Core:
 
     @property
     def is_senior(self) -> bool:
-        """This server has been up the longest, and does what one must do. For a moment, two may think so."""
+        """Of the servers whose readers work, this has been up the longest. It does what only one must do.
+
+        For a moment, two may think so.
+        """
         keeps_time = self.membership.assignment.time_keeper == self.membership.identity.server
         return keeps_time and self.health.own() > Health.DOUBTED
 
@@ -212,13 +215,13 @@ class ServerCore(Core):
         super().__init__(membership, meta, segments, clock, copies_needed, first_tokens)
         self.workers = Workers(self.health, clock, slots, start_worker)
         self.readers = Workers(self.health, clock, [READER], start_worker)
-        """Apart from the workers, since neither the heartbeat nor readiness depends on the reader."""
+        """Apart from the workers, since a server without a reader is still ready, and keeps its shards."""
         self._ask_time = ask_time
         self._briefing_due = asyncio.Event()
         self._has_been_healthy = asyncio.Event()
         self._clusters: set[str] = set()
         self._heartbeats = HeartbeatLoop(
-            membership, self.health, self.time, self.catalog, self.workers, meta, clock
+            membership, self.health, self.time, self.catalog, self.workers, self.readers, meta, clock
         )
 
     @property

@@ -84,7 +84,11 @@ class Assigner:
         live = [heartbeat for name, heartbeat in heartbeats.items() if name not in down]
         members = _members(heartbeats, down)
         keepers = [heartbeat for heartbeat in live if heartbeat.since_revision]
-        keeper = min(keepers, key=lambda each: (not each.has_time, each.since_revision), default=None)
+        keeper = min(
+            keepers,
+            key=lambda each: (not each.has_time, each.reader_fails, each.since_revision),
+            default=None,
+        )
         new = replace(last, assigner=self._name, time_keeper=keeper.name if keeper else "", members=members)
         if self._is_starting(new, heartbeats[self._name], now_us):
             owners = last.owners if any(heartbeat.at_us for heartbeat in live) else {}

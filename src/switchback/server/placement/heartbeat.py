@@ -71,6 +71,8 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):
     bookmark: Bookmark | None = None
     owners: tuple[Member, ...] = ()
     """Those that are alive."""
+    reader_fails: bool = False
+    """Then it cannot watch for harm, so any other server is senior to it."""
 
     def member(self) -> Member:
         return Member(

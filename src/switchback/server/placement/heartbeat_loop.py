@@ -49,6 +49,7 @@ class HeartbeatLoop:
         time: FleetTime,
         catalog: Catalog,
         workers: Workers,
+        readers: Workers,
         meta: WatchedStore,
         clock: Clock,
     ) -> None:
@@ -57,6 +58,7 @@ class HeartbeatLoop:
         self._time = time
         self._catalog = catalog
         self._workers = workers
+        self._readers = readers
         self._meta = meta
         self._clock = clock
         self._key = SERVERS + membership.name
@@ -189,6 +191,7 @@ class HeartbeatLoop:
             at_us=now and now.middle_us,
             bookmark=self._time.bookmark(),
             owners=owners,
+            reader_fails=self._readers.failing,
         )
 
     def _see(self, outcome: Outcome, asked_us: int | None) -> None:

@@ -7,6 +7,7 @@ or hangs is started again. journal/doors.md has the measurements.
 
 import asyncio
 import logging
+import math
 import os
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -28,6 +29,9 @@ USUAL_MOST_CORES = 8
 MOST_CORES = 16
 _STARTS_WITHIN_S = 60
 _RESTART_AFTER_S = 0.5
+STEADY_AFTER_US = 10 * SECOND_US
+FAILING_AFTER_US = 30 * SECOND_US
+"""With no worker that has run for `STEADY_AFTER_US`. One restart takes less."""
 
 log = logging.getLogger(__name__)
 
@@ -98,12 +102,19 @@ class Workers:
         self._clock = clock
         self._start = start
         self._running: dict[Slot, _Running] = {}
+        self._steady_us = math.inf
+        """When a steady worker last answered, or else when the first was started."""
 
     @property
     def ready(self) -> bool:
         """Whether some worker of each role is."""
         ready = {slot.role for slot, report in self.reports().items() if report.ready}
         return ready == {slot.role for slot in self.slots}
+
+    @property
+    def failing(self) -> bool:
+        """Whether none can start, or each ends soon after it has."""
+        return self._clock.monotonic_us() - self._steady_us > FAILING_AFTER_US
 
     def reports(self) -> dict[Slot, Report]:
         """Of those that are alive."""
@@ -132,6 +143,7 @@ class Workers:
                 each.patience.reschedule(0)
 
     async def run(self) -> None:
+        self._steady_us = self._clock.monotonic_us()
         async with asyncio.TaskGroup() as tasks:
             for slot in self.slots:
                 tasks.create_task(self._keep_running(slot))
@@ -152,6 +164,7 @@ class Workers:
             await asyncio.sleep(_RESTART_AFTER_S)
 
     async def _listen(self, slot: Slot, worker: Worker) -> None:
+        steady_from_us = self._clock.monotonic_us() + STEADY_AFTER_US
         try:
             async with asyncio.timeout(_STARTS_WITHIN_S) as patience:
                 running = self._running[slot] = _Running(worker, patience)
@@ -161,6 +174,8 @@ class Workers:
                         self.changed.set()
                     running.report, running.asked_us = report, None
                     patience.reschedule(None)
+                    if (now_us := self._clock.monotonic_us()) >= steady_from_us:
+                        self._steady_us = now_us
         finally:
             self._running.pop(slot, None)
             self.changed.set()
