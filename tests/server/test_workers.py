@@ -2,6 +2,7 @@
 
 import json
 import signal
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -70,7 +71,8 @@ def test_nothing_is_lost_with_a_worker(servers, role, install, cli, tmp_path, mo
 
         worker.send_signal(signal.SIGSTOP)
         all_get_through()
-        worker.send_signal(signal.SIGCONT)
+        with suppress(psutil.NoSuchProcess):  # It is replaced if a node's calls keep landing on it.
+            worker.send_signal(signal.SIGCONT)
         all_get_through()
 
         (worker := busy_worker()).kill()
