@@ -32,6 +32,9 @@ now is the window,** and the extra report is gone. A seal may take a twentieth o
 | One Ping in ten seconds, at an interval of one | Near an edge every batch needs a round trip to check its clock, so by count the peak would be 2 messages over 1.1. Not taken. |
 | **A Ping with every interval's batch** | Flat. At an edge the Ping goes before the batch and not with it. |
 
+A node that has sent no row for ten seconds has no clock to check, so it pings at random, every 5.5 s on average. At a fixed ten seconds, nodes that were born
+together pinged together, and the peak was 2.6 times the mean. Its first batch with rows takes a Ping along, or a `flush` would be slow to notice a paused server.
+
 The price is nine times the messages in 10 s blocks. Those are for tests and demos. On real processes (`python -m verification.scenarios stampede`),
 packets at a boundary were 0.88 times those in mid-block.
 
@@ -44,6 +47,7 @@ packets at a boundary were 0.88 times those in mid-block.
 | The Pong says how far behind the server is | The same, and it says so | 3.9 | 1.0 |
 | Ask TCP whether the machine has the Ping | A stall of 3 s, with 500 nodes | 131 leave | 46 |
 | Hang up the other calls when one connects, and not at its Welcome | 100 nodes, and 5 s in each of three queues | 300 handshakes | 100 |
+| The first call after a Welcome rings alone for 1.5 s, and not 0.7 at most | 50 nodes lose their server, and a handshake takes 1.2 s | Up to 3 calls a node | 1 |
 | A slow round trip may check a batch that is far from any edge | A backlog, and round trips of 0.2 s | 4 Pings | 1 |
 
 One timeout cannot serve both a machine that has lost power and a process that has stalled. The kernel can tell them apart: if its queue of

@@ -22,7 +22,7 @@ async def test_an_idle_node_sends_a_watermark_each_second_in_short_blocks():
         assert 99 <= node.received.next_seq <= 102
         assert world.platform.now_us() - node.received.watermark_us < 1.1 * SECOND_US
         pings_us, sends_us = world.heard_at_us(wire.Ping), world.heard_at_us(wire.Send)
-        assert len(pings_us) <= 105 and len({*pings_us} - {*sends_us}) <= QUICK_PINGS
+        assert len(pings_us) < 30 and len({*pings_us} - {*sends_us}) <= QUICK_PINGS
 
 
 @simulated
@@ -239,7 +239,7 @@ async def test_a_new_owner_s_welcome_costs_no_call_and_no_second_copy_of_a_batch
 
 
 @simulated
-async def test_a_crowd_that_reconnects_to_slow_servers_shakes_hands_once():
+async def test_a_crowd_that_reconnects_to_slow_servers_calls_once():
     with World() as world:
         nodes = [world.node() for _ in range(50)]
         await asyncio.sleep(3)
@@ -249,7 +249,7 @@ async def test_a_crowd_that_reconnects_to_slow_servers_shakes_hands_once():
         await asyncio.sleep(4)
         assert all(node.stream.stats().connected for node in nodes)
         assert len(world.handshakes()) == handshakes + len(nodes)
-        assert world.calls - calls <= 3 * len(nodes), "each calls a server once at most"
+        assert world.calls == calls + len(nodes)
 
 
 @simulated

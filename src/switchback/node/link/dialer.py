@@ -97,7 +97,7 @@ class Dialer:
         self._connected = ""
         self._pause_s: float | None = 0.0
         """Before the next call. None after a Welcome."""
-        self._scattering = False
+        self._scattering = self._was_welcomed = False
         self._tries = 0
         self._redial_s = MAX_BACKOFF_S
         self._timer: asyncio.Task[None] | None = None
@@ -136,9 +136,9 @@ class Dialer:
                     next_call_s = min(next_call_s, now_s() + self._back_off())
                 next_call_s = max(next_call_s, self._queued_until_s)
                 if now_s() >= next_call_s:
-                    self._scattering = False
                     self._call_next(calls, now_s())
                     next_call_s = now_s() + self._ring_alone_s()
+                    self._scattering = self._was_welcomed = False
                 timer = self._timer = asyncio.create_task(asyncio.sleep(next_call_s - now_s()))
                 try:
                     tasks = [timer, *(call.task for call in calls)]
@@ -161,7 +161,7 @@ class Dialer:
         else:
             self._turns = deque(sorted(dict.fromkeys([*others, *configured]), key=self._connected.__eq__))
         self.problem = ""
-        self._pause_s, self._tries = None, 0
+        self._pause_s, self._tries, self._was_welcomed = None, 0, True
 
     def call_soon(self) -> None:
         """The server has turned away this node alone, so a batch is probably waiting."""
@@ -196,8 +196,13 @@ class Dialer:
         return _Ringing(address, asyncio.create_task(self._open_connection(address, call)), now_s)
 
     def _ring_alone_s(self) -> float:
-        """How long a call has before another starts beside it. In a large fleet, long queues are normal."""
-        return 2 * self._period_s() if self._in_large_fleet else self._period_s()
+        """How long a call has before another starts beside it.
+
+        Queues are normal in a large fleet, and for the first call since a Welcome, because a server's nodes
+        all lose it at once.
+        """
+        alone_s = 2 * self._period_s() if self._in_large_fleet else self._period_s()
+        return max(alone_s, SCATTER_S) if self._was_welcomed else alone_s
 
     def _period_s(self) -> float:
         return self._redial_s * self._random.uniform(*(0.8, 1.2) if self._in_large_fleet else (0.5, 1))

@@ -47,7 +47,7 @@ class Session:
         self._flying_bytes, self._credit_bytes = 0, FIRST_CREDIT_BYTES
         self._rounding: Rounding | None = None
         """From this connection's own grants, since another server may not read format 2."""
-        self._ping_us = now_us
+        self._ping_us = self._idle_from_us = now_us
         self._renew_us = self._ride_renew_us = FOREVER_US
         self._renew_wait_us = 0
         """Before a Renew that has no answer is repeated."""
@@ -198,9 +198,16 @@ class Session:
         return wire.Renew()
 
     def _plan_ping(self) -> None:
+        """An idle node has no rows whose clock needs a check, so it pings rarely, at a random time."""
+        self._ping_us = self._usual_ping_us
+        if self._pinged_us > self._idle_from_us and self._link.interval_us < BATCH_INTERVAL_US:
+            self._ping_us += self._link.random.randrange(BATCH_INTERVAL_US - self._link.interval_us)
+
+    @property
+    def _usual_ping_us(self) -> int:
         """Just after the next batch is due, so that it rides with that. A slow server gets fewer."""
         every_us = max(self._link.interval_us, min(2 * self.patience.slow_us, BATCH_INTERVAL_US))
-        self._ping_us = self._pinged_us + every_us + SECOND_US // 2
+        return self._pinged_us + every_us + SECOND_US // 2
 
     def _add_batches(self, messages: list[wire.Message], now_us: int) -> None:
         link, spool = self._link, self._link.spool
@@ -221,6 +228,9 @@ class Session:
             data = spool.backlog.read(entry) if entry else None
             self.next_seq += 1
             if entry and data:
+                if entry.count:
+                    self._idle_from_us = now_us + BATCH_INTERVAL_US
+                    self._ping_us = min(self._ping_us, self._usual_ping_us)
                 data = smaller_copy(data, self._rounding, entry.floor_us, link.fix.at(now_us).low_us)
                 self._flying.append((entry.seq, len(data)))
                 self._flying_bytes += len(data)
