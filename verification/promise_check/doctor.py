@@ -114,6 +114,25 @@ def lies_about_sources(r: Record) -> Iterator[Lie]:
     yield source_checks.own_blocks, seal, "served", 0
 
 
+def lies_about_a_cache(r: Record) -> Iterator[Lie]:
+    policy = r.of("cache_seal")[0]["metrics"]["policy"]
+    yield source_checks.true_settings, policy, "sum", policy["sum"] + 1
+    yield from wrong_answers(r, source_checks.true_settings)
+
+
+def lies_about_readers(r: Record) -> Iterator[Lie]:
+    yield from lies_in_a_suspension(r)
+    yield from wrong_answers(r, read_checks.readers_return)
+
+
+def lies_about_a_disk(r: Record) -> Iterator[Lie]:
+    yield from wrong_answers(r, read_checks.any_disk)
+
+
+def lies_about_callers(r: Record) -> Iterator[Lie]:
+    yield from wrong_answers(r, fleet_checks.idle_callers, fleet_checks.one_halt)
+
+
 def lies_on_a_full_disk(r: Record) -> Iterator[Lie]:
     counts = r.final[PATIENT.name]["blocks"][3]["counts"]
     yield fleet_checks.way_out, counts, "included", counts["included"] - 1

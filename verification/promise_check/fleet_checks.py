@@ -180,7 +180,8 @@ def suspensions(r: Record) -> Findings:
         yield f"suspended again at {one['from_us']} for {one['trip']}, though nothing was wrong"
     shown = [look for look in shown if look["suspended"][0]["from_us"] == began]
     since, until = shown[0]["at"], shown[-1]["since"]
-    if (waited := since - r.nodes[1]["harm"][0]) > SUSPEND_US:
+    unread = [fault["at"] for fault in r.of("fault") if "readers" in fault and fault["since"] < since]
+    if (waited := since - max([r.nodes[1]["harm"][0], *unread])) > SUSPEND_US:
         yield f"the suspension came {waited / SECOND:.1f} s after the harm"
     for look in r.of("look"):
         if since < look["since"] and look["at"] < until and not look["suspended"]:
@@ -245,3 +246,13 @@ def way_out(r: Record) -> Findings:
     for number, last in {flush["node"]: flush for flush in r.of("flush")}.items():
         if not last["ok"] or last["acknowledged"] != last["recorded"]:
             yield f"node {number}: not all was acknowledged: {last}"
+
+
+def idle_callers(r: Record) -> Findings:
+    """5. Callers that never finish a handshake hold up no seal, and keep out no node"""
+    yield from judged(r, "idle_callers")
+
+
+def one_halt(r: Record) -> Findings:
+    """2. A halt that is sent to several servers is one act with one time, and waits for no silent server"""
+    yield from judged(r, "one_halt")

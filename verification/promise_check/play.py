@@ -7,13 +7,18 @@ from pathlib import Path
 
 from verification.harness import sandbox
 
+from .cache import Cache
+from .callers import Callers
 from .churn import Churn
 from .diary import Diary
 from .full_disk import FullDisk
 from .long_blocks import LongBlocks
 from .loss import Loss
 from .node_clocks import NodeClocks
+from .odd_sources import OddSources
 from .outages import Outages
+from .own_disk import OwnDisk
+from .reader_faults import ReaderFaults
 from .report import report
 from .run import run
 from .sources import Sources
@@ -33,6 +38,11 @@ STAGES = {
     "workers": Workers,
     "suspension": Suspension,
     "sources": Sources,
+    "odd-sources": OddSources,
+    "cache": Cache,
+    "readers": ReaderFaults,
+    "own-disk": OwnDisk,
+    "callers": Callers,
 }
 
 

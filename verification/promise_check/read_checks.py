@@ -199,3 +199,13 @@ def spools_after_a_loss(r: Record) -> Findings:
 def doors(r: Record) -> Findings:
     """Credentials, limits, refusals and retries are as documented"""
     yield from judged(r, "doors")
+
+
+def readers_return(r: Record) -> Findings:
+    """5. A server whose reader is killed or paused gives results again by itself"""
+    yield from judged(r, "readers_return")
+
+
+def any_disk(r: Record) -> Findings:
+    """3, 5. Damaged, old or deleted segments on one server change no seal, result or audit"""
+    yield from judged(r, "any_disk")

@@ -55,6 +55,11 @@ PARTS = {
     ),
     "suspension": ((*IN_ANY_FLEET, c.edits, fc.suspensions), doctor.lies_in_a_suspension),
     "sources": ((*IN_ANY_FLEET, sc.own_totals, sc.own_blocks), doctor.lies_about_sources),
+    "odd-sources": ((*IN_ANY_FLEET, sc.own_totals, sc.own_blocks), doctor.lies_about_sources),
+    "cache": ((*IN_ANY_FLEET, sc.true_settings), doctor.lies_about_a_cache),
+    "readers": ((*IN_ANY_FLEET, c.edits, fc.suspensions, rc.readers_return), doctor.lies_about_readers),
+    "own-disk": ((*IN_ANY_FLEET, rc.any_disk), doctor.lies_about_a_disk),
+    "callers": ((*IN_ANY_FLEET, c.halts, fc.idle_callers, fc.one_halt), doctor.lies_about_callers),
 }
 
 
@@ -75,7 +80,7 @@ def print_figures(r: Record) -> None:
     for trial in r.of("halt_trial"):
         slowest = ", ".join(f"{us / 1000:.0f}" for us in sorted(trial["delays_us"])[-3:])
         print(f"A halt during {trial['during']}: the slowest nodes took {slowest} ms")
-    for total in r.of("source_summary"):
+    for total in r.of("summary"):
         print(total["text"])
     for name, s in r.stored.items():
         seals = r.final[name]["blocks"]

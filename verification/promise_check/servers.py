@@ -4,9 +4,12 @@ import json
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Any
+
+import psutil
 
 from switchback.errors import SwitchbackError
 from verification.harness import servers
@@ -28,6 +31,14 @@ class Servers(servers.Servers):
     def url(self, name: str, port: int = API) -> str:
         host, first = self.addresses[name].split(":")
         return f"https://{host}:{int(first) + port}"
+
+    def workers(self, name: str, role: str) -> list[psutil.Process]:
+        found = []
+        for pid in next(server.pids for server in self.servers() if server.name == name):
+            with suppress(psutil.NoSuchProcess):
+                if (process := psutil.Process(pid)).cmdline()[-2:-1] == [role]:
+                    found.append(process)
+        return found
 
     def run(self, *words: str, stdin: str = "") -> subprocess.CompletedProcess[str]:
         program = Path(sys.executable).with_name("switchback")

@@ -3,6 +3,7 @@
 A request's value tells when it was served, so one that is counted in a wrong block changes that mean.
 """
 
+import itertools
 import json
 import os
 import random
@@ -26,6 +27,7 @@ from .plan import SECOND, now
 BLOCK_US, WASHOUT_US = 10 * SECOND, 2 * SECOND
 SLACK_US = 100_000  # For fleet time, and for a request that is written down just before it is counted.
 OUTSIDE = 500  # The value outside a kept window.
+ODD_EVERY_S = 8
 ROW = struct.Struct("2q")  # The time, and whether it failed.
 
 Count = Callable[[int, str], None]
@@ -48,7 +50,15 @@ def scraped(spec: dict[str, Any], level: Callable[[], float]) -> tuple[Count, Ca
     answers.labels("200")
     prometheus.start_http_server(spec["port"], "127.0.0.1")
 
+    served = itertools.count(1)
+
     def count(value: int, code: str) -> None:
+        turn, step = divmod(next(served), ODD_EVERY_S * spec["rate"])
+        if spec["odd"] and spec["past"] and step == 0:
+            if turn % 2:
+                answers.labels(f"old-{turn}").inc(spec["past"])
+            else:
+                answers.labels("200").reset()
         work.observe(value)
         answers.labels(code).inc()
 

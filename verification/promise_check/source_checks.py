@@ -3,6 +3,7 @@
 import math
 
 from .checks import Findings
+from .plan import ARMS
 from .read_checks import judged
 from .record import Record
 
@@ -34,3 +35,17 @@ def own_blocks(r: Record) -> Findings:
         ):
             if name in metrics and metrics[name][key] > seal[most] + 1e-6:
                 yield f"{where}: {name} has the {key} {metrics[name][key]}, with {seal[most]} {most}"
+
+
+def true_settings(r: Record) -> Findings:
+    """1, 2. Every included request found its block's arm on the real cache, and control comes back"""
+    yield from judged(r, "true_settings")
+    arms = set()
+    for seal in r.of("cache_seal"):
+        policy = seal["metrics"]["policy"]
+        if policy["sum"] != policy["count"] * ARMS.index(seal["arm"]):
+            yield f"block {seal['block']}, of {seal['arm']}, includes requests under another policy: {policy}"
+        if policy["count"]:
+            arms.add(seal["arm"])
+    if arms != set(ARMS):
+        yield f"only {arms} had anything included"

@@ -41,6 +41,8 @@ class Sources(Stage):
     )
     seconds = 140
     rate = 200
+    odd = False
+    """Whether scraped services gain series with a past, and reset a counter."""
 
     def lanes(self) -> list[Callable[[], object]]:
         self.servers.ask("create", "-", stdin=self.experiment())
@@ -76,8 +78,8 @@ treatment = {{ pool = 1 }}
             command = [*network.prefix(HOSTS[cluster]), *map(str, words)]
             return subprocess.Popen(command, stdout=log, stderr=log)
 
-    def start_agent(self, cluster: str) -> subprocess.Popen[bytes]:
-        (state := self.folder / f"agent-{cluster}").mkdir(exist_ok=True)
+    def start_agent(self, cluster: str, role: str = "agent") -> subprocess.Popen[bytes]:
+        (state := self.folder / f"{role}-{cluster}").mkdir(exist_ok=True)
         program = Path(sys.executable).with_name("switchback"), "--config", self.servers.config_path, "agent"
         scrape = "--discover", self.folder / "targets.json", "--scrape-every", "1s"
         reads = scrape if cluster == "scraped" else ("--otlp", OTLP_PORT)
@@ -104,6 +106,7 @@ treatment = {{ pool = 1 }}
             "otlp": cluster == "pushed" and f"http://127.0.0.1:{OTLP_PORT}/v1/metrics",
             "temporality": ("cumulative", "delta")[turn % 2],
             "past": 5000 * (turn % 3 == 2),
+            "odd": self.odd,
             "rate": self.random.choice([20, 100, 600]),
             "start": self.start,
             "until": self.faults.at(1) - 3 * SECOND,
@@ -232,6 +235,6 @@ treatment = {{ pool = 1 }}
                 for key, value in counts.items():
                     sums[key] += value * (what == "observations")
         sums["included"] = int((~np.isnan(work) & (tallies == "included")).sum())
-        self.diary.note("source_summary", text=f"{cluster}: {len(names)} sources, {dict(sums)}")
+        self.diary.note("summary", text=f"{cluster}: {len(names)} sources, {dict(sums)}")
         enough = sums["included"] > sums["served"] / 4
         self.diary.expect("own_blocks", f"{cluster} has a quarter included", enough, True)
