@@ -113,7 +113,7 @@ def watch(install: Install, options: argparse.Namespace) -> None:
         install.up(3)
 
     kills = 2 * options.kill
-    end_s = start_s + DURATION_S if melts else harm_s + INCIDENT_S + 240
+    end_s = start_s + DURATION_S if melts else harm_s + INCIDENT_S + 420
     while time.time() < min(end_s, start_s + options.seconds):
         with contextlib.suppress(UnavailableError):
             history = next(each for each in read_histories(install.config) if each.name == "x")

@@ -9,7 +9,7 @@ from switchback.analysis.halting.signals import signals_of
 from switchback.analysis.halting.suspending import Suspender
 from switchback.schedule.versions import Suspension, Trip
 from switchback.server.halting.growth import Differences, ShardTotals
-from tests.halting.test_suspending import PLAIN, from_second, live
+from tests.halting.test_suspending import LIMITED, PLAIN, from_second, live
 from tests.schedule.world import T0, S, experiment
 
 
@@ -133,3 +133,19 @@ def test_a_job_that_comes_as_treatment_resumes_must_be_seen_to_stay_away_before_
 
     earlier = spell(0, recovered_us=600 * S, until_us=10_800 * S)
     assert calm_to_halt_us(spell(10_800, recovered_us=11_400 * S), [earlier], 3600 * S) > 10_800 * S
+
+
+@pytest.mark.parametrize(
+    ("missed", "from_the_start"), [((3000, 1500), True), ((3000, 300), False), ((0, 0), False)]
+)
+def test_a_late_watch_dates_harm_from_the_start_only_if_what_it_missed_was_as_bad(missed, from_the_start):
+    def reading(count, total):
+        parts = [[each.read({"x": (count, total)}, 5) for each in suspender.signals]]
+        return np.array(parts, float).transpose(2, 0, 1)
+
+    history = live(LIMITED, steady, 0).history
+    suspender = Suspender(history.versions[0], T0 + 30 * S)
+    suspender.missed = reading(*missed)
+    for second in range(35, 65, 5):
+        suspensions, _ = suspender.look(history, reading(500, 250), T0 + second * S)
+    assert (suspensions[0].harmed_us == T0) == from_the_start

@@ -113,6 +113,12 @@ class Monitor:
         total, divisor = self._recent[:, rows, column].sum(axis=1)
         return bool(self.bars.sign[column] * (total - self.bars.limit[column] * divisor) > 0)
 
+    def share_as_bad(self, reading: Floats, cell: tuple[int, int]) -> float:
+        """At least this share of the time in a reading was as bad as now. NaN if it is empty."""
+        return float(
+            over(self.bars.sign * (over(*reading[:2]) - self.bars.bar), self._beyond(self.bars.bar))[cell]
+        )
+
     def recall(self, typical: Floats, is_fresh: bool = False) -> None:
         """Take a reading from the past as what is usual."""
         self.bars.recall(typical)

@@ -50,6 +50,8 @@ class Suspender:
         self._columns = {signal.trip: column for column, signal in enumerate(self.signals)}
         takes_over = now_us > version.experiment.start_us + BLUR_US
         self.monitor = Monitor(len(self._clusters), self.signals, now_us / SECOND_US, takes_over)
+        self.missed = np.zeros((3, len(self._clusters), len(self.signals)))
+        """A reading of what the shards had taken before this watch began. It matters only near the start."""
         self._latest_us = 0
         """The start of the latest suspension that the monitor knows of. Another server may have made it."""
 
@@ -217,7 +219,11 @@ class Suspender:
         if self.signals[column].is_traffic:
             return max(began_us, int(self.exposure.flipped_us[row]))  # Silence on control is only silence.
         if now_us < start_us + FIRST_MINUTES_US and not self.monitor.bars.learned[row, column]:
-            return start_us  # It has never been seen well, though this server may have begun to watch late.
+            # It has never been seen well. But if this watch began late, it may have been well meanwhile.
+            late_us = self.monitor.since_s * SECOND_US - start_us
+            well_us = late_us * (1 - self.monitor.share_as_bad(self.missed, (row, column)))
+            if late_us <= BLUR_US or well_us <= BLUR_US / 2:
+                return start_us
         return began_us
 
     def _scope(self, suffering: Flags, reach: float) -> tuple[str, ...]:

@@ -50,6 +50,17 @@ class Growth(NamedTuple):
 class Differences:
     def __init__(self) -> None:
         self._last: dict[str, ShardTotals] = {}
+        self._first: dict[str, RunningTotals] = {}
+
+    def missed(self) -> dict[str, Growth]:
+        """By cluster, what was in each shard's first answer."""
+        found: defaultdict[str, Growth] = defaultdict(lambda: Growth({}, 0))
+        for shard, first in self._first.items():
+            totals = found[cluster_of(shard)].totals
+            for name, (count, parts) in first.items():
+                others = totals.get(name, (0, 0))
+                totals[name] = others[0] + count, others[1] + math.fsum(parts)
+        return dict(found)
 
     def take(self, answers: Iterable[ShardTotals]) -> dict[str, Growth]:
         """By cluster. A replayed ledger counts from a new zero, so its first answer is skipped."""
@@ -60,6 +71,7 @@ class Differences:
             if old and new.epoch < old.epoch:
                 continue
             self._last[new.shard], cluster = new, cluster_of(new.shard)
+            self._first.setdefault(new.shard, new.totals)
             if old and _continues(old, new):
                 worked_us[cluster] += (new.worked_us - old.worked_us) // (
                     _SLOWER_WHEN_BEHIND if new.is_behind else 1

@@ -14,8 +14,8 @@ import numpy as np
 
 from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.recent import RecentBlocks
-from switchback.analysis.halting.signals import signals_of
-from switchback.analysis.halting.suspending import Suspender
+from switchback.analysis.halting.signals import Floats, signals_of
+from switchback.analysis.halting.suspending import FIRST_MINUTES_US, Suspender
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.ledger.shards import cluster_of
@@ -101,12 +101,10 @@ class HarmWatch:
     async def _decide(
         self, name: str, suspender: Suspender, growth: Mapping[str, Growth], now_us: int
     ) -> None:
-        history, clusters = self._core.catalog.history(name), suspender.exposure.rows
-        reading = [[each.read(*growth.get(c, _SILENT)) for each in suspender.signals] for c in clusters]
-        by_part = (
-            np.array(reading, float).reshape(len(clusters), len(suspender.signals), 3).transpose(2, 0, 1)
-        )
-        suspensions, trip = suspender.look(history, by_part, now_us)
+        history = self._core.catalog.history(name)
+        if now_us < history.experiment.start_us + FIRST_MINUTES_US:
+            suspender.missed = _reading(suspender, self._differences.missed())
+        suspensions, trip = suspender.look(history, _reading(suspender, growth), now_us)
         if suspensions != history.suspensions:
             for one in suspensions[len(history.suspensions) :]:
                 log.warning("suspending %s on %s: %s", name, one.where, one.trip)
@@ -165,6 +163,13 @@ class HarmWatch:
             recent.add(line.seal.cluster, line.seal.plan.block, line.seal.plan.arm, kept)
             unread[line.seal.cluster] = line.seal.plan.block + 1
         return bool(wanted)
+
+
+def _reading(suspender: Suspender, growth: Mapping[str, Growth]) -> Floats:
+    """By part, cluster and signal."""
+    clusters, signals = suspender.exposure.rows, suspender.signals
+    reading = [[each.read(*growth.get(cluster, _SILENT)) for each in signals] for cluster in clusters]
+    return np.array(reading, float).reshape(len(clusters), len(signals), 3).transpose(2, 0, 1)
 
 
 @contextlib.asynccontextmanager
