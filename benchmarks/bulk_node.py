@@ -5,6 +5,8 @@ fleet time, and stamps them as a node with an exact clock would, so the nodes of
 """
 
 import asyncio
+import socket
+import sys
 import time
 import uuid
 from collections import Counter, OrderedDict
@@ -38,6 +40,8 @@ from switchback.wire.stamp import Stamp
 MOST_ROWS = CUT_BYTES // (8 * (2 + len(METRICS)))
 """The SDK cuts a batch as soon as it has this many."""
 WAIT_STEP_MS = 20
+_LAST_DATA_AT = 52
+"""`tcpi_last_data_recv` in Linux's `tcp_info`."""
 
 clock = SystemClock()
 
@@ -54,9 +58,9 @@ class Record(msgspec.Struct):
         by_second, second = self.counts.setdefault(kind, {}), second or int(time.time())
         by_second[second] = by_second.get(second, 0) + amount
 
-    def waited(self, kind: str, since_s: float) -> None:
+    def waited(self, kind: str, since_s: float, until_s: float = 0) -> None:
         lengths = self.waits.setdefault(kind, {}).setdefault(int(since_s), {})
-        length_ms = (int((time.time() - since_s) * 1000) // WAIT_STEP_MS + 1) * WAIT_STEP_MS
+        length_ms = (int(((until_s or time.time()) - since_s) * 1000) // WAIT_STEP_MS + 1) * WAIT_STEP_MS
         lengths[length_ms] = lengths.get(length_ms, 0) + 1
 
     def absorb(self, other: "Record") -> None:
@@ -193,6 +197,13 @@ class Shared:
         return self._stamps[key], until_us
 
 
+def _quiet_s(connection: TlsConnection) -> float:
+    """Since its kernel last received data. A real node would not wait behind a thousand others to read
+    that."""
+    info = connection._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_AT + 4)
+    return int.from_bytes(info[_LAST_DATA_AT:], sys.byteorder) / 1000
+
+
 class Node(GrantHolder):
     """One stream. It records `rate` rows a second from `begin` on."""
 
@@ -216,6 +227,7 @@ class Node(GrantHolder):
         """Times whose rows are not yet cut."""
         self._reached_us: int | None = None
         self._connections = 0
+        self._connection: TlsConnection | None = None
         self._awaited_halts: dict[str, tuple[float, int | None]] = {}
         self._pacer.start()
         shared.record.count("streams")
@@ -228,7 +240,7 @@ class Node(GrantHolder):
             count("refused_calls" if isinstance(error, ConnectionRefusedError) else "abandoned_calls")
             raise
         count("reconnections" if self.informed.is_set() else "first_connections")
-        self._connections += 1
+        self._connections, self._connection = self._connections + 1, connection
         return connection
 
     def on_fix(self, fix: Fix) -> None:
@@ -245,6 +257,10 @@ class Node(GrantHolder):
                 asked_s, connection = self._awaited_halts.pop(each.name)
                 kind = "halt" if connection == self._connections else "halt_after_connecting"
                 self._shared.record.waited(kind, asked_s)
+                if kind == "halt" and self._connection and self.link.connected:
+                    self._shared.record.waited(
+                        "halt_arrival", asked_s, time.time() - _quiet_s(self._connection)
+                    )
 
     def on_ack(self, next_seq: int) -> None:
         if self._owes_heartbeat and self.link.caught_up:

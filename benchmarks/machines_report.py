@@ -90,6 +90,7 @@ def figures(folder: Path, fault_at: int | None, cut_off: str) -> dict[str, Any]:
         found[f"halt at {halt.asked_s - load.start:.0f}"] = {
             "call_s": halt.call_s,
             "connected": record.lengths_s("halt", halt.asked_s, halt.asked_s + 1),
+            "at_their_machines": record.lengths_s("halt_arrival", halt.asked_s, halt.asked_s + 1),
             "others": record.lengths_s("halt_after_connecting", halt.asked_s, halt.asked_s + 1),
         }
     steps_s = range(int(load.start), max(record.counts["acknowledged"]) + 1, STEP_S)

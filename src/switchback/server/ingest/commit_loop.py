@@ -11,10 +11,11 @@ only frozen steps, which hold no measurements and so go to the kept packs, where
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import islice
+from operator import itemgetter
 from typing import NamedTuple, TypeVar
 
 from switchback.clock import SECOND_US, Interval
@@ -38,6 +39,8 @@ from switchback.timing import COMMIT_TICK_US
 OUTAGE_US = 2 * SECOND_US
 """A cycle that takes longer was not working: its time counts towards nobody's silence."""
 _TIMER_ERROR_US = 2_000
+_COMMITS_WHILE_BEHIND = 3
+"""In one cycle. Each has a fixed cost, so otherwise there is one."""
 _RETRY_US = 100_000
 
 T = TypeVar("T")
@@ -94,6 +97,8 @@ class CommitLoop:
         self._period = _Period(0, 0)
         self.tick_us = 0
         """When all shards next step together, on the monotonic clock."""
+        self._behind = False
+        """The last cycle spent its whole budget."""
         self._full = False
         self._may_seal = False
         """While they are full, the disks still have room on the kept packs."""
@@ -130,8 +135,19 @@ class CommitLoop:
             await self._pace.wait()
 
     async def _cycle(self, shards: list[OwnedShard], worked_us: int) -> None:
-        guard = self._catalog.guard
-        steps = await self._step(shards, worked_us)
+        """While the owner is behind, its first steps are on their way to the disks as it takes the next."""
+        guard, steps, spent_bytes, sent_bytes = self._catalog.guard, list[_Taken](), 0, 0
+        async with asyncio.TaskGroup() as commits:
+            async for step in self._steps(shards, worked_us):
+                steps.append(step)
+                spent_bytes += step.ready.cost_bytes
+                if self._behind and spent_bytes - sent_bytes >= limits.BUDGET_BYTES // _COMMITS_WHILE_BEHIND:
+                    commits.create_task(self._commit(steps, guard))
+                    steps, sent_bytes = [], spent_bytes
+            await self._commit(steps, guard)
+        self._behind = spent_bytes >= limits.BUDGET_BYTES
+
+    async def _commit(self, steps: list[_Taken], guard: dict[str, int]) -> None:
         if writes := [step for step in steps if step.ready.draft]:
             period, began_us = self._period, self._clock.monotonic_us()
             heads = iter(await self._store(writes, period))
@@ -154,19 +170,26 @@ class CommitLoop:
             wait_us = max(0, ready.next_step_us - now.high_us + _TIMER_ERROR_US) + _TIMER_ERROR_US
             self.tick_us = min(self.tick_us, self._clock.monotonic_us() + wait_us)
 
-    async def _step(self, shards: list[OwnedShard], worked_us: int) -> list[_Taken]:
-        """The shards share the budget equally. The least busy go first, and leave the rest to the others."""
-        shards = sorted(shards, key=lambda owned: owned.senders.pending_bytes)
-        steps, budget_bytes = [], limits.BUDGET_BYTES
-        for done, owned in enumerate(shards):
+    async def _steps(self, shards: list[OwnedShard], worked_us: int) -> AsyncIterator[_Taken]:
+        """The least busy go first, and leave the rest of the budget to the others.
+
+        Half of it is shared equally, so that a backlog starves no live cluster. Half goes by what is waiting,
+        so that a shard which has just been taken over does not stay behind the others.
+        """
+        pending = sorted(((owned.senders.pending_bytes + 1, owned) for owned in shards), key=itemgetter(0))
+        budget_bytes, all_pending_bytes = limits.BUDGET_BYTES, sum(size for size, _ in pending)
+        full = self._full  # A commit of this cycle may set it, but the steps of one commit are of one kind.
+        for done, (pending_bytes, owned) in enumerate(pending):
+            share = (1 / (len(shards) - done) + pending_bytes / all_pending_bytes) / 2
+            all_pending_bytes -= pending_bytes
             now = self._time.now()
             assert now is not None
             if (shard := owned.held) is None:
                 continue
-            share_bytes = max(1, budget_bytes // (len(shards) - done))
+            share_bytes = max(1, int(budget_bytes * share))
             ready, shard.has_crowded_door = None, self._has_crowded_door()
             with owned.containing_faults():
-                if self._full:
+                if full:
                     ready = shard.frozen_step(self._may_seal, owned.marks)
                 elif split := shard.split_step():
                     ready = split
@@ -175,10 +198,9 @@ class CommitLoop:
             if ready:
                 self._plan_next(owned, ready, self._time.now() or now)
             if ready and (ready.draft or ready.answers or ready.marks):
-                steps.append(_Taken(owned, shard, ready))
+                yield _Taken(owned, shard, ready)
                 budget_bytes -= ready.cost_bytes
                 await asyncio.sleep(0)
-        return steps
 
     def _answer(self, steps: list[_Taken]) -> None:
         welcome = self._owned.welcome()
