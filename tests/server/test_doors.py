@@ -7,6 +7,7 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.log.chain import HEADS
 from switchback.server.feed_messages import Introduce, Probe
+from switchback.server.halting.halts import AskedHalt
 from switchback.server.ingest.feeds import FeedProtocol
 from switchback.server.placement.workers import Slot
 from switchback.wire.frames import encode_frame
@@ -238,3 +239,15 @@ async def test_a_stall_is_not_taken_for_being_cut_off(servers, stalled):
     await asyncio.sleep(10)
     client.say(client.batch(0))
     assert isinstance(await client.next(Ack | Refuse), Ack)
+
+
+@simulated
+async def test_an_owner_does_not_undo_a_halt_whose_commit_it_has_yet_to_read():
+    _, owner, _, client = await through_another_door(hears_halts=True)
+    halts = owner.server.core.halts
+    halts.ask("alpha", AskedHalt(true_us(), "operator"))
+    await asyncio.sleep(0.05)
+    await halts.commit("alpha")
+    assert await client.next(within_s=0.5) == Halted(("alpha",))
+    with pytest.raises(TimeoutError):
+        await client.next(Grant, within_s=2)
