@@ -244,10 +244,8 @@ async def test_a_stall_is_not_taken_for_being_cut_off(servers, stalled):
 @simulated
 async def test_an_owner_does_not_undo_a_halt_whose_commit_it_has_yet_to_read():
     _, owner, _, client = await through_another_door(hears_halts=True)
-    halts = owner.server.owners[Slot("owner", 1)].halts
-    halts.obey({"alpha": AskedHalt(true_us(), "operator")})
-    await asyncio.sleep(0.01)
-    halts.obey({})
+    core = owner.server.owners[Slot("owner", 1)]
+    core.halts.obey({"alpha": AskedHalt(true_us(), "operator")})
     assert await client.next(within_s=0.5) == Halted(("alpha",))
-    with pytest.raises(TimeoutError):
-        await client.next(Grant, within_s=2)
+    core.halts.obey({})
+    assert core.catalog.grants(CLUSTER)[0].halted

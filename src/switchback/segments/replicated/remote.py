@@ -14,8 +14,10 @@ from switchback.segments import pack as packs
 from switchback.segments.replicated.disks import CLOSE_GRACE_S, OwnDisk, read_checked
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.transport import Replica, Transport
-from switchback.segments.replicated.writer import Writer
+from switchback.segments.replicated.writer import Writer, affinity
 from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
+
+_REMEMBERED_PACKS = 1000
 
 
 class RemoteSegments:
@@ -31,7 +33,10 @@ class RemoteSegments:
         self._peers = peers
         self._transport = transport
         self._writer = Writer(home, self._live, copies_needed, rng or random.SystemRandom())
-        self._last_source = home
+        self._home = home
+        self._sources: dict[str, str] = {}
+        """By pack, who last gave a segment of it. Otherwise they are asked in the order that a writer
+        picks."""
         self._disk, self._own = disk, OwnDisk()
 
     async def put(
@@ -45,11 +50,16 @@ class RemoteSegments:
             ref, found := self._disk.read_from_memory(ref.pack, ref.offset, ref.size)
         ):
             return found
-        peers = sorted(self._peers(), key=lambda peer: (not peer.live, peer.name != self._last_source))
+        first = self._sources.get(ref.pack, "" if self._disk else self._home)
+        peers = sorted(
+            self._peers(), key=lambda peer: (not peer.live, peer.name != first, affinity(ref.pack, peer.name))
+        )
         asks = [functools.partial(self._read, peer, ref) for peer in peers]
         winner, segment = await self._own.or_else(ref, functools.partial(self._read_disk, ref), asks)
         if winner is not None:
-            self._last_source = peers[winner].name
+            self._sources[ref.pack] = peers[winner].name
+            if len(self._sources) > _REMEMBERED_PACKS:
+                del self._sources[next(iter(self._sources))]
         return segment
 
     async def close(self) -> None:
@@ -59,12 +69,13 @@ class RemoteSegments:
         return {peer.name: self._transport.to(peer) for peer in self._peers() if peer.live}
 
     async def _read_disk(self, ref: Ref) -> bytes:
-        """Damage is left for the server to find, when it is asked next."""
+        """A damaged copy is asked of its server too, which then mends it."""
         with contextlib.suppress(OSError):
-            if self._disk and packs.matches(
-                ref, segment := await self._disk.read(ref.pack, ref.offset, ref.size)
-            ):
+            segment = await self._disk.read(ref.pack, ref.offset, ref.size) if self._disk else b""
+            if packs.matches(ref, segment):
                 return segment
+            if segment and (home := next((each for each in self._peers() if each.name == self._home), None)):
+                return await self._read(home, ref)
         raise UnavailableError("this machine has no good copy")
 
     async def _read(self, peer: Peer, ref: Ref) -> bytes:
