@@ -39,8 +39,8 @@ from switchback.timing import COMMIT_TICK_US
 OUTAGE_US = 2 * SECOND_US
 """A cycle that takes longer was not working: its time counts towards nobody's silence."""
 _TIMER_ERROR_US = 2_000
-_COMMITS_WHILE_BEHIND = 3
-"""In one cycle. Each has a fixed cost, so otherwise there is one."""
+_BUDGETS_WHILE_BEHIND = 2
+"""A cycle ends in a wait for the disks and the metadata store, so a longer one gets more done each second."""
 _RETRY_US = 100_000
 
 T = TypeVar("T")
@@ -98,7 +98,7 @@ class CommitLoop:
         self.tick_us = 0
         """When all shards next step together, on the monotonic clock."""
         self._behind = False
-        """The last cycle spent its whole budget."""
+        """The last cycle spent a whole budget."""
         self._full = False
         self._may_seal = False
         """While they are full, the disks still have room on the kept packs."""
@@ -141,7 +141,7 @@ class CommitLoop:
             async for step in self._steps(shards, worked_us):
                 steps.append(step)
                 spent_bytes += step.ready.cost_bytes
-                if self._behind and spent_bytes - sent_bytes >= limits.BUDGET_BYTES // _COMMITS_WHILE_BEHIND:
+                if self._behind and spent_bytes - sent_bytes >= limits.BUDGET_BYTES // 2:
                     commits.create_task(self._commit(steps, guard))
                     steps, sent_bytes = [], spent_bytes
             await self._commit(steps, guard)
@@ -177,7 +177,8 @@ class CommitLoop:
         so that a shard which has just been taken over does not stay behind the others.
         """
         pending = sorted(((owned.senders.pending_bytes + 1, owned) for owned in shards), key=itemgetter(0))
-        budget_bytes, all_pending_bytes = limits.BUDGET_BYTES, sum(size for size, _ in pending)
+        all_pending_bytes = sum(size for size, _ in pending)
+        budget_bytes = limits.BUDGET_BYTES * (_BUDGETS_WHILE_BEHIND if self._behind else 1)
         full = self._full  # A commit of this cycle may set it, but the steps of one commit are of one kind.
         for done, (pending_bytes, owned) in enumerate(pending):
             share = (1 / (len(shards) - done) + pending_bytes / all_pending_bytes) / 2
@@ -186,7 +187,7 @@ class CommitLoop:
             assert now is not None
             if (shard := owned.held) is None:
                 continue
-            share_bytes = max(1, int(budget_bytes * share))
+            share_bytes = min(max(1, int(budget_bytes * share)), limits.BUDGET_BYTES)
             ready, shard.has_crowded_door = None, self._has_crowded_door()
             with owned.containing_faults():
                 if full:
