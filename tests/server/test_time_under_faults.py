@@ -122,6 +122,18 @@ async def test_a_lone_node_that_is_a_little_off_does_not_rule_out_the_wall_clock
     assert now.low_us < true_us() < true_us() + 180_000 < now.high_us
 
 
+@simulated
+async def test_nodes_whose_word_came_slowly_do_not_set_time_back():
+    world = await long_experiment(1)
+    await restart(world, 5, reboot=True)
+    machine = world.install.machines["s1"]
+    for delay_us in 60_000, 70_000, 80_000:
+        machine.server.core.time.witness(str(delay_us), true_us() - delay_us - machine.clock.monotonic_us())
+    await has_time(world)
+    now = machine.server.core.time.now()
+    assert now.low_us < true_us() - 70_000 and true_us() < now.high_us
+
+
 @pytest.mark.parametrize("reboot", [False, True])
 @pytest.mark.parametrize("seed", range(5))
 @simulated

@@ -252,8 +252,14 @@ class FleetTime:
         if matters:
             if witnessed_us := self._witnessed_us(now_us, wall_us):
                 time_us = median_high(witnessed_us)
-                if len(witnessed_us) >= _ENOUGH_WITNESSES or abs(time_us - wall_us) <= _REBOOT_ERROR_US:
+                if abs(time_us - wall_us) <= _REBOOT_ERROR_US:
                     return _exactly(time_us)
+                if len(witnessed_us) >= _ENOUGH_WITNESSES:  # A slow network makes all of them seem behind.
+                    return (
+                        Interval(time_us, wall_us)
+                        if 0 < wall_us - time_us <= _AGREE_US
+                        else _exactly(time_us)
+                    )
                 if waited_us < ASK_EVERY_US:
                     return None
                 # So few nodes may be as wrong as the wall clocks. If it is by little, allow for either.
