@@ -2,7 +2,7 @@
 
 [Suspensions](suspensions.md) stopped a plain meltdown in minutes, but three kinds of harm ran on. A hang of half the traffic was never suspended.
 Harm that took five minutes to heal, and kept no time, cost 67 to 85 minutes. A threefold slowdown cost 140 at 60/30. Figures here are medians
-of 4 to 24 tuning seeds, on 4 clusters at 60/30. The other entry has those on fresh seeds.
+of 4 to 24 tuning seeds, on 4 clusters at 60/30. Those on fresh seeds are near the end.
 
 ## Half the traffic
 
@@ -51,6 +51,40 @@ Nor did we shorten the first washout. A flat slowdown of 20 minutes may be a rea
 
 The long suspensions brought one false halt. One ended just as a three-hourly job began, which passed for a prompt return. Harm that is back before
 treatment is now no evidence, and the last suspension always outlasts the gap between the last two spells.
+
+## A watch that begins late
+
+A limit that is broken from the first moment halts at one suspension. A watch that had never seen the metric well assumed that it was so. The promise check paused
+the watch after 25 healthy seconds, and its successor halted a run that should have resumed. Refusing the shortcut to every late watch would cost minutes whenever a
+server dies early. So it now reads what the shards took before it began, and takes the shortcut only if that was about as bad. A shard that moved meanwhile has only its latest part of that.
+
+## Measured
+
+`python -m verification.calibration halting --first-seed 6000 --seeds 200`, for the cases below, before the change to a late watch. The others were run on at most 24 seeds, and earlier.
+All harm was halted in 200 of 200.
+
+| Harm | Fleets | Harm in all: median, and in 19 of 20 runs | First spell |
+|---|---|---|---|
+| Half fail after 3 hours, shared or each cluster's own | 4 and 40 clusters | 135 s, 165 s | 35 s |
+| It heals in 5 minutes; in 15 | 4 at 60/30 | 17 minutes; 47 minutes | 335 s; 935 s |
+| After 2 to 5 hours, and heals in 5 minutes | the same | 22 minutes, 22 minutes | 335 s |
+| From each flip, and heals in 5 minutes | the same | 36 minutes, 39 minutes | 380 s |
+| All hang from each flip; half do | all four | up to 232 s, 250 s; 260 s, 300 s | 50 s; 100 s |
+| Half hang after 3 hours | 4 at 60/30 | 180 s, 180 s | 80 s |
+| Three times slower, at 60/30; at 20/5 | all four | 33 minutes; 9 minutes | The washout |
+| The same, and heals in 5 minutes | 4 at 60/30 | **60 minutes, 67 minutes** | 35 minutes |
+
+Nothing was halted by one incident (800 runs), five a day with a limit, six early ones, a day of many, or a three-hourly job (200 each). A suspicion stood at the end
+of 5% of the runs with five a day, and of none of the others.
+
+These are on three real servers, with the default coin, and each row is one run.
+
+| Case | What happened |
+|---|---|
+| Half fail after 180 s of a hold, and the watching server is killed twice: before these changes, midway, and after them with holds of 30 minutes | Each was suspended after 30 to 35 s, and halted at the third suspension, after 280, 271 and 238 s of failures. |
+| Half of requests hang from the first moment, at 60/30 | Suspended after 94 s, and halted at the third suspension. |
+| An incident of 180 s in a hold, with a limit (midway) | Suspended, and resumed 195 s after it ended. |
+| The same with no limit | Not halted. The run ended 240 s after the incident, before the resumption was due, so it now lasts longer. |
 
 ## Should a halt come sooner?
 

@@ -73,7 +73,7 @@ coin and no limit unless a row names one. The first three rows are each 200 runs
 | Half fail from the flip; with a limit | 100% | 240 s; 100 s | 80 s; 25 s |
 | Three times slower from the flip | 100% | **140 minutes** | 30 minutes, the washout |
 
-The two in bold are over the hour that we allow. The last is the price of leaving a washout alone unless it is tenfold.
+The two in bold were over the hour that we allow. [A later entry](quiet-harm.md) mends them, and has newer figures.
 
 | No harm | Halted | A suspicion stands at the end | Requests suspended |
 |---|---|---|---|
@@ -86,7 +86,7 @@ The two in bold are over the hour that we allow. The last is the price of leavin
 | Five times the incidents (40 runs) | 0 | 10% | 6% |
 | Wild noise; cold caches; a restart at each flip; rare errors (40 runs each) | 0 | 5%; 0; 0; 0 | 1.2%; 0; 1%; 0 |
 
-A job that keeps exact time in a hold looks just like a meltdown, so it often leaves the verdict undecided, though it halts nothing.
+A job that keeps exact time in a hold looks just like a meltdown. [It is now waited out](clockwork.md).
 
 On 40 clusters at 60/30, with an incident a day in each (100 runs), none was halted and 2% ended in suspicion. The meltdown was always halted there, but
 in one run of 20 its first spell lasted 14 minutes or more. We have not traced those runs. One that begins during another incident can be accepted with it for ten minutes.
@@ -131,7 +131,5 @@ measurement. The watch also reads no seals until a block has ended, which we did
 
 ## Left open
 
-- Traffic must fall below a quarter. A treatment that hangs half of its requests is left to the verdict's check of traffic.
 - A cluster that is cut off from the servers looks like one that died. It is suspended, which it hears only afterwards, and loses a minute or two.
-- A server that takes over before any block is sealed knows nothing usual, and has only the limits and the untreated clusters to go by.
-- Harm under tenfold that a suspension does not end in 15 minutes is taken for unrelated.
+- Harm under tenfold that a suspension does not begin to end in 15 minutes is taken for unrelated.
