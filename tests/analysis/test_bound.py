@@ -58,3 +58,9 @@ def test_a_steady_guardrail_with_no_margin_must_rule_out_far_less_than_a_quarter
     assert "better" not in {analyze(harmed.first(pairs)).verdict for pairs in DAYS}
     found = analyze(sound)
     assert found.verdict == "better" and found.metrics[1].tolerated < 0.04 * found.metrics[1].control
+
+
+def test_an_early_look_allows_a_guardrail_about_as_much_harm_as_a_full_run():
+    table = with_errors(1, noise=0.12)
+    *early, full = (analyze(table.first(pairs)).metrics[1] for pairs in DAYS[3:])
+    assert max(row.tolerated for row in early) < 1.3 * full.tolerated

@@ -1,9 +1,14 @@
+from itertools import product
+
 import numpy as np
 import pytest
 
+from switchback.analysis.decision import analyze
 from switchback.analysis.infer_design import infer_design
-from switchback.analysis.table import NO_ARM, Schedule
+from switchback.analysis.report import Results
+from switchback.analysis.table import NO_ARM, Schedule, Series, Table
 from switchback.errors import InputError
+from switchback.schedule.experiment import Metric
 from tests.analysis.worlds import experiment
 
 RANDOM = np.random.default_rng(0)
@@ -73,12 +78,11 @@ def test_a_cluster_that_is_lost_for_days_does_not_hide_that_the_fleet_ran_togeth
 @pytest.mark.parametrize(
     ("arms", "cause"),
     [
-        (np.tile([0, 1], (4, 20)), "alternate"),
-        (np.tile([[0, 1], [1, 0]], (2, 6)), "alternate"),
-        (np.tile([0, 1, 1, 0], (4, 20)), "not tossed"),
+        (np.tile([0, 1], (4, 41)), "alternate"),
+        (np.tile([0, 1, 1, 0], (4, 21)), "not to be tossed"),
         (np.tile([[0], [1]], (2, 40)), "ever changes arm"),
         (np.arange(40) > np.array([[10], [20], [30]]), "switches back"),
-        (np.tile([0, 0, 0, 1, 1, 1], (2, 10)), "not tossed"),
+        (np.tile([0, 0, 0, 1, 1, 1], (2, 10)), "not to be tossed"),
         (np.tile([0] * 4 + [1] * 4, (2, 10)), "held for several blocks"),
         (RANDOM.random((8, 100)) < 0.2, "ran treatment"),
         (RANDOM.integers(2, size=(8, 50)).repeat(2, axis=1), "repeat the one before"),
@@ -89,3 +93,32 @@ def test_a_cluster_that_is_lost_for_days_does_not_hide_that_the_fleet_ran_togeth
 def test_a_schedule_that_was_not_tossed_is_refused(arms: np.ndarray, cause: str) -> None:
     with pytest.raises(InputError, match=cause):
         infer_design(arms.astype(np.int8))
+
+
+def with_a_gain(arms: np.ndarray) -> Results:
+    schedule, _ = infer_design(arms.astype(np.int8))
+    counts = np.full((*arms.shape, 1), 1000.0)
+    values = np.random.default_rng(0).normal(20, 0.01, counts.shape) - arms[..., None]
+    series = {"latency_ms": Series(counts, counts * values, Metric("lower"))}
+    return analyze(Table(tuple("abcd"[: len(arms)]), schedule, 0, "latency_ms", series, settles_within_us=0))
+
+
+@pytest.mark.parametrize(
+    ("arms", "cause"),
+    [
+        (np.tile([0, 1], (4, 20)), "alternate"),
+        (np.tile([[0, 1], [1, 0]], (2, 6)), "alternate"),
+        (np.tile([0, 1, 1, 0], (4, 20)), "repeat the one before"),
+        (np.eye(2)[np.random.default_rng(0).permutation(58) // 49].reshape(1, -1), "84% of the pairs"),
+    ],
+)
+def test_a_pattern_that_luck_could_explain_gets_numbers_and_a_reason(arms: np.ndarray, cause: str) -> None:
+    found = with_a_gain(arms)
+    assert found.verdict == "withheld" and "follow a pattern" in found.headline and cause in found.reasons[0]
+    assert found.effect == pytest.approx(-1, abs=0.05)
+
+
+def test_no_way_for_a_fair_coin_to_fall_in_eight_pairs_is_refused() -> None:
+    every_way = [np.eye(2)[list(orders)].reshape(1, -1) for orders in product((0, 1), repeat=8)]
+    assert sum(bool(infer_design(arms.astype(np.int8))[0].pattern) for arms in every_way) == 2
+    assert with_a_gain(every_way[0b01101001]).verdict == "better"

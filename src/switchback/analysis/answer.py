@@ -12,7 +12,7 @@ from dataclasses import dataclass, replace
 from functools import cached_property, reduce
 
 from switchback.analysis.checks.biases import Biases
-from switchback.analysis.intervals import EARLY_RUN, MIN_PAIRS, Estimate, Look
+from switchback.analysis.intervals import FULL_RUN, MIN_PAIRS, Estimate, Look
 from switchback.analysis.launch import NOTHING
 from switchback.analysis.report import Interval
 from switchback.analysis.settling import Settled
@@ -86,15 +86,18 @@ class Answer:
 
     @property
     def noise(self) -> float:
-        """How far from the truth the bound may well end. A guardrail cannot be asked to rule out less."""
+        """How far from the truth a full run's bound may well end. A guardrail need not rule out less.
+
+        A shorter run has a larger error and knows it less well, but haste excuses no more harm. So the error
+        is scaled to what a full run would have. Its freedom grows about as fast as the error falls.
+        """
         if self.launch.high is None:
             return math.inf
         estimate = self.allowed[1 if self.settled else 0]
-        reach = estimate.half_width(NOISE_ERROR * self.look.share)
-        if not self._length:
-            return reach
-        reach *= math.sqrt(min(self._length / EARLY_RUN, 1))  # Haste excuses no more harm.
-        if self.look.final:
+        root = math.sqrt(min((self._length or FULL_RUN) / FULL_RUN, 1))
+        in_full = Estimate(estimate.value, estimate.se * root, estimate.df / root)
+        reach = in_full.half_width(NOISE_ERROR * self.look.share)
+        if self.look.final or not self._length:
             return reach
         # Waiting is cheap, so one standard error towards harm is too much.
         return min(reach, (self._bound(estimate).high or 0) - estimate.value + estimate.se)

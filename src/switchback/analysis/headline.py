@@ -20,6 +20,7 @@ from switchback.schedule.durations import format_duration
 _LOST_UNEVENLY = "one arm lost more data than the other"
 _CARRY_OVER = "the effect had not settled when it was measured"
 _CAUSES = {
+    "tosses": "the arms follow a pattern, which a trend or a cycle could share",
     "loss": _LOST_UNEVENLY,
     "missing": _LOST_UNEVENLY,
     "exclusion": _LOST_UNEVENLY,

@@ -2,11 +2,14 @@
 
 Every interval here rests on fair tosses. A schedule that alternates, or that rolls a change out and leaves it
 on, lines the arms up with whatever else changes over time, and no analysis can separate them again. So the
-tosses that a schedule implies are tested for balance and for patterns.
+tosses that a schedule implies are tested for balance and for patterns. A fair coin shows any pattern now and
+then, so only a pattern beyond all luck is refused. One that is merely unlikely withholds the verdict.
 """
 
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 from scipy.special import bdtr
@@ -20,14 +23,22 @@ MAX_LAG = 200
 NEAR_LAGS = 3
 NEAR_CHANCE = 1e-6
 FAR_CHANCE = 1e-8
-"""A fair coin is refused about once in 200,000 schedules."""
+"""A long schedule from a fair coin has such a pattern about once in 200,000."""
 UNBROKEN_CHANCE = 1e-4
 """For a near pattern with no exception, which is all that a short schedule can show."""
+REFUSAL_CHANCE = 1e-12
+"""With every lag tested, a fair coin is refused less than once in a billion schedules."""
 
 _WANTED = (
     "It takes pairs of blocks that run control and treatment in a tossed order, with or without long holds, "
     "or a fair coin for every block."
 )
+
+
+class _Pattern(NamedTuple):
+    chance: float
+    """That a fair coin shows it."""
+    words: str
 
 
 def infer_design(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, slice]:
@@ -51,15 +62,19 @@ def infer_design(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, 
                 _filled(part, rounds, together), matches[:, None] * ~together.repeat(2), True, rounds
             )
             if enough:
-                _require_tossed_pairs(part, schedule.short, matches, together)
+                patterns = _patterns_in_pairs(part, schedule.short, matches, together)
+                schedule = replace(schedule, pattern=_unless_refused(patterns))
             return schedule, blocks
     blocks = slice(0, arms.shape[1] // 2 * 2)
     part = arms[:, blocks]
     matches = _matches(part)
     tosses = _signs(part)[np.unique(matches)]
-    if enough and (pattern := _pattern(tosses, "block", "ran treatment", int((tosses == 0).sum()))):
-        raise _refusal(f"the blocks are not in pairs, and not tossed one by one either: {pattern}")
-    return Schedule(part, np.broadcast_to(matches[:, None], part.shape), paired=False), blocks
+    schedule = Schedule(part, np.broadcast_to(matches[:, None], part.shape), paired=False)
+    if enough:
+        problem = "the blocks are not in pairs, and seem not to be tossed one by one either"
+        patterns = _patterns(tosses, problem, "block", "ran treatment", int((tosses == 0).sum()))
+        schedule = replace(schedule, pattern=_unless_refused(patterns))
+    return schedule, blocks
 
 
 def _refusal(problem: str) -> InputError:
@@ -74,40 +89,45 @@ def _require_switches(arms: Arms) -> None:
         raise _refusal("no cluster ever switches back, so the effect cannot be told from a change over time")
 
 
-def _require_tossed_pairs(arms: Arms, short: Flags, matches: Integers, together: Flags) -> None:
+def _unless_refused(patterns: Iterator[_Pattern]) -> str:
+    """The first pattern, which is the plainest, or nothing."""
+    found = list(patterns)
+    if certain := next((each for each in found if each.chance < REFUSAL_CHANCE), None):
+        raise _refusal(certain.words)
+    return found[0].words if found else ""
+
+
+def _patterns_in_pairs(arms: Arms, short: Flags, matches: Integers, together: Flags) -> Iterator[_Pattern]:
     signs = _signs(arms)
     orders = np.sign(signs[:, 0::2] - signs[:, 1::2]) * short
     if not short.any():
         raise _refusal("every arm is held for several blocks. Make each hold one block, cut into slices")
     never_changes = not ((orders.min(axis=1) < 0) & (orders.max(axis=1) > 0)).any()
     if never_changes and orders.any(axis=0).sum() >= MIN_PAIRS:
-        raise _refusal("the arms strictly alternate, so any trend or cycle would look like an effect")
+        words = "the arms strictly alternate, so any trend or cycle would look like an effect"
+        yield _Pattern(0.5 ** (int(np.abs(orders).sum(axis=1).max()) - 1), words)
     tosses = np.vstack([orders[np.unique(matches)] * ~together, np.sign(orders.sum(axis=0)) * together])
-    if pattern := _pattern(tosses, "pair", "ran treatment first"):
-        raise _refusal(f"the order within pairs was not tossed: {pattern}")
+    yield from _patterns(
+        tosses, "the order within pairs seems not to be tossed", "pair", "ran treatment first"
+    )
 
 
-def _pattern(tosses: Floats, unit: str, heads: str, lost: int = 0) -> str:
-    """What is wrong with these rows of 1, -1 and 0 (unknown), or nothing. Loss may explain an imbalance."""
-    count, excess = int(np.abs(tosses).sum()), int(tosses.sum())
-    if _is_unfair(max(abs(excess) - lost, 0), count, near=True):
-        return f"{(count + excess) / 2 / count:.0%} of the {unit}s {heads}, where a fair coin gives half"
+def _patterns(tosses: Floats, problem: str, unit: str, heads: str, lost: int = 0) -> Iterator[_Pattern]:
+    """What is unlikely in these rows of 1, -1 and 0 (unknown). Loss may explain an imbalance."""
     known = np.abs(tosses)
-    for lag in range(1, min(MAX_LAG, tosses.shape[1] - 1) + 1):
-        count = int(np.einsum("ij,ij", known[:, lag:], known[:, :-lag]))
-        excess = int(np.einsum("ij,ij", tosses[:, lag:], tosses[:, :-lag]))
-        if _is_unfair(abs(excess), count, near=lag <= NEAR_LAGS):
-            before = "the one before" if lag == 1 else f"the one {lag} before"
-            return (
-                f"{(count + excess) / 2 / count:.0%} of the {unit}s repeat {before}, where a coin gives half"
-            )
-    return ""
-
-
-def _is_unfair(excess: int, count: int, near: bool) -> bool:
-    """Whether chance cannot explain that heads and tails differ by this much in so many tosses."""
-    least = FAR_CHANCE if not near else UNBROKEN_CHANCE if excess == count else NEAR_CHANCE
-    return count > 0 and 2 * float(bdtr((count - excess) // 2, count, 0.5)) < least
+    for lag in range(min(MAX_LAG, tosses.shape[1] - 1) + 1):
+        if lag:
+            count = int(np.einsum("ij,ij", known[:, lag:], known[:, :-lag]))
+            excess = int(np.einsum("ij,ij", tosses[:, lag:], tosses[:, :-lag]))
+            unexplained, what = abs(excess), f"repeat the one {f'{lag} ' * (lag > 1)}before"
+        else:
+            count, excess = int(known.sum()), int(tosses.sum())
+            unexplained, what = max(abs(excess) - lost, 0), heads
+        chance = 2 * float(bdtr((count - unexplained) // 2, count, 0.5)) if count else 1.0
+        near = UNBROKEN_CHANCE if unexplained == count else NEAR_CHANCE
+        if chance < (near if lag <= NEAR_LAGS else FAR_CHANCE):
+            share = f"{(count + excess) / 2 / count:.0%} of the {unit}s {what}"
+            yield _Pattern(chance, f"{problem}: {share}, where a fair coin gives half")
 
 
 def _signs(arms: Arms) -> Floats:

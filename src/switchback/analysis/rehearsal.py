@@ -21,8 +21,9 @@ from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import Metric
 
 TARGET_POWER = 0.8
-NO_MISHAP = 0.97
-"""The share of sound runs that no check on lost data stops. History has none of an experiment's mishaps."""
+MISHAPS, LONE_MISHAPS = 0.03, 0.06
+"""The share of verdicts that lost data costs a large fleet, and a single cluster, where one lost block weighs
+more. A rehearsal has none of an experiment's mishaps."""
 RUNS = 64
 """Each gives two ends."""
 LONGEST_BLOCKS, LONGEST_HOLDS = 1000, 28
@@ -40,15 +41,16 @@ class Rehearsal:
     least_effects: Floats
     """The smallest effect that would have got its verdict, for equally likely futures."""
     short_run_only: bool
+    no_mishap: float
 
     def power(self, effect: float) -> float:
-        return NO_MISHAP * float((self.least_effects < abs(effect)).mean())
+        return self.no_mishap * float((self.least_effects < abs(effect)).mean())
 
     @property
     def detectable(self) -> float:
         """If checks stop too many runs for any effect to have the power, it is what all the others find."""
         finite = np.sort(self.least_effects[np.isfinite(self.least_effects)])
-        rank = math.ceil(TARGET_POWER / NO_MISHAP * self.least_effects.size)
+        rank = math.ceil(TARGET_POWER / self.no_mishap * self.least_effects.size)
         return float(finite[min(rank, len(finite) - 1)])
 
 
@@ -112,7 +114,12 @@ class Past:
         scales = self._misjudgements(design.hold_blocks if by_holds else 0) * math.sqrt(
             blocks / planned.blocks
         )
-        return Rehearsal(np.outer(ends, scales).ravel(), short_run_only)
+        return Rehearsal(np.outer(ends, scales).ravel(), short_run_only, self._no_mishap())
+
+    def _no_mishap(self) -> float:
+        """A fleet is like a single cluster as far as two of its requests are likely to share one."""
+        shares = self._counts.sum(axis=(1, 2)) / self._counts.sum()
+        return 1 - MISHAPS - (LONE_MISHAPS - MISHAPS) * float(shares @ shares)
 
     def _misjudgements(self, hold_blocks: int) -> Floats:
         """Equally likely ratios of the future's noise to the history's."""

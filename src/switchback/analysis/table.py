@@ -51,6 +51,8 @@ class Schedule:
     paired: bool = True
     rounds: tuple[Round, ...] = ()
     """In order, and not overlapping. Some may lie beyond the last block."""
+    pattern: str = ""
+    """For a file: what makes its arms look as if no coin decided them, though a rare run of luck could."""
 
     @classmethod
     def of(cls, design: Design, blocks: range | None = None) -> "Schedule":

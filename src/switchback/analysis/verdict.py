@@ -10,7 +10,7 @@ from switchback.analysis.checks.data_loss import DataLoss
 from switchback.analysis.checks.evidence import explain
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
-from switchback.analysis.report import Interval, MetricResult
+from switchback.analysis.report import Check, Interval, MetricResult
 from switchback.analysis.rows import Trust, answered, bounds_on_loss, concluded
 from switchback.analysis.rule import is_large_regression
 
@@ -24,12 +24,21 @@ def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[Metric
     row = replace(row, control=measure.control, relative=look.interval(measure.relative))
     row = answered(measure, row, answer, look.interval(measure.effect))
     row = _with_earlier_regression(measure, row)
-    checks = [*loss.checks(), *biases.checks]  # Loss comes first, since it can look like a bias.
+    # Loss comes before the biases, since it can look like one.
+    checks = [*_check_tosses(measure), *loss.checks(), *biases.checks]
     checks += bounds_on_loss(loss, row)
     trust = Trust(tuple(checks), biases)
     checks += filter(None, [explain(answer, row)])
     row = replace(row, checks=tuple(checks), clusters=by_cluster(measure, look), slices=by_slice(measure))
     return concluded(row, row.checks), trust
+
+
+def _check_tosses(measure: Measure) -> list[Check]:
+    if not (pattern := measure.table.schedule.pattern):
+        return []
+    finding = f"{pattern[0].upper()}{pattern[1:]}. A fair coin seldom falls like that."
+    step = "Run a new experiment, with a fair coin for the order of every pair."
+    return [Check("tosses", "failed", finding, step)]
 
 
 def _with_earlier_regression(measure: Measure, row: MetricResult) -> MetricResult:
