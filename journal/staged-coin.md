@@ -173,7 +173,7 @@ A tighter lean would hold up a quarter of sound guardrails at each look. We kept
 
 ### On fresh seeds
 
-This is one run of 200 seeds from 9,100,000. The figures are the percent wrong at any look, and the shorter runs give the worst of four fleets. The six worlds from `stepping-autoscaler` on, leaving out `late-errors`, are new.
+This is one run of 200 seeds from 9,100,000. The third pass, below, replaces its two guardrail rows. The figures are the percent wrong at any look, and the shorter runs give the worst of four fleets. The six worlds from `stepping-autoscaler` on, leaving out `late-errors`, are new.
 The primary metric's bound was fixed before they were run, but for its last step from 7% to 6%.
 
 | World | 40, 20/5 | 40, 60/30 | 4, 20/5 | 4, 60/30 | 7 days | 3 days | Right at the end |
@@ -209,3 +209,58 @@ The creeping guardrail was at first wrong in 30% to 38% of 3-day runs, because t
 over a third of sound, noisy guardrails on day 5. We did not build it. A stated `margin` avoids the question.
 
 The set-ups with other coins, files or a false `settles_within`, and `recorded/`, `peer/`, `caches/` and the suites on loss, were not run again at this size.
+
+## Third pass: the three misses
+
+### A guardrail's allowance is that of a full run
+
+**The cause.** The harm that a guardrail had to rule out grew with the look's own noise, so less evidence made the test easier. In the creeping world, its median was 9.9% on day 3, 6.5% on day 5 and 4.6% on day 14,
+beside a true harm of 6%. It grew twice over: the error is larger early on, and with 7 degrees of freedom "three standard errors" are more than four. With several guardrails it grew again, since they share the level.
+
+We saved every look of 390 harmed runs and 131 sound ones of each kind, and judged rules on those. The first four columns are the percent shipped wrongly in the worst fleet, on one guardrail unless they say otherwise. The column for eight gives the
+harmed guardrail an eighth of the level, and lets the other seven always pass. The last two are the percent of 5% gains that were shipped beside a sound, steady guardrail. Each row changes the first alone.
+
+| The allowance | 14 days | 7 days | 3 days | Eight guardrails, any length | Sound, by day 5 | Sound, end of 3 days |
+|---|---|---|---|---|---|---|
+| Sized for day 5 (before) | 12.8 | 21.0 | 21.1 | 43.5 | 77 | 58 |
+| An early estimate may not lean past 1% at all | 2.0 | 14.4 | 21.1 | | 58 | 58 |
+| Three errors, whatever the freedom | 10.3 | 10.8 | 5.6 | | 77 | 47 |
+| The error scaled to 14 days | 2.1 | 2.1 | 3.1 | 13.3 | 71 | 37 |
+| **That, and the freedom grows by the same root (chosen)** | 1.5 | 1.4 | 2.0 | 8.2 | 63 | 27 |
+| That, and the freedom grows with time itself | 1.0 | 1.4 | 2.0 | 6.7 | 59 | 24 |
+
+The root is what the freedom really does: it goes from 7.5 on day 3 to 20 on day 14. We had declined this design because we expected it to hold up a third of sound, noisy guardrails on day 5. **That guess was wrong.** They are
+held by the cap of 25% anyway, and went from 17% shipped by day 5 to 14%. The steady ones pay, as the table shows. Nothing changes at the end of 14 days, without guardrails, or when `settles_within` is inside the washout, as in the demo.
+
+### A fair coin is not refused
+
+The refused file had treatment first in 83% of its 58 tosses, a chance of 4.5 in ten million. The coin was fair. But the same code refused far more of the shortest files: six pairs on one toss alternate in 1 run of 32.
+Lower thresholds alone would have given verdicts on hand-made schedules. So the thresholds stay, and now withhold the verdict, with the numbers and the reason. A refusal needs a chance under 1e-12.
+
+### The plan's shortfall was partly a bias
+
+On 1,000 new seeds, of eight runs each, the set-up on one cluster promised 81.9% and got 78.2%. So about 3.7 of the 5.5 points were real, and the rest was luck.
+
+| Part | Points | How we knew |
+|---|---|---|
+| Checks on lost data stop about 5% of runs on one cluster, and we allowed 3% | 1.7 | `silenced` alone stopped 3.9%, since one lost block there is the whole fleet |
+| The search ends on a lucky rehearsal | 1.2 | For 90 plans, new rehearsals of the same length gave 80.8% for 82.0% |
+| Not traced; lost blocks and an uneven effect are the likely causes | 0.8 | The remainder |
+
+The allowance for mishaps now goes from 3% on a large fleet to 6% on one cluster, by the sum of the clusters' squared shares. The search's luck remains: to halve it would take four times the rehearsals.
+
+### On fresh seeds
+
+This is one run of 200 seeds from 9,400,000, with no change after it.
+
+| Percent wrong at any look | 40, 20/5 | 40, 60/30 | 4, 20/5 | 4, 60/30 | 7 days | 3 days | Right at the end |
+|---|---|---|---|---|---|---|---|
+| `late-errors` | 1.5 | 3.5 | 2.5 | 2.5 | 2.5 | 1 | 76.5 |
+| `steady-guardrail-creeps` | 0 | 1 | 2 | 4.5 | 2 | 1 | 100 |
+
+- Plain gains of 2% and 1% were found in 88% and 58%, and a 3% gain's median day was 5. These have no guardrail, so they are a second sample of an unchanged rule. From a file, 1% was found in 56%.
+- With mishaps, they were found in 58.5% and 22%, which still misses. A false verdict came in 3%. These look only at the end of 14 days, where the rule is unchanged too.
+- `slightly-shared` from a file was never wrong, and neither were the two worlds of `buckets/` that we ran, on 4 clusters at 60/30.
+- Plans on one cluster got 81.0% for a promise of 81.4% at 60/30, 80.8% for 81.5% at 20/5, and 79.1% for 81.6% in the set-up that had missed.
+
+The eleven plans for larger fleets, the other files and the other buckets were not run again at this size.
