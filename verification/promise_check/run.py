@@ -5,8 +5,11 @@ import time
 import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
+
+from switchback.errors import UnavailableError
 
 from .backups import restore_elsewhere
 from .canary import Canary
@@ -27,12 +30,21 @@ def together(diary: Diary, *jobs: Callable[[], object]) -> None:
                 diary.note("error", text="".join(traceback.format_exception(error, limit=-3)))
 
 
+def is_all_sealed(servers: Servers, name: str) -> bool:
+    """`waiting` is not enough: it drops a block just before its seal is committed."""
+    server = servers.names[0]
+    waits, schedule = (servers.get(server, f"experiments/{name}/{part}") for part in ("waiting", "schedule"))
+    if not (waits and schedule) or waits["blocks"] or waits["unknown"]:
+        return False
+    with suppress(UnavailableError):
+        shown = len(servers.api.seals(servers.url(server), name))
+        return bool(schedule["loss"]) or shown >= schedule["blocks"] * schedule["clusters"]
+    return False
+
+
 def await_seals(servers: Servers) -> None:
     deadline = now() + 30 * SECOND
-    while now() < deadline:
-        answers = [servers.get(servers.names[0], f"experiments/{e.name}/waiting") for e in EXPERIMENTS]
-        if all(answer and not answer["blocks"] and not answer["unknown"] for answer in answers):
-            return
+    while now() < deadline and not all(is_all_sealed(servers, e.name) for e in EXPERIMENTS):
         time.sleep(0.5)
 
 
