@@ -58,6 +58,9 @@ class SimulatedDoor(SimulatedWorker):
     def is_crowded(self) -> bool:
         return False
 
+    def urgently(self, work: Callable[[], None]) -> None:
+        work()
+
     def open(self) -> None:
         self._listeners[self._address] = self.process, self.door.connection
 

@@ -38,6 +38,9 @@ class Port(Protocol):
     def is_crowded(self) -> bool:
         """Whether callers have been waiting to be let in."""
 
+    def urgently(self, work: Callable[[], None]) -> None:
+        """Do it now, ahead of the server's other work."""
+
     def open(self) -> None: ...
 
     def close(self) -> None: ...
@@ -103,7 +106,7 @@ class Door:
             sweeping = self._tasks.create_task(sweep())
             report(Report())
             async for briefing in briefings:
-                self._follow(briefing)
+                self._follow(briefing, port)
                 self._follow_health(port)
                 report(self._report())
             for task in sweeping, *(task for _, task in self._feeds.values()):
@@ -168,11 +171,11 @@ class Door:
         if connection.open:
             self._route(connection)
 
-    def _follow(self, briefing: Briefing) -> None:
+    def _follow(self, briefing: Briefing, port: Port) -> None:
         self._health.follow(briefing.contact)
         self._time = briefing.time
         if briefing.admissions:
-            self._follow_admissions(briefing.admissions)
+            self._follow_admissions(briefing.admissions, port)
         if briefing.assignment:
             last, self._assignment = self._assignment, briefing.assignment
             for (_, cluster), alike in self._admitted.items():
@@ -185,13 +188,18 @@ class Door:
             for connection in early:
                 self._begin(connection, now)
 
-    def _follow_admissions(self, admissions: Admissions) -> None:
+    def _follow_admissions(self, admissions: Admissions, port: Port) -> None:
         last, self._admissions = self._admissions, admissions
         self._access.load(admissions.credentials)
-        for (_, cluster), alike in list(self._admitted.items()):
-            if (names := admissions.halted_in(cluster)) != last.halted_in(cluster):
-                for connection in list(alike):
-                    connection.tell_of_halts(names)
+
+        def tell_of_halts() -> None:
+            for (_, cluster), alike in list(self._admitted.items()):
+                if (names := admissions.halted_in(cluster)) != last.halted_in(cluster):
+                    for connection in list(alike):
+                        connection.tell_of_halts(names)
+
+        if admissions.halted != last.halted:
+            port.urgently(tell_of_halts)
         self._recheck()
 
     def _follow_health(self, port: Port) -> None:

@@ -1,31 +1,25 @@
 """The nodes' port, which all of a server's doors share.
 
-A door begins only a few handshakes at a time, in a thread that runs when the server has nothing better to do.
-So it admits callers at the rate at which the server can finish with them. The rest go to its waiting room.
+A door begins only a few handshakes in each turn of its loop, after it has served the nodes that it has. So it
+admits callers at the rate at which it can finish with them. The rest go to its waiting room.
 They would not be quiet in the kernel's queue, which holds 4,096 and ignores the others, who then call again
 every second. Those who gave up while they waited are dropped unseen.
 """
 
 import asyncio
-import contextlib
 import logging
-import os
 import resource
 import socket
 import ssl
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from switchback.server.door.tls_transport import Outbox, Session, TlsTransport
+from switchback.server.door.tls_transport import Outbox, TlsTransport
 from switchback.server.door.waiting_room import WaitingRoom, has_hung_up
 from switchback.service.sockets import bind
 from switchback.wire.calling import delay_acknowledgements
 
-HANDSHAKES_PER_TURN = 5
-_TURNS_AT_ONCE = 2
-"""So the thread has the next turn ready when it finishes one."""
-HANDSHAKE_NICENESS = 8
-"""A handshake is of no use until the replay or the commit that its node waits for has been done."""
+HANDSHAKES_PER_TURN = 8
 MOST_WAITING = 32_768
 """Or half of the descriptors that the process may have. Each holds a few kilobytes in the kernel."""
 CROWDED_AFTER_S = 1.0
@@ -46,11 +40,12 @@ class Listener:
         self._socket: socket.socket | None = None
         self._waiting = WaitingRoom()
         self._most_waiting = min(MOST_WAITING, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
-        self._shaking: list[asyncio.Task[None]] = []
-        self._thread = ThreadPoolExecutor(1, "handshakes", os.nice, (HANDSHAKE_NICENESS,))
+        self._shaking: asyncio.Task[None] | None = None
         self._empty_s = 0.0
         """When the waiting room was last empty."""
         self._outbox = Outbox()
+        self._urgent = ThreadPoolExecutor(1, "urgent")
+        self._urgent.submit(int).result()  # A thread keeps the priority that it began with.
         self._tls = tls
         self._protocol = protocol
         self._loop = asyncio.get_running_loop()
@@ -70,6 +65,15 @@ class Listener:
             self._socket = None
         self._waiting.clear()
 
+    def urgently(self, work: Callable[[], None]) -> None:
+        """The loop stands still meanwhile, so the work may use it."""
+
+        def work_and_send() -> None:
+            work()
+            self._outbox.send_all()
+
+        self._urgent.submit(work_and_send).result()
+
     def is_crowded(self) -> bool:
         return bool(self._waiting) and self._loop.time() - self._empty_s >= CROWDED_AFTER_S
 
@@ -78,10 +82,8 @@ class Listener:
             self._loop.add_reader(self._socket.fileno(), self._accept, self._socket)
 
     def _accept(self, listening: socket.socket) -> None:
-        self._waiting.tell(self._loop.time())
-        self._shaking = [task for task in self._shaking if not task.done()]
-        if len(self._shaking) < _TURNS_AT_ONCE:
-            self._shaking.append(self._loop.create_task(self._shake_hands()))
+        if self._shaking is None or self._shaking.done():
+            self._shaking = self._loop.create_task(self._shake_hands())
         if not self._waiting:
             self._empty_s = self._loop.time()
         for _ in range(_ACCEPTS_PER_TURN):
@@ -98,7 +100,7 @@ class Listener:
                 return self._rest(listening, _RETRY_S)
 
     def _rest(self, listening: socket.socket, rest_s: float) -> None:
-        """A loop that spun on callers whom it cannot accept would starve the thread that shakes hands."""
+        """A loop that spun on callers whom it cannot accept would take time from their handshakes."""
         self._loop.remove_reader(listening.fileno())
         self._loop.call_later(rest_s, self._listen)
 
@@ -108,20 +110,9 @@ class Listener:
             self._waiting.tell(self._loop.time())
 
     async def _take_turn(self) -> None:
-        begun: list[tuple[socket.socket, Session]] = []
-        while self._waiting and len(begun) < HANDSHAKES_PER_TURN:
+        for _ in range(min(HANDSHAKES_PER_TURN, len(self._waiting))):
             if has_hung_up(plain := self._waiting.take()):
                 plain.close()
             else:
-                begun.append((plain, self._tls._wrap_socket(plain, True)))  # type: ignore[attr-defined]
-        await self._loop.run_in_executor(self._thread, _answer_hellos, [session for _, session in begun])
-        for plain, session in begun:
-            TlsTransport(plain, session, self._protocol(), self._outbox).read()
-
-
-def _answer_hellos(sessions: list[Session]) -> None:
-    """This step is most of a handshake's cost, and lets go of the interpreter. Its transport meets any
-    error."""
-    for session in sessions:
-        with contextlib.suppress(OSError):
-            session.do_handshake()
+                TlsTransport(plain, self._tls, self._protocol(), self._outbox).read()
+        await asyncio.sleep(0)

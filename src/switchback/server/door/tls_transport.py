@@ -1,6 +1,7 @@
 """One node's TLS socket, as a transport.
 
 The event loop's own TLS costs more for each message, and keeps buffers for each connection that never shrink.
+The session is the C type beneath `ssl.SSLSocket`, which would make a second socket for each handshake.
 """
 
 import asyncio
@@ -16,9 +17,6 @@ _WRITES_AT_ONCE = 256
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
 _received = memoryview(bytearray(64 * _RECORD_BYTES))
 """All connections read into this. A new buffer for each record would be cut short, and fragment the heap."""
-
-Session = Any
-"""The C type beneath `ssl.SSLSocket`, which would make a second socket for each handshake."""
 
 log = logging.getLogger(__name__)
 
@@ -36,12 +34,12 @@ class Outbox:
     def add(self, transport: "TlsTransport") -> None:
         """It sends by the next turn of the loop."""
         if not self._waiting:
-            self._loop.call_soon(self._empty)
+            self._loop.call_soon(self.send_all)
         self._waiting[transport] = None
         if len(self._waiting) >= _WRITES_AT_ONCE:
-            self._empty()
+            self.send_all()
 
-    def _empty(self) -> None:
+    def send_all(self) -> None:
         waiting, self._waiting = self._waiting, {}
         for transport in waiting:
             transport.send()
@@ -51,12 +49,12 @@ class TlsTransport(asyncio.Transport):
     """The protocol gets the connection before the handshake, so that its deadline for Hello covers that."""
 
     def __init__(
-        self, plain: socket.socket, session: Session, protocol: asyncio.Protocol, outbox: Outbox
+        self, plain: socket.socket, tls: ssl.SSLContext, protocol: asyncio.Protocol, outbox: Outbox
     ) -> None:
         super().__init__()
         self._loop = asyncio.get_running_loop()
         self._socket = plain
-        self._session = session
+        self._session: Any = tls._wrap_socket(plain, True)  # type: ignore[attr-defined]
         self._protocol = protocol
         self._outbox = outbox
         self._unsent = bytearray()
