@@ -84,3 +84,17 @@ async def test_a_busy_node_owes_no_heartbeat_after_an_outage():
         world.set("up")
         await serve(nodes, 10)
         assert len(world.heard(wire.Send)) < 3.5 * len(nodes)  # Three turns each, and no fourth batch.
+
+
+@simulated
+async def test_a_node_whose_only_address_led_to_a_hung_door_soon_tries_it_again():
+    with World() as world:
+        world.configured, world.platform.servers = ("a:1",), ("a:1",)
+        (node,) = await settled(world, 1)
+        world.queue_s["a:1"] = 60.0
+        world.set("dead")
+        world.set("up")
+        await asyncio.sleep(4)
+        world.queue_s["a:1"] = 0.0
+        node.record()
+        assert await node.stream.flush(2)

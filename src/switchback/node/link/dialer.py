@@ -28,6 +28,9 @@ LONGEST_REDIAL_S = 20.0
 RING_S = 10.0
 """A lone address may be a load balancer, so this often a second call tries for a better server. The first
 keeps its place, since the address may just as well have a long queue."""
+QUICK_RING_S = 0.7
+"""The same at first, for a node that has lost a server. Its call may have gone to the very door that
+hangs."""
 QUEUED_S = 20.0
 """How long a call rings alone once a door has queued it. A door that hangs is replaced sooner."""
 MOST_CALLS = 3
@@ -175,11 +178,12 @@ class Dialer:
         most = 2 if self._in_large_fleet else MOST_CALLS
         only = self._configured[0] if len(self._configured) == 1 and not self._in_large_fleet else ""
         ringing = [call for call in calls if call.address == only]
-        if ringing and now_s - ringing[-1].began_s >= RING_S:
+        quick = ringing and now_s - ringing[0].began_s < RING_S and not self._caller().new
+        if ringing and now_s - ringing[-1].began_s >= (QUICK_RING_S if quick else RING_S):
             for second in ringing[1:]:
                 hang_up(second.task)
                 calls.remove(second)
-            self.problem = f"cannot reach {only}: no TLS handshake within {RING_S:g} s"
+            self.problem = f"cannot reach {only}: no TLS handshake within {now_s - ringing[0].began_s:.0f} s"
             return calls.append(self._call(only, now_s))
         for _ in range(len(self._turns) if len(calls) < most else 0):
             address = self._turns[0]

@@ -6,6 +6,7 @@ reach an owner that works. A door that can serve nobody shuts its port, since a 
 """
 
 import asyncio
+import operator
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from typing import Protocol
@@ -175,7 +176,7 @@ class Door:
         self._health.follow(briefing.contact)
         self._time = briefing.time
         if briefing.admissions:
-            self._follow_admissions(briefing.admissions, port)
+            self._follow_admissions(briefing.admissions, port.urgently)
         if briefing.assignment:
             last, self._assignment = self._assignment, briefing.assignment
             for (_, cluster), alike in self._admitted.items():
@@ -188,7 +189,9 @@ class Door:
             for connection in early:
                 self._begin(connection, now)
 
-    def _follow_admissions(self, admissions: Admissions, port: Port) -> None:
+    def _follow_admissions(
+        self, admissions: Admissions, urgently: Callable[[Callable[[], None]], None] = operator.call
+    ) -> None:
         last, self._admissions = self._admissions, admissions
         self._access.load(admissions.credentials)
 
@@ -199,7 +202,7 @@ class Door:
                         connection.tell_of_halts(names)
 
         if admissions.halted != last.halted:
-            port.urgently(tell_of_halts)
+            urgently(tell_of_halts)
         self._recheck()
 
     def _follow_health(self, port: Port) -> None:
