@@ -119,6 +119,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Failover](failover.md)
 - [Ten times Farepath](tenfold.md)
 - [Fiftyfold is not steady](fiftyfold.md) (since replaced)
+- [The waiting room, and what else a recovery wasted](waiting-room.md)
 - [A rig that can tell a storm from a stalled sender](storm-rig.md)
 - [The race on separate machines](storm-runs.md)
 - [The guard against a stale etcd member](etcd-guard.md)

@@ -111,7 +111,9 @@ workers for. The default stops at 8, since more workers would take a server past
 - **A reader process for verdicts** looked like the way to keep reads from ingest. But owners and doors are already apart from the main process, where reads ran. The heartbeat and halts were not,
   so [it was built later](reader-process.md).
 
-## What is still wrong
+## What was still wrong
+
+[The waiting room](waiting-room.md) took up this list, and found our figure for a packet's cost misleading.
 
 - Recovery from an outage of all is bound by the rate of handshakes. Three 2-core servers finished about 1,000 a second on that network, so 24,000 nodes need 24 s after the
   10 s of the outage and the start. The aim was 20 s in all.

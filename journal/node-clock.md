@@ -60,3 +60,8 @@ The independent check showed that the next round trip measures the whole change,
 and a cut of an hour, it had 57 rows included up to 697 ms after their block had ended. Drift now excuses no more than the batch's distance from an edge.
 That run then includes none of them, and doubts 250 rows of 35,850. The checker is as strict again as it first was.
 In the first seconds of a slew, rows can be dated half a second wrong, which may carry them over the end of the washout.
+
+## A slow word after a reboot
+
+The simulator's seed 311 excluded good measurements after all servers had rebooted. Three nodes' Hellos had taken 37 to 78 ms to arrive, so fleet time began 65 ms early, and contradicted
+every node. A delay can only make a node seem behind. So if the wall clocks are ahead of the nodes by up to 250 ms, the keeper now begins with an interval that holds both.
