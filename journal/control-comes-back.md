@@ -42,6 +42,23 @@ The watchdog gets the debt down its pipe, and reports when it has paid. Otherwis
 When the container's first process is killed from outside, nothing in it can act. For every other death, that process now only waits, and the
 agent is its child. This also matters for a hang, since the kernel ignores a SIGKILL that a container sends to its own first process.
 
+## Somebody else's value pays nothing
+
+The promise check set a third policy for 30 ms during treatment, and then put treatment back. The cache stayed on treatment through nine
+control blocks and a watchdog, and `halt` exited with 0. One test, "is it on a value of ours?", decided both what to write and what was still
+owed, so a single reading of a foreign value erased the debt. The watchdog had the same fault. Now only a reading of control pays.
+
+| Option, judged on paper | Verdict |
+|---|---|
+| Forget the debt after a grace period | The same fault with a longer pause. |
+| Take any treatment value for ours, with no debt | It undoes a treatment that the user adopted. |
+| Keep the debt, and write only over our own values | Chosen. `halt` names the value and exits with 1. |
+
+A setting that is the same in both arms was never moved, so nothing is owed for it. After the experiment a foreign value is no trouble in
+`status`, since an operator may mean to keep it. The watchdog does not wait for one to go, or a container could never restart. It leaves
+the debt on disk and in the ledger, where `halt` and the next agent find it. The price is that a user who goes from a third value straight to
+treatment, however much later, has control set once.
+
 ## A saved treatment
 
 Watching for restarts fails once the agent is removed, which is natural after an experiment. Always rewriting the file would reformat files

@@ -1,7 +1,7 @@
 """What an agent owes its cache: the control that it found there, until that is back for good. No I/O.
 
 The agent moves a setting only between control and the values that it has listed here. Any other value is
-somebody else's, and is left alone.
+somebody else's, and is left alone while it lasts. It pays nothing, since they may put treatment back.
 
 Sentinel and operators have a cache save its live settings to its file, and a restart would bring a saved
 treatment back. So the debt stands until a save is seen that can only have been of control.
@@ -62,16 +62,21 @@ class Debt(msgspec.Struct, frozen=True):
             for name, value in values.items()
         )
 
-    def to_restore(self, actuator: Actuator, reading: Reading) -> Settings:
-        """Control, for each setting that is on another value of ours."""
-
-        def holds(name: str, values: Iterable[Any]) -> bool:
-            return any(actuator.holds(reading, {name: value}) for value in values)
-
+    def unpaid(self, actuator: Actuator, reading: Reading) -> Settings:
+        """Control, for each setting that an agent may have moved and that is not back, whatever it is on."""
         return {
             name: value
             for name, value in driven(actuator, self.control).items()
-            if not holds(name, [value]) and (name not in self.applied or holds(name, self.applied[name]))
+            if self.applied.get(name) != [] and not actuator.holds(reading, {name: value})
+        }
+
+    def to_restore(self, actuator: Actuator, reading: Reading) -> Settings:
+        """Control, for each setting that is on another value of ours."""
+        return {
+            name: value
+            for name, value in self.unpaid(actuator, reading).items()
+            if name not in self.applied
+            or any(actuator.holds(reading, {name: ours}) for ours in self.applied[name])
         }
 
     def after(self, actuator: Actuator, last: Reading | None, reading: Reading) -> "Debt":

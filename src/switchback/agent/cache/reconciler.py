@@ -3,7 +3,7 @@
 It drives an experiment's settings only if it finds them on control. Before it applies any other value, the
 watchdog, the disk and the ledger all know what it owes. So whoever comes next, the watchdog or a new agent on
 any machine, can restore control. A setting is driven only while an arm is confirmed. After that it is put
-back to control once, and is the operator's again.
+back to control once, and is the operator's again when it has been seen there.
 """
 
 import asyncio
@@ -82,6 +82,8 @@ class Reconciler:
         """The driver that has this server, under another of its addresses."""
         self._retry_us: dict[str, int] = {}
         self._failures: dict[str, str] = {}
+        self._foreign = ""
+        """Why control is owed and not applied, for a halt to say. It is no trouble by itself."""
         self._troubles: dict[str, Trouble | None] = {}
         """What this step has to say. A text is logged unless the last step had it too."""
 
@@ -116,7 +118,7 @@ class Reconciler:
         """Return when to take the next."""
         self._inherit()
         self._beat()
-        said, self._troubles = self._troubles, {}
+        said, self._troubles, self._foreign = self._troubles, {}, ""
         began_us = self._clock.monotonic_us()
         reading: Reading | ActuatorError
         try:
@@ -202,7 +204,8 @@ class Reconciler:
         if self._inherited and (now := self._stream.now()):
             texts = {trouble: text for text, trouble in self._troubles.items()}
             worst = next((trouble for trouble in get_args(Trouble) if trouble in texts), None)
-            detail, debt = texts[worst][:MAX_DETAIL_CHARACTERS] if worst else "", self._debt.encode()
+            detail = (texts[worst] if worst else self._foreign)[:MAX_DETAIL_CHARACTERS]
+            debt = self._debt.encode()
             last, rolled_back = self._observer.state or CacheState(0), tuple(sorted(self._rolled_back))
             self._observer.state = CacheState(now.low_us, worst, detail, debt, self._answer, rolled_back)
             if debt != self._stream.debt or (worst, rolled_back) != (last.trouble, last.rolled_back):
@@ -254,8 +257,12 @@ class Reconciler:
         treated = self._debt.to_restore(self._actuator, reading)
         wanted = self._wanted(reading, decisions, treated)
         undriven = self._debt.control.keys() - self._actuator.settings
+        unpaid = self._debt.unpaid(self._actuator, reading)
         if not self._debt.saved:
-            self._debt = self._debt.keeping({*chain(*wanted.values()), *treated, *undriven})
+            self._debt = self._debt.keeping({*chain(*wanted.values()), *unpaid, *undriven})
+        foreign = {name: value for name, value in unpaid.items() if name not in treated}
+        if found := differences(self._actuator, reading, foreign):
+            self._foreign = f"Somebody else's value stays, unless it becomes treatment again: {found}."
         for name in undriven:
             text = f"An earlier agent left {name!r} to restore. Start this one with --setting {name}."
             self._troubles[text] = "left_on_treatment"

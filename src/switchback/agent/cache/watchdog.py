@@ -21,7 +21,7 @@ from pathlib import Path
 
 import msgspec
 
-from switchback.agent.cache.actuator import ActuatorError, CacheDownError, Reading, driven
+from switchback.agent.cache.actuator import ActuatorError, CacheDownError, Reading
 from switchback.agent.cache.debt import Debt
 from switchback.agent.cache.notice import CacheName, send_notice
 from switchback.agent.cache.targets import Target, ValkeyTarget
@@ -176,7 +176,10 @@ class _Restorer:
                     return False
                 done, watched = self.step(), time.monotonic() > watch_until_s
                 if done and watched and not self._down:
-                    self._debt = self._debt.keeping(self._debt.control.keys() - self._actuator.settings)
+                    assert self._last
+                    undriven = self._debt.control.keys() - self._actuator.settings
+                    foreign = self._debt.unpaid(self._actuator, self._last)
+                    self._debt = self._debt.keeping({*undriven, *foreign})  # For the next agent.
                     with contextlib.suppress(OSError):
                         self._state_dir.owe(self._debt)
             if watched and told != (told := (done, self._down, self._debt.saved)):
@@ -190,8 +193,11 @@ class _Restorer:
         """A cache and its agent that are stopped together can end in either order."""
         if self._down or not (self._reached and isinstance(self._orders.target, ValkeyTarget)):
             return
-        while not driven(self._actuator, self._debt.control) and time.monotonic() < until_s:
-            self.step()
+        while time.monotonic() < until_s:
+            try:
+                self._actuator.read()
+            except ActuatorError as error:
+                self._down = isinstance(error, CacheDownError)
             if self._down:
                 with self._turn() as ours:
                     pass

@@ -9,6 +9,7 @@ from switchback.api.checks import Exposure
 from switchback.schedule.versions import History
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.results.by_cluster import NAMED_STREAMS
+from switchback.wire.vouch import CacheState
 from switchback.wording.format import count, listed
 
 
@@ -40,7 +41,7 @@ class Reach(msgspec.Struct, frozen=True):
 def reach_of(shard: OwnedShard) -> Reach:
     state, agents = shard.state, {each.hello.node for each in shard.senders.agents()}
     owing = [
-        Owing(name, _owed(cache.state.debt), name in agents, cache.state.detail * cache.left_on_treatment)
+        Owing(name, _owed(cache.state.debt), name in agents, _why_unpaid(cache.state))
         for name, cache in sorted(state.caches.known.items())
         if cache.state and cache.state.debt and (cache.retired_us is None or cache.left_on_treatment)
     ]
@@ -52,6 +53,10 @@ def reach_of(shard: OwnedShard) -> Reach:
             elif entry.role in ("app", "cache"):
                 others.append(entry.node)
     return Reach(state.cluster, owing, flippers, len(others), others[:NAMED_STREAMS])
+
+
+def _why_unpaid(state: CacheState) -> str:
+    return state.detail if state.trouble in (None, "left_on_treatment", "differs_from_control") else ""
 
 
 def _owed(debt: bytes) -> list[str]:
