@@ -92,8 +92,40 @@ The live meltdown takes 56 minutes to its halt. The first 33 pass before anythin
 minutes in all. The last eight minutes are spent on control. So a quicker halt would save a user one spell of two minutes, and the third spell is what tells a meltdown
 from two blips. We left it.
 
+## Errors near a limit
+
+In `near-the-limit`, errors wander around 4.5% on both arms, and the limit is 5%. A review saw it halt falsely in 1 of 12 seeds. There were two causes.
+
+**A neighbour's spells (seed 71005).** One cluster sat above the limit, on control too, and had the whole fleet suspended 17 times. Its errors outlasted
+15 of those suspensions. Then another cluster had one spell that ended, with evidence of 0.9. The count of harm that comes only under treatment asked whether
+*that* cluster had suffered on control, and then counted every suspension that covered it. Now a suspension counts only if its harm went, and its own witness has never had such harm unaided.
+
+**The peak of a hover (seed 72189).** With that mended, and the change below, 1 of 200 fresh seeds still halted. A cluster hovered for 82 minutes, was suspended at a peak, and fell from it at once.
+That read as long harm which ended with treatment, and brought the evidence to 7.1. But we had waited for the peak, so its end was no coincidence. A spell past a limit now counts for three minutes at most.
+
+**Harm that flickers.** Ten seconds of failures and ten of none filled and emptied the score by turns, though the mean was five times the limit. Now the score
+does not fall, before a spell is bad, while the recent mean is past the limit.
+
+| Change | What it gains by itself |
+|---|---|
+| Count only spells that kept to treatment | Seed 71005 is not halted. |
+| Flickers add up | From the start: suspended after 40 s, not 60, and halted after 60 s, not 3,195. From a later moment: suspended after 40 s, not 200. An earlier, small run had `near-the-limit` suspend 7.1% of requests, not 6.5%. |
+| Three minutes at most | Seed 72189 is not halted, and its evidence stays under 1.5. |
+
+| On 4 clusters at 60/30 | The first two changes, seeds from 72,000 | All three, seeds from 73,000 |
+|---|---|---|
+| `near-the-limit` halted | 1 of 200, with 6.5% of requests suspended, and a suspicion at the end of 15% | 0 of 84 |
+| Unrelated incidents with a limit halted | 0 of 50 with one incident | 0 of 80, over blips, flapping and incidents |
+
+The last column is too few runs to show 1% by itself. These runs were stopped by the clock, so the slowest few are missing.
+
+Ten harmful cases without a limit ran before and after the first two changes, on 20 seeds from 72,000. The third touches only limits. All were halted, and one figure moved: the worst creeping slowdown
+cost 211 minutes, not 194. The shared meltdown cost 135 s. After all three changes, `meltdown-limit` and `failing-limit` cost 150 s and 100 s on those seeds, as before.
+
 ## Left open
 
+- Flickers of 20 or 30 s can end just as treatment is withdrawn, which earns no evidence. In two scripted runs of six hours, neither was halted. One was suspended 269 times. The other was suspended 18 times, and then left to run.
+- A flicker of 10 s whose mean is only half again the limit takes 80 to 120 s to be suspended.
 - Slow healing with no timing, among daily incidents, cost 112 to 201 minutes, and one run of four was not halted. One spell without treatment voids the count.
 - A threefold slowdown that also heals slowly costs about an hour. One that creeps up over an hour, or fades over half of one, costs one to seven.
 - Half a hang that creeps up is missed until the servers know a day of traffic.

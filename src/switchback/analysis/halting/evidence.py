@@ -43,6 +43,8 @@ APART_US = 60 * MINUTE_US
 LEAST_EXPOSED_SHARE = 0.15
 SPELLS_TO_REST, HARM_TO_REST_US = 3, 10 * MINUTE_US
 REST_PER_AGE, LONGEST_REST_US = 4, 24 * 60 * MINUTE_US
+LONGEST_PAST_LIMIT_US = 3 * MINUTE_US
+"""A metric that stays past its limit is mostly suspended by then, so a longer spell was hovering."""
 LAST_CALM_US, LONGEST_TEST_US = 5 * MINUTE_US, 36 * 60 * MINUTE_US
 
 
@@ -54,6 +56,12 @@ def lag_us(one: Suspension) -> float:
 def age_us(one: Suspension) -> int:
     """The time on treatment before the harm began."""
     return max(one.harmed_us - one.treated_us, 0)
+
+
+def lasted_us(one: Suspension) -> int:
+    """Before the withdrawal. A metric that hovers is suspended at a peak, which would have passed anyway."""
+    spell_us = one.from_us - one.harmed_us
+    return min(spell_us, LONGEST_PAST_LIMIT_US) if one.trip.rule in ("halt_above", "halt_below") else spell_us
 
 
 def of_return(treated_us: float, calm_us: float) -> float:
@@ -89,7 +97,7 @@ def after_recovery(
     spells += sum(
         not are_alike(one, each, block_us) and each.from_us > one.from_us - LATELY_US for each in earlier
     )
-    own = math.log(1 + (one.from_us - one.harmed_us) / max(lag_us(one), BLUR_US)) - math.log(1 + spells)
+    own = math.log(1 + lasted_us(one) / max(lag_us(one), BLUR_US)) - math.log(1 + spells)
     other = next((each for each in reversed(earlier[-LOOK_BACK:]) if are_alike(one, each, block_us)), None)
     if other is None:
         return max(own, 0)

@@ -171,6 +171,9 @@ class Monitor:
     def _credit_s(self, reading: Floats) -> Floats:
         bars, most_s = self.bars, np.minimum(self._quiet_s, MOST_CREDIT_S)
         credit_s = (FULL_S / FULL_EVENTS * bars.events_beyond(reading)).clip(-most_s, most_s)
+        # A limit is on the mean, so harm that comes and goes adds up for as long as that is past it.
+        adds_up = ~np.isnan(bars.limit) & ~self.bad & (self._beyond(bars.bar) > 0)
+        credit_s = np.where(adds_up, credit_s.clip(0), credit_s)
         # Traffic arrives in batches, and one batch makes up for all the silence before it.
         missing_s = reading[1] - over(reading[0], bars.bar)
         missing_s += self._full_s * self.traffic.silent[:, None]

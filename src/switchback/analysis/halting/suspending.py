@@ -158,10 +158,17 @@ class Suspender:
         return replace(one, until_us=now_us if resumes else None), False
 
     def _only_under_treatment(self, suspensions: list[Suspension], cell: tuple[int, int]) -> list[Suspension]:
-        """Only this server knows what it has seen without treatment, so only what it saw counts."""
-        if self.monitor.ever_unaided[cell]:
+        """Those whose harm went without treatment, in a witness that has never had such harm unaided.
+
+        Only this server knows what it has seen without treatment, so only what it saw counts.
+        """
+        monitor = self.monitor
+        if monitor.ever_unaided[cell]:
             return []
-        return [one for one in suspensions if one.harmed_us >= self.monitor.since_s * SECOND_US]
+        seen = (
+            one for one in suspensions if one.recovered_us and one.harmed_us >= monitor.since_s * SECOND_US
+        )
+        return [one for one in seen if (own := self._cell(one)) and not monitor.ever_unaided[own]]
 
     def _exposed_share(self, seen: list[Suspension], row: int, now_us: int) -> float:
         """Of the time watched. Harm that always took an hour to build had no chance in any first hour."""
