@@ -57,6 +57,9 @@ mean anything. Rows hold several changes each, and we could not afford a run for
 | Only handshakes at low priority, in a thread (`86d15fd`) | 14.6 | 5.8 | 7.5 | 21.8 | 0.8 to 1.0 | 1,084; 828 of 3,900 |
 | **The door at low priority, but for halts** | 7.0 | 5.0 | | 18.2 | 0.9, 1.0 | 1,474; 1,324 of 3,300 |
 
+None of this changed the cost when nothing fails. In three runs each by turns, Farepath cost 0.185 to 0.222 CPU-seconds per million before, and 0.187 to 0.209 after.
+With 24,000 streams it was 0.500 to 0.573, and then 0.514 to 0.545.
+
 ## Priority
 
 A full machine gives the server's processes about one core in all. If the two doors are the owner's equals, the owner gets a third of it, and its replay takes 6 s. Its nodes then
