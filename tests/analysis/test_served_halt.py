@@ -5,6 +5,8 @@ import threading
 import time
 from datetime import UTC, datetime
 
+import pytest
+
 import switchback
 from tests.waiting import until
 
@@ -61,5 +63,5 @@ def test_the_run_ends_where_treatment_ended(three_servers, cli, tmp_path):
 
     found = results()
     assert (asked - start) // PAIR_S <= found["pairs"] <= (answered - start) // PAIR_S
-    assert found["effect"] == -2
+    assert found["effect"] == pytest.approx(-2, rel=1e-12)
     assert not any("lost" in each for each in (*found["reasons"], *found["notes"]))
