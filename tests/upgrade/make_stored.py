@@ -23,6 +23,24 @@ TOKEN = "not-a-secret"
 SECOND_US = 1_000_000
 
 
+def of_series(finished: Experiment, still_open: Experiment) -> list[Experiment]:
+    """With a rate made of series, which 0.3.0 and 0.4.0 plan differently, and as much as each admits."""
+    is_old = not hasattr(Metric, "unmatched_name")
+    route = r"\/r.*" if is_old else "/r.*"
+    error = Metric("lower", series=f'errors_total{{route=~"{route}"}}', per="requests_total")
+    metrics = {"hit": Metric("higher"), "error": Metric("lower", series="errors_total", per="requests_total")}
+    rate = replace(
+        finished, name="rate", primary="hit", metrics=metrics, keep_raw_us=3000 * 86_400 * SECOND_US
+    )
+    routes = tuple(f"/r{number}" for number in range(100 if is_old else 80))
+    labelled = {"hit": Metric("higher"), "route_error": error}
+    return [
+        rate,
+        replace(rate, name="labelled", metrics=labelled, labels={"route": routes}),
+        replace(still_open, name="open-rate", primary="hit", metrics=metrics),
+    ]
+
+
 def fill(install: Install, spool: Path) -> dict[str, object]:
     client = Client(install.config)
     client.post("/v1/credentials", {"sha256": token_hash(TOKEN), "role": "admin", "label": "fixture"})
@@ -39,7 +57,8 @@ def fill(install: Install, spool: Path) -> dict[str, object]:
         metrics={"latency_ms": Metric("lower", (0.5,)), "hit": Metric("higher")},
     )
     halted = replace(finished, name="halted", lease_us=6 * SECOND_US, blocks=100)
-    for experiment in finished, halted, replace(finished, name="open", block_us=90 * SECOND_US, blocks=2):
+    still_open = replace(finished, name="open", block_us=90 * SECOND_US, blocks=2)
+    for experiment in finished, halted, still_open, *of_series(finished, still_open):
         client.post("/v1/experiments", {"experiment": experiment})
     client.post("/v1/experiments/halted/edit", {"experiment": replace(halted, blocks=200)})
     nodes = [switchback.connect(cluster="cache-01", config=install.config, spool_dir=spool) for _ in range(6)]
@@ -52,7 +71,7 @@ def fill(install: Install, spool: Path) -> dict[str, object]:
             client.post("/v1/experiments/halted/halt")
         time.sleep(0.05)
     assert all(node.flush(30) for node in nodes)
-    paths = [f"/v1/experiments/{name}/blocks" for name in ("finished", "halted")]
+    paths = [f"/v1/experiments/{name}/blocks" for name in ("finished", "halted", "rate", "labelled")]
     answers = {path: client.get(path) for path in [*paths, "/v1/histories", "/v1/credentials"]}
     return {"answers": answers, "recorded": recorded, "hits": hits}
 
