@@ -177,3 +177,10 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [First use](first-use.md)
 - [Reading the code as a newcomer](design-review.md)
 - [Cutting the manual](manual.md)
+
+## Bugs
+
+Each says who found the bug, how it showed, its cause, its fix and its test.
+
+- [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
+- [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)

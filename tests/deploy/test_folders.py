@@ -75,6 +75,23 @@ def test_an_install_whose_data_is_gone_does_not_start_empty(install, cli, server
     install.up()
 
 
+@pytest.mark.parametrize("evidence", ["note", "packs"])
+def test_a_server_whose_metadata_was_emptied_does_not_start_afresh(one_server, cli, evidence):
+    note, folder = one_server.bundle("s1").had_data_file, one_server.data("s1") / "server"
+    until(note.exists)
+    one_server.down()
+    good = (folder / "metadata.sqlite").read_bytes()
+    for file in folder.glob("metadata.sqlite*"):
+        file.write_bytes(b"")
+    if evidence == "packs":  # As in a container, whose bundle forgets.
+        note.unlink()
+        (folder / "segments" / f"kept-{'0' * 32}").touch()
+    refused = cli("up", one_server.folder, check=False)
+    assert refused.returncode == 1 and "restore a backup" in refused.stderr
+    (folder / "metadata.sqlite").write_bytes(good)
+    one_server.up()
+
+
 def test_a_log_is_cut_even_if_its_end_cannot_be_saved(tmp_path):
     log, old = tmp_path / "log", tmp_path / "log.old"
     log.write_bytes(bytes(2 * MAX_LOG_BYTES) + b"end")

@@ -29,6 +29,7 @@ from switchback.deploy.state import State
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
+from switchback.segments import pack as packs
 from switchback.service.http import json_response
 from switchback.service.sockets import bind
 
@@ -174,18 +175,30 @@ class Launcher:
 
     def _check_data(self) -> None:
         """The only server has nobody to refill it. For more servers, `turn` has the same rule."""
-        note = self._bundle.had_data_file
-        if note.exists() and not (self._members or self._settings.metadata_file.exists()):
+        note, file = self._bundle.had_data_file, self._settings.metadata_file
+        if self._members or self._has_metadata():
+            return
+        if any(packs.is_name(path.name) for path in self._settings.segments_dir.glob("*")):
+            raise InputError(
+                f"This server has stored measurements, but {file} is empty or missing. Put it back, or "
+                f"restore a backup. To start empty instead, empty {self._data} and delete {note}."
+            )
+        if note.exists():
             raise InputError(
                 f"This server had its data in {os.fsdecode(note.read_bytes())}, and there is none in "
                 f"{self._data}. Put it back or mount its disk, or restore a backup. To start empty instead, "
-                f"delete {note}."
+                f"empty that folder and delete {note}."
             )
+
+    def _has_metadata(self) -> bool:
+        """SQLite takes a file of no bytes for a new database."""
+        file = self._settings.metadata_file
+        return file.exists() and file.stat().st_size > 0
 
     async def _note_data(self) -> None:
         """So that a later start can tell lost data from a new install."""
         while True:
-            if self._guard.waiting is None if self._guard else self._settings.metadata_file.exists():
+            if self._guard.waiting is None if self._guard else self._has_metadata():
                 with suppress(OSError):
                     write_secret(self._bundle.had_data_file, os.fsencode(self._data))
                     await asyncio.Event().wait()

@@ -1,6 +1,14 @@
-"""Metadata in one SQLite file, for the embedded server. It numbers revisions as etcd does."""
+"""Metadata in one SQLite file, for the embedded server. It numbers revisions as etcd does.
+
+A commit can be read before it is durable: its last sync may fail, or its process may die before that sync.
+A power cut would then undo it. So whoever commits notes the revision afterwards, in a file beside the
+database, and no process answers from a revision that is not noted until a commit of its own has succeeded.
+The note is never synced, since to lose it costs only that commit.
+"""
 
 import asyncio
+import contextlib
+import os
 import sqlite3
 from collections.abc import AsyncIterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -25,14 +33,36 @@ TIMEOUT_S = 2.0
 MAX_WAITING = 1024
 
 
+class _SyncedRevision:
+    """Shared by all processes. It can be too low, but never too high."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    def read(self) -> int:
+        with contextlib.suppress(OSError):
+            return int.from_bytes(self._path.read_bytes())
+        return 0
+
+    def note(self, revision: int) -> None:
+        """In place, so that a full disk has room for it."""
+        with (
+            contextlib.suppress(OSError),
+            open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file,
+        ):
+            file.write(revision.to_bytes(8))
+
+
 class SqliteMeta:
     """One thread runs the transactions, in the order of the calls."""
 
-    def __init__(self, path: str | Path) -> None:
+    def __init__(self, path: str | Path, may_create: bool = True) -> None:
         self._path = Path(path)
         try:
-            make_folder(self._path.parent)
-            self._database = _open(self._path)
+            if may_create:
+                make_folder(self._path.parent)
+            self._synced = _SyncedRevision(self._path.with_name(self._path.name + "-synced"))
+            self._database = _open(self._path, has_run=not may_create or self._synced.read() > 1)
         except (OSError, sqlite3.Error) as error:
             raise InputError(f"Cannot use {path} for metadata: {error}") from error
         self._thread = ThreadPoolExecutor(1, "sqlite")
@@ -80,13 +110,26 @@ class SqliteMeta:
             database.execute("BEGIN IMMEDIATE" if transaction.writes else "BEGIN")
             (revision,) = database.execute("SELECT revision FROM store").fetchone()
             succeeded = all(self._revision_of(key) == wanted for key, wanted in transaction.expect.items())
-            if succeeded and self._write(transaction, revision + 1):
+            if wrote := succeeded and self._write(transaction, revision + 1):
                 revision += 1
                 database.execute("UPDATE store SET revision = ?", (revision,))
             entries: dict[str, Entry] = {}
             for key in transaction.read:
                 entries |= self._read(key)
-            return Outcome(succeeded, revision, entries)
+        if wrote:
+            self._synced.note(revision)
+        elif self._synced.read() < revision:
+            self._make_durable(revision)
+        return Outcome(succeeded, revision, entries)
+
+    def _make_durable(self, revision: int) -> None:
+        """Any commit that succeeds replaces the journal that could undo the one before."""
+        with self._database as database:
+            database.execute("BEGIN IMMEDIATE")
+            if self._synced.read() >= revision:
+                return
+            database.execute(f"PRAGMA user_version = {SCHEMA_VERSION}")
+        self._synced.note(revision)
 
     def _revision_of(self, key: str) -> int:
         row = self._database.execute("SELECT revision FROM entries WHERE key = ?", (key,)).fetchone()
@@ -106,12 +149,14 @@ class SqliteMeta:
         return {row[0]: Entry(row[1], row[2]) for row in self._database.execute(query, (key, end))}
 
 
-def _open(path: Path) -> sqlite3.Connection:
+def _open(path: Path, has_run: bool) -> sqlite3.Connection:
     database = sqlite3.connect(path, timeout=TIMEOUT_S, isolation_level=None, check_same_thread=False)
     try:
         (version,) = database.execute("PRAGMA user_version").fetchone()
         if version > SCHEMA_VERSION:
             raise InputError(f"{path} has format {version}, which needs a newer release of Switchback.")
+        if version == 0 and has_run:
+            raise InputError(f"{path} has held metadata, and now has none. Put it back, or restore a backup.")
         # Not WAL: up to SQLite 3.51.2 that can lose commits when several processes write, as workers do.
         database.execute("PRAGMA journal_mode = PERSIST")
         database.execute("PRAGMA synchronous = FULL")

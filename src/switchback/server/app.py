@@ -54,7 +54,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
     """Run until cancelled. If any part fails, the whole server does: the others take over its shards."""
     async with contextlib.AsyncExitStack() as cleanup:
         process = Process(
-            settings, identity(settings), cleanup, HeldEtcd(settings) if settings.etcd else None
+            settings, identity(settings), cleanup, HeldEtcd(settings) if settings.etcd else None, is_main=True
         )
         meta, membership = process.meta, process.membership
         if settings.await_restore:

@@ -53,6 +53,7 @@ class Process:
         identity: Member,
         cleanup: contextlib.AsyncExitStack,
         meta: WatchedStore | None = None,
+        is_main: bool = False,
     ) -> None:
         self._settings, self._cleanup = settings, cleanup
         self.meta: WatchedStore
@@ -61,7 +62,7 @@ class Process:
         elif settings.etcd:
             self.meta = EtcdMeta(settings.etcd, settings.calling_tls())
         else:
-            self.meta = SqliteMeta(settings.metadata_file)
+            self.meta = SqliteMeta(settings.metadata_file, may_create=is_main)
         cleanup.push_async_callback(self.meta.close)
         self.transport = HttpsTransport(settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(self.transport.close)
