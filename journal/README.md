@@ -184,3 +184,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 
 - [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
+- [A first start could strand an etcd member for good](bug-first-start-strands-a-member.md)
+- [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
+- [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
+- [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from switchback.deploy.install import Install
 from verification.harness import network
+from verification.harness.slow_disk import SlowDisk
 from verification.harness.wall_clock import WallClock
 
 
@@ -17,7 +18,8 @@ class Servers(Install):
         self.names = list(network.SERVERS[:count])
         self.volumes: dict[str, Path] = {}
         self._clocks = {name: WallClock(folder / f"clock-{name}") for name in self.names}
-        prefixes = {
+        self._disks: dict[str, SlowDisk] = {}
+        self._commands = prefixes = {
             name: [*network.prefix(name), "env", *map("=".join, clock.environment.items())]
             for name, clock in self._clocks.items()
         }
@@ -29,6 +31,22 @@ class Servers(Install):
             volume = self.volumes[name] = self.folder.with_name(f"volume-{name}")
             volume.mkdir()
             network.run("mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", volume)
+
+    def use_disks_that_can_slow(self) -> None:
+        """Before `boot`."""
+        for name in self.names:
+            disk = self._disks[name] = SlowDisk(self.folder.with_name(f"disk-{name}"))
+            self._commands[name][:0] = disk.prefix
+
+    @contextmanager
+    def slow_disks(self, sync_ms: int, *names: str) -> Iterator[None]:
+        for name in names:
+            self._disks[name].set(sync_ms)
+        try:
+            yield
+        finally:
+            for name in names:
+                self._disks[name].set(0)
 
     def data(self, name: str) -> Path:
         return self.volumes[name] / "data" if name in self.volumes else super().data(name)

@@ -8,7 +8,7 @@ import msgspec
 
 from switchback.errors import SwitchbackError
 from verification.harness import sandbox
-from verification.scenarios import cut_off, disk_faults, node_faults, server_faults
+from verification.scenarios import cut_off, disk_faults, lasting_faults, node_faults, server_faults
 from verification.scenarios.findings import SIZES, Outcome, none_of
 from verification.scenarios.stage import Stage
 
@@ -24,6 +24,8 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
         server_faults.crashes,
         server_faults.partitions,
         server_faults.one_way,
+        lasting_faults.bad_link,
+        lasting_faults.slow_disk,
         disk_faults.disks,
         disk_faults.stale_etcd,
         disk_faults.full_disk,

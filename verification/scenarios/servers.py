@@ -46,6 +46,10 @@ class Servers(servers.Servers):
         asyncio.run(self._make_assigner(owner))
         return owner
 
+    def leads_etcd(self, name: str) -> bool:
+        state = self._etcd(name, "status")
+        return bool(state.get("leader") == state["header"]["member_id"])
+
     def etcd_answers(self) -> bool:
         """Whether some member serves a read that needs a quorum."""
         for name in SERVERS:

@@ -4,6 +4,7 @@ Its port serves other launchers and the operator's commands, and needs a server'
 """
 
 import asyncio
+import functools
 import logging
 import os
 import resource
@@ -22,6 +23,8 @@ from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.claims import claim
 from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.deploy.etcd.guard import POLL_S, SETTLED_S, Guard
+from switchback.deploy.etcd.leadership import keep_lead_fit
+from switchback.deploy.etcd.lookout import Lookout
 from switchback.deploy.etcd.maintenance import EtcdMaintenance
 from switchback.deploy.etcd.vacancy import Vacancies
 from switchback.deploy.ports import check_free
@@ -51,6 +54,7 @@ class Launcher:
         self._still_member = False
         self._settings = bundle.settings(data / "server", bind)
         self._guard: Guard | None = None
+        self._lookout: Lookout | None = None
         self._vacancies: Vacancies | None = None
 
     async def run(self) -> None:
@@ -60,15 +64,18 @@ class Launcher:
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stopping.set)
         async with HttpClient(self._tls, connect_timeout_s=2) as http:
+            admin = EtcdAdmin(http)
             duties = [self._trim_log, self._end_if_moved, self._note_data]
             if self._me.etcd:
                 self._guard = Guard(self._bundle, self._data / "etcd", self._bind, http)
-                self._vacancies = Vacancies(http, self._me, self._members)
-                upkeep = EtcdMaintenance(EtcdAdmin(http), self._me, self._members)
-                duties += [self._guard.run, upkeep.run, self._vacancies.run]
+                self._lookout = lookout = Lookout(http, self._me, self._members, self._data)
+                self._vacancies = Vacancies(admin, lookout, self._me, self._members)
+                upkeep = EtcdMaintenance(admin, self._me, self._members)
+                duties += [self._guard.run, upkeep.run, self._vacancies.run, lookout.time_syncs]
+                duties.append(functools.partial(keep_lead_fit, admin, lookout, self._me, self._members))
             runner = await self._listen()
             try:
-                await first(self._serve_until(stopping, EtcdAdmin(http)), *(duty() for duty in duties))
+                await first(self._serve_until(stopping, admin), *(duty() for duty in duties))
             finally:
                 await runner.cleanup()
 
@@ -89,13 +96,16 @@ class Launcher:
         app.router.add_get("/state", self._state)
         if self._guard:
             app.router.add_get("/member", self._member)
+            app.router.add_get("/view", self._view)
             app.router.add_post("/excuse", self._excuse)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         await web.SockSite(runner, bind(self._bind, self._me.port + 2), ssl_context=self._serving_tls).start()
         return runner
 
-    async def _state(self, _: web.Request) -> web.Response:
+    async def _state(self, request: web.Request) -> web.Response:
+        if self._lookout and (caller := request.query.get("from")):
+            self._lookout.called_by(caller)
         misfit, waiting = (self._guard.misfit, self._guard.waiting) if self._guard else (None, None)
         return json_response(
             State(
@@ -111,6 +121,10 @@ class Launcher:
     async def _member(self, _: web.Request) -> web.Response:
         assert self._guard
         return json_response(await self._guard.report())
+
+    async def _view(self, _: web.Request) -> web.Response:
+        assert self._lookout
+        return json_response(await self._lookout.look())
 
     async def _excuse(self, request: web.Request) -> web.Response:
         assert self._guard
@@ -151,6 +165,7 @@ class Launcher:
             failed = code is not None and code > 0 and time.monotonic() < began_s + SETTLED_S
             self._server_failures = self._server_failures + 1 if failed else 0
             log.warning("the server ended with status %s", code)
+            await asyncio.to_thread(processes.kill_workers, self._bundle)
             await asyncio.sleep(RESTART_PAUSE_S * min(max(1, self._server_failures - 1), 10))
 
     async def _renewed(self) -> None:

@@ -81,6 +81,11 @@ def orphans(bundle: Bundle) -> list[psutil.Process]:
     return [process for process, role in found.items() if role != "launcher"]
 
 
+def kill_workers(bundle: Bundle) -> None:
+    """Of a server that has ended. One that hangs does not notice, and would keep its port."""
+    stop([process for process, role in find([bundle])[bundle].items() if role == "worker"], grace_s=0)
+
+
 def _wait(processes: Sequence[psutil.Process], timeout_s: float) -> None:
     deadline_s = time.monotonic() + timeout_s
     while any(map(_alive, processes)) and time.monotonic() < deadline_s:

@@ -3,6 +3,7 @@
 import base64
 import functools
 import re
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -14,10 +15,15 @@ from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd_pages import pairs
 
 TIMEOUT_S = 3.0
+_UNSETTLED_VERSION = "3.0.0"
 
 
 def _key(name: str) -> str:
     return base64.b64encode(f"switchback-launcher/1/{name}".encode()).decode()
+
+
+BARRIER = {"key": _key("barrier")}
+"""Deleting an absent key changes nothing, and is allowed even when the quota is full."""
 
 
 class Seat(msgspec.Struct, frozen=True):
@@ -57,11 +63,8 @@ class EtcdAdmin:
         return hasher.digest()
 
     async def barrier(self, member: Server) -> int:
-        """Commit a log entry through `member`, and return the store's revision.
-
-        Deleting an absent key changes nothing, and is allowed even when the quota is full.
-        """
-        answer = await self.call(member, "kv/deleterange", key=_key("barrier"))
+        """Commit a log entry through `member`, and return the store's revision."""
+        answer = await self.call(member, "kv/deleterange", TIMEOUT_S, **BARRIER)
         return int(answer["header"]["revision"])
 
     async def mark_removed(self, via: Server, name: str) -> None:
@@ -79,6 +82,12 @@ class EtcdAdmin:
     async def status(self, member: Server) -> Any:
         return await self.call(member, "maintenance/status", timeout_s=0.5)
 
+    async def leads(self, member: Server) -> bool:
+        with suppress(UnavailableError):
+            status = await self.status(member)
+            return bool(status.get("leader") == status["header"]["member_id"])
+        return False
+
     async def seats(self, member: Server) -> list[Seat]:
         """As `member` knows them. Its peer port answers without a quorum, unlike its client port."""
         entries = msgspec.json.decode(await self._request(f"{member.etcd_peer_url}/members", None))
@@ -91,8 +100,10 @@ class EtcdAdmin:
         ]
 
     async def cluster_version(self, member: Server) -> tuple[int, int]:
+        """Until every member has run once, etcd has settled on none, and the member's own stands for it."""
         answer = msgspec.json.decode(await self._request(f"{member.etcd_peer_url}/version", None))
-        if not (match := re.match(r"(\d+)\.(\d+)", answer["etcdcluster"])):
+        version = answer["etcdserver" if answer["etcdcluster"] == _UNSETTLED_VERSION else "etcdcluster"]
+        if not (match := re.match(r"(\d+)\.(\d+)", version)):
             raise UnavailableError(f"etcd on {member.name} does not know its cluster's version yet")
         return int(match[1]), int(match[2])
 

@@ -1,11 +1,14 @@
 """The operator's word that etcd may start without a member's disk."""
 
+import ssl
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 
 import msgspec
 
-from switchback.deploy.bundle import Bundle
+from switchback.deploy.bundle import Bundle, Server
+from switchback.deploy.etcd.admin import BARRIER
 from switchback.deploy.etcd.start_order import Report, is_new
 from switchback.deploy.remote import fetch, launcher_state
 from switchback.errors import InputError, UnavailableError
@@ -23,7 +26,8 @@ def recover(bundle: Bundle) -> list[str] | None:
         with suppress(UnavailableError):
             answer = fetch(tls, f"{member.launcher_url}/member", timeout_s=10)
             reports[member.name] = msgspec.json.decode(answer, type=Report)
-    if any(report.led for report in reports.values()):
+    present = [member for member in members if member.name in reports]
+    if any(report.led for report in reports.values()) and _commits(tls, present):
         return None
     absent = [member.name for member in members if member.name not in reports]
     if len(reports) <= len(members) // 2:
@@ -34,13 +38,23 @@ def recover(bundle: Bundle) -> list[str] | None:
         )
     if absent and is_new(reports):
         raise InputError(f"None of the servers that answer has etcd's data. Start {', '.join(absent)}.")
-    present = [member for member in members if member.name in reports]
     for member in present:
         fetch(tls, f"{member.launcher_url}/excuse", absent)
     deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
-    while all(waiting := [launcher_state(tls, member).etcd_waiting for member in present]):
+    while not _commits(tls, present):
         if time.monotonic() > deadline_s:
-            reasons = (f"{member.name}: {reason}" for member, reason in zip(present, waiting, strict=True))
-            raise UnavailableError("etcd formed no quorum.\n" + "\n".join(reasons))
+            waiting = {member.name: launcher_state(tls, member).etcd_waiting for member in present}
+            lines = [f"{name}: {reason or 'it runs, and has no leader'}" for name, reason in waiting.items()]
+            if absent:
+                lines.append(f"Start the bundle of {', '.join(absent)} at its address, on an empty disk.")
+            raise UnavailableError("\n".join(["etcd formed no quorum.", *lines]))
         time.sleep(0.2)
     return absent
+
+
+def _commits(tls: ssl.SSLContext, members: Iterable[Server]) -> bool:
+    """Only a write shows a quorum. A member may run, and even name a leader, without one."""
+    for member in members:
+        with suppress(UnavailableError):
+            return bool(fetch(tls, f"{member.etcd_url}/v3/kv/deleterange", BARRIER))
+    return False

@@ -4,6 +4,8 @@ While a dead member has a vote, no survivor can rule out that it came back and c
 a running quorum removes it, and adds a vacant seat: a voter in which nobody runs. The size of a majority
 stays as it was, but every commit now needs the survivors, which is what `turn` rests on.
 
+That is fatal if the fault is a survivor's own, so a member is dead only if a majority hears nothing from it.
+
 The dead member returns as an emptied one does, by way of a learner. Only `recover` lets it take the vacant
 seat itself, which is how it can still make up a majority when a survivor is lost for good.
 """
@@ -11,66 +13,55 @@ seat itself, which is how it can still make up a majority when a survivor is los
 import asyncio
 import logging
 import secrets
-import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.admin import EtcdAdmin
+from switchback.deploy.etcd.lookout import LOOK_EVERY_S, Lookout, View
 from switchback.errors import UnavailableError
-from switchback.http_client.pooled import HttpClient
 
-LOOK_EVERY_S = 2.0
 DEAD_AFTER_S = 10.0
 """Longer than a restart takes, since a member that has lost its seat must fetch all of etcd's data again."""
-ANSWER_S = 1.0
-STOPPING_S = 4.0
+CONFIRMED_AFTER_S = DEAD_AFTER_S / 2
+"""For the other launchers, which look at moments of their own. A live member calls more often than this."""
+STOPPING_S = 5.0
 log = logging.getLogger(__name__)
 
 
 class Vacancies:
-    def __init__(self, http: HttpClient, me: Server, members: Sequence[Server]) -> None:
-        self._http, self._admin = http, EtcdAdmin(http)
+    def __init__(self, admin: EtcdAdmin, lookout: Lookout, me: Server, members: Sequence[Server]) -> None:
+        self._admin, self._lookout = admin, lookout
         self._me, self._members = me, members
 
     async def run(self) -> None:
         """Only the leader's launcher acts. etcd is asked last, since it costs the most."""
-        since_s: dict[Server, float] = {}
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            silent, now_s = await self._silent(), time.monotonic()
-            since_s = {member: since_s.get(member, now_s) for member in silent}
-            dead = [member for member in silent if now_s - since_s[member] >= DEAD_AFTER_S]
-            if dead and await self._leads():
-                await self._vacate(dead)
+            dead = self._silent_in(await self._lookout.look(), DEAD_AFTER_S)
+            if dead and await self._admin.leads(self._me):
+                views = await self._lookout.views_of(self._besides(dead))
+                await self._vacate(self._confirmed(dead, views.values(), CONFIRMED_AFTER_S))
 
     async def before_stopping(self) -> None:
         """If this member's stop will end the quorum, there is no time to wait and see."""
         with suppress(TimeoutError):
             async with asyncio.timeout(STOPPING_S):
-                if len(silent := await self._silent()) == len(self._members) // 2:
-                    await self._vacate(silent)
+                if len(silent := self._silent_in(await self._lookout.look(), 0)) == len(self._members) // 2:
+                    views = await self._lookout.views_of(self._besides(silent))
+                    await self._vacate(self._confirmed(silent, views.values(), 0))
 
-    async def _leads(self) -> bool:
-        with suppress(UnavailableError):
-            status = await self._admin.status(self._me)
-            return bool(status.get("leader") == status["header"]["member_id"])
-        return False
+    def _silent_in(self, view: View, for_s: float) -> list[Server]:
+        return [member for member in self._members if view.silent_s.get(member.name, -1) >= for_s]
 
-    async def _silent(self) -> list[Server]:
-        others = [member for member in self._members if member != self._me]
-        answers = await asyncio.gather(*map(self._answers, others))
-        return [member for member, answered in zip(others, answers, strict=True) if not answered]
+    def _besides(self, silent: Sequence[Server]) -> list[Server]:
+        return [member for member in self._members if member != self._me and member not in silent]
 
-    async def _answers(self, member: Server) -> bool:
-        """A launcher that answers can report its disk, and an etcd that answers can vote."""
-        with suppress(UnavailableError):
-            return bool(
-                await self._http.call(member.name, f"{member.launcher_url}/state", timeout_s=ANSWER_S)
-            )
-        with suppress(UnavailableError):
-            return bool(await self._admin.status(member))
-        return False
+    def _confirmed(self, silent: Sequence[Server], views: Collection[View], for_s: float) -> list[Server]:
+        """Those that a majority finds silent, this launcher included, and that none of those asked hears."""
+        if 1 + len(views) <= len(self._members) // 2:
+            return []
+        return [each for each in silent if all(each in self._silent_in(view, for_s) for view in views)]
 
     async def _vacate(self, dead: Sequence[Server]) -> None:
         for member in dead:

@@ -15,8 +15,9 @@ import msgspec
 from blake3 import blake3
 
 _METADATA, _ENTRY, _CRC, _SNAPSHOT = 1, 2, 4, 5
-_PLAIN_ENTRY = b"\x08\x00"
-"""How an entry begins if it does not change the list of members."""
+_PLAIN_ENTRY = b"\x08\x00", b"\x10"
+"""How an entry begins if it does not change the list of members: with the type 0, or from etcd 3.7 on with no
+type, and so with its term."""
 _MAX_RECORD_BYTES = 64 << 20
 _HASHED_BYTES = 256 << 10
 

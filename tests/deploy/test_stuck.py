@@ -1,0 +1,64 @@
+"""States that an install once could not leave, or lied about."""
+
+import signal
+
+import psutil
+import pytest
+
+from switchback.deploy import processes
+from switchback.deploy.etcd import recovery
+from switchback.deploy.etcd.wal import _parse
+from switchback.deploy.remote import fetch
+from switchback.errors import UnavailableError
+from tests.waiting import until
+from verification.harness.etcd import BareEtcd, call, member_id, read, signal_role, waiting, write
+
+
+def test_a_member_that_missed_the_first_start_joins_later(install):
+    bare = BareEtcd(install)
+    bare.start("s1", "s2", new=True)
+    write(install, "s1", ["first"])
+    url = f"{install.manifest().server('s1').etcd_peer_url}/version"
+    until(lambda: b'"etcdcluster":"3.0.0"' in fetch(install.bundle("s1").tls(), url))
+    install.start("s3")
+    until(lambda: not waiting(install, "s3") or "cluster runs" in waiting(install, "s3"))
+    assert not waiting(install, "s3") and list(read(install, "s3")) == ["first"]
+    bare.kill("s1", "s2")
+
+
+def lose_a_voter_while_s3_has_no_vote(install):
+    """As if s2 died just as s3 was being replaced."""
+    seat = member_id(install, "s3")
+    install.kill("s3")
+    until(lambda: call(install, "s1", "cluster/member/remove", ID=seat))
+    install.kill("s2")
+    install.start("s3")
+    until(lambda: "leader" not in call(install, "s1", "maintenance/status") and waiting(install, "s3"))
+
+
+def test_recover_claims_only_a_quorum_that_takes_a_write(three_servers, monkeypatch):
+    lose_a_voter_while_s3_has_no_vote(three_servers)
+    monkeypatch.setattr(recovery, "RECOVERY_TIMEOUT_S", 1)
+    with pytest.raises(UnavailableError, match=r"formed no quorum(?s:.*)Start the bundle of s2"):
+        recovery.recover(three_servers.bundle("s1"))
+
+
+def test_a_hung_worker_does_not_outlive_its_server(one_server):
+    bundle = one_server.bundle("s1")
+    hung = [process for process, role in processes.find([bundle])[bundle].items() if role == "worker"]
+    # The reader would be replaced at once, and the server must not get to see the others hang.
+    signal_role(one_server, "s1", "server", signal.SIGSTOP)
+    processes.send(hung, signal.SIGSTOP)
+    signal_role(one_server, "s1", "server", signal.SIGKILL)
+    until(lambda: not any(p.is_running() and p.status() != psutil.STATUS_ZOMBIE for p in hung))
+    one_server.wait_ready(["s1"])
+
+
+@pytest.mark.parametrize("plain", [b"\x08\x00", b""], ids=["to 3.6", "3.7"])
+def test_an_ordinary_entry_is_not_taken_for_a_change_of_members(plain, monkeypatch, tmp_path):
+    entries = [
+        kind + bytes([0x10, 2, 0x18, index]) for index, kind in enumerate([b"\x08\x01", plain, plain], 5)
+    ]
+    monkeypatch.setattr("switchback.deploy.etcd.wal._records", lambda _: ((2, entry) for entry in entries))
+    contents = _parse(tmp_path)
+    assert (contents.last_entry, contents.members_changed_by) == ((2, 7), 5)
