@@ -8,14 +8,17 @@ needs those. They are exact, so when that happens makes no difference to the res
 
 from array import array
 from bisect import bisect_right
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from switchback.clock import SECOND_US
 from switchback.ledger._fold import Sums
 from switchback.ledger.columns import Run
 from switchback.ledger.tally import ExcludedTally, MetricTally, Tally
 from switchback.ledger.values import MAX_MAGNITUDE, Summary, add_parts
 from switchback.wire.batch import WIDTH_BYTES
+from switchback.wire.labels import MARK
+from switchback.wire.limits import MAX_METRICS
 from switchback.wire.stamp import Stamp
 
 _MOST_BYTES = 2 << 20
@@ -26,6 +29,17 @@ _NAME_BYTES = 200
 
 RunningTotals = dict[str, tuple[int, list[float]]]
 """By metric: a count of valid values, and floats that add up to their sum exactly."""
+REQUESTS = MARK + "requests"
+"""Among running totals, it counts the apps' measurements. No metric can have this name."""
+OPENING_US = 5 * SECOND_US
+"""The first moment of an experiment."""
+FIRST_MINUTES_US = 180 * SECOND_US
+"""The harm watch asks about that moment for this long."""
+
+
+def add_total(totals: RunningTotals, name: str, count: int, parts: Iterable[float] = ()) -> None:
+    before, before_parts = totals.get(name, (0, []))
+    totals[name] = before + count, add_parts(before_parts, list(parts))
 
 
 class Piece(NamedTuple):
@@ -54,8 +68,10 @@ class Fold:
 
     @classmethod
     def for_tallies(cls, tallies: Sequence[Tally]) -> "Fold":
-        cuts_us = (edge for tally in tallies for edge in tally.plan.edges_us())
-        return cls(cuts_us, {metric for tally in tallies for metric in tally.plan.metrics})
+        """It sums every metric, since the harm watch must know what was usual for experiments yet to come."""
+        edges_us = (edge for tally in tallies for edge in tally.plan.edges_us())
+        openings_us = (tally.plan.start_us + OPENING_US for tally in tallies if tally.plan.block == 0)
+        return cls([*edges_us, *openings_us], None)
 
     def add(self, run: Run) -> bool:
         """Return whether it is full, and must be drained before it takes more."""
@@ -74,14 +90,20 @@ class Fold:
         self._rows += group.count
         return self._size_bytes > _MOST_BYTES or self._rows > _MOST_ROWS
 
-    def added_to(self, totals: RunningTotals) -> RunningTotals:
-        """Those totals plus what it holds. It builds no histogram, and changes nothing."""
+    def added_to(self, totals: RunningTotals, needed: Collection[str]) -> RunningTotals:
+        """Those totals plus what it holds. It builds no histogram, and changes nothing.
+
+        Metrics that are not `needed` are added while there is room.
+        """
         added = dict(totals)
         for (_, metrics, _), sums in self._sums.items():
             for column, name in enumerate(metrics):
-                if self._metrics is None or name in self._metrics:
-                    (count, parts), (more, more_parts) = added.get(name, (0, [])), sums.total(column)
-                    added[name] = count + more, add_parts(parts, more_parts)
+                if (
+                    name in needed
+                    or name in added
+                    or (len(added) < MAX_METRICS and not name.startswith(MARK))
+                ):
+                    add_total(added, name, *sums.total(column))
         return added
 
     def drain(self) -> Iterator[Piece]:
@@ -92,10 +114,15 @@ class Fold:
                 if number:
                     yield Piece(self._cuts_us[number - 1], rows, stamps, metrics, sums, number)
 
-    def drain_into(self, tallies: Sequence[Tally]) -> None:
-        """It must have been made for these tallies, or for more."""
+    def drain_into(self, tallies: Sequence[Tally], openings: Mapping[int, RunningTotals]) -> None:
+        """It must have been made for these tallies, or for more. `openings` are by an experiment's start."""
         edges_us: dict[int, list[int]] = {}
         for piece in self.drain():
+            for start_us, opening in openings.items():
+                if start_us <= piece.from_us < start_us + OPENING_US:
+                    for metric in (name for name in piece.metrics if not name.startswith(MARK)):
+                        summary = piece.summary(metric)
+                        add_total(opening, metric, summary.valid, summary.parts)
             stamps = {stamp.experiment: stamp for stamp in piece.stamps}
             targets: dict[str, list[tuple[MetricTally | ExcludedTally, int]]] = {}
             for index, tally in enumerate(tallies):

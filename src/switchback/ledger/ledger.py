@@ -23,7 +23,7 @@ import msgspec
 from switchback.ledger import appliers, calls, sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
-from switchback.ledger.fold import Fold, RunningTotals
+from switchback.ledger.fold import FIRST_MINUTES_US, REQUESTS, Fold, RunningTotals
 from switchback.ledger.merge import SealPart, merge
 from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import (
@@ -77,6 +77,8 @@ class Ledger:
         self._folding: Fold | None = None
         """What the tallies do not hold yet. Made when it is needed, as its cuts change with each block."""
         self._drained: RunningTotals = {}
+        self._requests = 0
+        self._openings: dict[int, RunningTotals] = {}
 
     @classmethod
     def empty(cls, cluster: str) -> "Ledger":
@@ -182,6 +184,8 @@ class Ledger:
         if (folding := self._folding) is None:
             folding = self._folding = Fold.for_tallies(state.tallies)
         late = state.restored_us is not None
+        if stream.role == "app":
+            self._requests += batch.count
         for run in runs:
             first_us = run.first_us
             late |= first_us < state.sealed.until_us
@@ -222,7 +226,17 @@ class Ledger:
 
     def running_totals(self) -> RunningTotals:
         """Of what this object has taken for open blocks, whatever the stamp. No checkpoint holds them."""
-        return self._folding.added_to(self._drained) if self._folding else self._drained
+        needed = {metric for tally in self.state.tallies for metric in tally.plan.metrics}
+        totals = self._folding.added_to(self._drained, needed) if self._folding else self._drained
+        return totals | {REQUESTS: (self._requests, [])}
+
+    def openings(self) -> dict[int, RunningTotals]:
+        """By start, the totals of the first moment of each experiment that has only just begun."""
+        since_us = self.state.at_us - FIRST_MINUTES_US
+        self._openings = {start_us: its for start_us, its in self._openings.items() if start_us > since_us}
+        if self._openings:
+            self._fold()
+        return self._openings
 
     def seal(self, experiment: str, block: int) -> Seal:
         """`apply`, for a cluster's only shard, whose owner needs the seal in order to write its record."""
@@ -276,7 +290,7 @@ class Ledger:
     def _fold(self) -> None:
         if self._folding is not None:
             self._drained = self.running_totals()
-            self._folding.drain_into(self.state.tallies)
+            self._folding.drain_into(self.state.tallies, self._openings)
 
     def _forget(self) -> None:
         state = self.state
@@ -305,6 +319,8 @@ class Ledger:
             )
         state.tallies.append(tally)
         state.opened[plan.experiment] = plan.block
+        if plan.block == 0:
+            self.openings().setdefault(plan.start_us, {})
 
     def _hear(self, stream: RosterEntry) -> None:
         state = self.state
