@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from switchback.analysis.halting import evidence
 from switchback.analysis.halting.suspending import Suspender
 from switchback.schedule.versions import History, Suspension, Trip
-from tests.halting.test_suspending import LIMITED, live
+from tests.halting.test_suspending import LIMITED, PLAIN, live
 from tests.schedule.world import T0, S, experiment
 
 HOUR_US = 3600 * S
@@ -78,3 +78,21 @@ def test_the_peak_of_a_long_hover_is_worth_no_more_than_a_short_spell():
         return evidence.after_recovery(one, [], 0, 0, HOUR_US)
 
     assert worth(30) < worth(180) == worth(5000) < evidence.ENOUGH / 2
+
+
+@pytest.mark.parametrize("onset_s", [0, 600])
+@pytest.mark.parametrize("spell_s", [15, 20, 30, 60])
+def test_harm_that_flickers_slowly_is_halted_and_never_left_to_run(spell_s, onset_s):
+    run = live(LIMITED, flickers(spell_s, onset_s), 2 * 3600)
+    assert run.trip.rule == "halt_above" and 5 * sum(second >= onset_s for second in run.treated_s) <= 600
+
+
+@pytest.mark.parametrize("spell_s", [20, 30, 60])
+def test_harm_that_flickers_is_halted_with_no_limit_too(spell_s):
+    assert live(PLAIN, flickers(spell_s, 600), 4 * 3600).trip.rule == "twice_as_bad"
+
+
+@pytest.mark.parametrize(("spell_s", "every_s"), [(20, 40), (30, 60), (30, 180), (40, 300), (40, 900)])
+def test_a_flicker_that_takes_no_notice_of_treatment_halts_nothing(spell_s, every_s):
+    run = live(LIMITED, lambda second, *_: 0.5 * (second > 600 and second % every_s < spell_s), 6 * 3600)
+    assert run.spans_s and run.trip is None

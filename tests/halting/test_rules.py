@@ -1,5 +1,7 @@
 """The rule that halts on sealed blocks."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -14,11 +16,11 @@ from tests.schedule.world import S, experiment
 PLAIN, LIMITED = Metric("lower"), Metric("lower", halt_above=0.05)
 
 
-def watch(metric, rate, clusters=2, blocks=12, requests=lambda arm: 500, **changes):
+def watch(metric, rate, clusters=2, blocks=16, requests=lambda arm: 500, **changes):
     """`rate` gives the mean from the arm, the block and the cluster. Returns the trip and its block."""
     weights = {f"c{number:02}": 1.0 for number in range(clusters)}
     plan = experiment(
-        weights=weights, block_us=600 * S, coin="matched", metrics={"x": metric}, primary="x", **changes
+        weights=weights, block_us=600 * S, metrics={"x": metric}, primary="x", **{"coin": "matched"} | changes
     )
     recent = RecentBlocks(History.begin(plan).versions[0])
     for block in range(blocks):
@@ -35,7 +37,7 @@ def watch(metric, rate, clusters=2, blocks=12, requests=lambda arm: 500, **chang
     return None, None
 
 
-@pytest.mark.parametrize(("clusters", "blocks"), [(1, 8), (2, 4), (12, 4)])
+@pytest.mark.parametrize(("clusters", "blocks"), [(1, 16), (2, 16), (12, 16)])
 @pytest.mark.parametrize(("metric", "rule"), [(PLAIN, "twice_as_bad"), (LIMITED, "halt_above")])
 def test_harm_needs_repeats_in_time(clusters, blocks, metric, rule):
     found = watch(metric, lambda arm, *_: 0.72 if arm else 0.01, clusters)
@@ -68,7 +70,7 @@ def test_traffic_that_vanishes_in_every_treated_block_is_harm():
         (PLAIN, lambda arm, *_: 18 if arm else 10, {}),
         (PLAIN, lambda arm, *_: 5 if arm else -5, {}),
         (PLAIN, lambda _, block, cluster: 1 if cluster and block < 5 else 0.01, {}),
-        (PLAIN, lambda arm, *_: 0.002 * arm, {"blocks": 8}),
+        (PLAIN, lambda arm, *_: 0.002 * arm, {"clusters": 1}),
         (LIMITED, lambda arm, *_: 0.3 if arm else 0.1, {}),
         (LIMITED, lambda arm, _, cluster: 0.06 if arm and cluster < 2 else 0.01, {"clusters": 8}),
     ],
@@ -89,8 +91,41 @@ def test_a_limit_on_the_good_side_leaves_the_default_rule_on():
 
 def test_a_metric_that_often_differs_by_chance_needs_a_longer_run():
     def after(earlier):
-        sums = np.array([[*earlier, *[1.5, 9.5] * 4]])
+        sums = np.array([[*earlier, *[1.5, 9.5] * 10]])
         by_turns = np.arange(sums.size, dtype=np.int8)[None] % 2
         return follows_the_coin(KeptWindows(200, by_turns, sums, np.ones_like(sums)), 1, 2)
 
     assert after([1.5, 1.5] * 40) and not after([1.5, 9.5, 9.5, 1.5] * 20)
+
+
+@pytest.mark.parametrize("coin", ["fleet", "matched", "staged"])
+@pytest.mark.parametrize("clusters", [1, 2])
+@pytest.mark.parametrize(
+    "busy",
+    [
+        lambda block, row: block % 2,
+        lambda block, row: (block + row) % 2,
+        lambda block, row: (block + 1) // 2 % 2,
+        lambda block, row: block >= 24 and block % 2,
+    ],
+    ids=["every-other-block", "staggered", "across-pairs", "begins-later"],
+)
+def test_a_periodic_job_halts_at_most_one_harmless_experiment_in_a_hundred(coin, clusters, busy):
+    def rate(_, block, row):
+        return 50.5 if busy(block, row) else 20.5
+
+    runs = [watch(PLAIN, rate, clusters, 40, coin=coin, seed=seed) for seed in range(100)]
+    assert sum(trip is not None for trip, _ in runs) <= 2
+
+
+def test_fewer_values_of_the_primary_are_not_fewer_requests():
+    def trip(requests):
+        plan = experiment(coin="matched", metrics={"x": PLAIN}, primary="x")
+        recent = RecentBlocks(History.begin(plan).versions[0])
+        for block, cluster in product(range(16), plan.weights):
+            arm = Arm(arms(plan.design, cluster, block, 1)[0])
+            misses = 50 if arm else 400
+            recent.add(cluster, block, arm, {"x": (misses, 99.5 * misses)}, requests(misses))
+        return recent.trip(plan.start_of(16))
+
+    assert trip(lambda _: 1000) is None and trip(lambda misses: 2 * misses).rule == "traffic_vanished"

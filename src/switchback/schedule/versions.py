@@ -93,6 +93,8 @@ class Suspension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """That treatment is the cause, with that of the suspensions before: see `analysis.halting.evidence`."""
     suspect: bool = True
     """False once the harm has been explained, or is too slight to stand in the way of a verdict."""
+    confounded: bool = False
+    """Another experiment's treatment was withdrawn too, so the recovery is no evidence."""
 
     def covers(self, cluster: str) -> bool:
         return not self.clusters or cluster in self.clusters

@@ -1,7 +1,8 @@
 """What is usual for each signal of each cluster, and so where its bar stands.
 
 The bar is the user's limit, or twice as bad as usual, or what `traffic` says. The usual level is
-learned only from calm looks, and twelve times more slowly under treatment, so harm cannot creep up on it.
+learned only from calm looks, and twelve times more slowly under treatment, so harm cannot creep up on it. No
+look counts for much more than the bar, so a blip cannot move it either.
 
 Arrays are by cluster and signal, and NaN stands for what is not known. A reading has one such array for each
 part that `Signal.read` gives.
@@ -9,6 +10,7 @@ part that `Signal.read` gives.
 
 import numpy as np
 
+from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.signals import Flags, Floats, Signal, over
 from switchback.analysis.halting.traffic import Traffic
 
@@ -21,6 +23,8 @@ USUAL_S = 3600
 TREATED_WEIGHT = 1 / 12
 LIMIT_CLEARANCE = 0.1
 """A limit within this share of the usual level would be crossed by chance, so it moves by up to as much."""
+MOST_EVENTS = 10
+"""However few requests a look has, it may be this many failures from usual, and be learned whole."""
 SLACK_PER_SPELL = 0.25
 """Each recent bad spell that treatment did not cause adds this to the logarithm of the factor."""
 
@@ -55,6 +59,14 @@ class Bars:
         self._sums[:3, known], self._sums[3, known] = typical[:, known], 0
         self._only_treated &= ~known.any(axis=1)
         self._note_kinds(typical)
+
+    def take_over(self, old: "Bars", cells: Cells) -> None:
+        """From the watch over an earlier version of the experiment."""
+        known = cells.moved(old._sums[1] * ~old._only_treated[:, None], 0) > 0
+        self._sums[:, known] = cells.moved(old._sums, 0)[:, known]
+        self._only_treated &= ~known.any(axis=1)
+        self.is_share &= cells.moved(old.is_share, True)
+        self._signed |= cells.moved(old._signed, False)
 
     def set_for(self, reading: Floats, treated: Flags, calm: Flags, spells: Floats, traffic: Traffic) -> None:
         """`treated` is by cluster."""
@@ -91,11 +103,13 @@ class Bars:
     def learn(self, reading: Floats, treated: Flags, calm: Flags, bad: Flags, passed_s: float) -> None:
         """A reading waits until its signal is calm, and is dropped if it turns out to begin a bad spell."""
         self._sums[:, bad & self._by_peers] = 0
-        distance = self.sign * (reading[0] - self.usual * reading[1])
-        distance = np.fmin(distance, np.fmax(2 * self.gap * reading[1], 3 * self._event(reading)))
+        expected, event = self.usual * reading[1], self._event(reading)
+        distance = np.fmin(self.sign * (reading[0] - expected), np.fmax(2 * self.gap * reading[1], 3 * event))
+        most = np.fmax(np.fmax(2 * self.gap, np.abs(self.usual)) * reading[1], MOST_EVENTS * event)
+        total = np.where(np.isnan(expected), reading[0], reading[0].clip(expected - most, expected + most))
         slowly = treated[:, None] & (self._sums[2] >= LEAST_MEASUREMENTS)
         weight = np.where(slowly, TREATED_WEIGHT, 1)
-        self._pending[:3] += weight * reading
+        self._pending[:3] += weight * np.array([total, *reading[1:]])
         self._pending[3] += weight * np.where(np.isnan(self.usual), 0, distance) ** 2
         self._pending[:, bad] = 0
         kept = np.exp(-weight * passed_s / USUAL_S)

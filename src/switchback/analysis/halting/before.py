@@ -1,13 +1,14 @@
-"""What each cluster reported before the experiment began. Treatment cannot have touched it."""
+"""What each cluster reported before an experiment, or a version of it, began there."""
 
 import numpy as np
 
-from switchback.analysis.halting.signals import Flags, Floats, Signal, Totals
+from switchback.analysis.halting.bars import FACTOR, MOST_EVENTS
+from switchback.analysis.halting.signals import Flags, Floats, Signal, Totals, over
 from switchback.analysis.halting.traffic import BIN_S, KEPT_BINS
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
 
-_LATEST_MINUTES = 10
+LATEST_MINUTES = 10
 _MINUTES_A_BIN = BIN_S // 60
 
 
@@ -19,9 +20,9 @@ class Before:
         self._start, self._now = start_us // MINUTE_US, now_us // MINUTE_US
         self._last_two_s = 60 + start_us % MINUTE_US / SECOND_US
         """The time before the start in its own minute and the one before."""
-        self.is_fresh = self._now - self._start < _LATEST_MINUTES
+        self.is_fresh = self._now - self._start < LATEST_MINUTES
         self.since_us = now_us - KEPT_BINS * BIN_S * SECOND_US
-        self._latest = np.zeros((3, clusters, len(signals), _LATEST_MINUTES))
+        self._latest = np.zeros((3, clusters, len(signals), LATEST_MINUTES))
         self._requests = np.zeros((clusters, KEPT_BINS * _MINUTES_A_BIN))
         """The latest minute comes first in both."""
 
@@ -29,14 +30,14 @@ class Before:
         """`minute` counts from 1970. Each of a cluster's shards may have a part of it."""
         for column, signal in enumerate(self._signals):
             reading = signal.read(totals, 0)
-            if 0 <= self._start - minute < _LATEST_MINUTES:
+            if 0 <= self._start - minute < LATEST_MINUTES:
                 self._latest[:, row, column, self._start - minute] += reading
             if signal.is_traffic and minute < self._start and self._now - minute < self._requests.shape[1]:
                 self._requests[row, self._now - minute] += reading[0]
 
     def typical(self) -> Floats:
         """By part, cluster and signal. A limit needs nothing usual."""
-        found = self._latest.sum(axis=3)
+        found = (self._latest * ~self._blips()).sum(axis=3)
         for column, signal in enumerate(self._signals):
             if signal.is_traffic:
                 found[0, :, column] = self._latest[0, :, column, :2].sum(axis=1)
@@ -44,11 +45,27 @@ class Before:
             found[:, :, column] *= self._reporting() & (signal.limit is None)
         return np.asarray(found)
 
+    def broke_limit(self) -> Flags:
+        """By cluster and signal: in the start's own minute, or the one before."""
+        signs, limits = np.array([(each.sign, each.limit) for each in self._signals], float).T[..., None]
+        totals, divisors, _ = self._latest[..., :2]
+        return np.asarray((signs * (totals - limits * divisors) > 0).any(axis=2))
+
     def bins(self) -> Floats:
         """As `Traffic` keeps them. A minute after a silent one may be cut short, so it is left out."""
         heard = (self._requests > 0) & self._reporting()[:, None]
         minutes = np.where(heard & np.roll(heard, -1, axis=1), self._requests / 60, np.nan)
         return np.asarray(minutes.reshape(len(minutes), KEPT_BINS, _MINUTES_A_BIN).mean(axis=2))
+
+    def _blips(self) -> Flags:
+        """The minutes that are far above the lower median. A mean cannot fall as far as it can rise."""
+        totals, divisors, counts = self._latest
+        levels = np.sort(over(totals, divisors), axis=2)
+        middle = (np.count_nonzero(divisors > 0, axis=2, keepdims=True) - 1) // 2
+        median = np.take_along_axis(levels, middle, axis=2)
+        is_share = ((totals % 1 == 0) & (totals <= divisors)).all(axis=2, keepdims=True)
+        by_chance = MOST_EVENTS * np.where(is_share, 1, median * over(divisors, counts))
+        return np.asarray(((median > 0) | is_share) & (totals - FACTOR * median * divisors > by_chance))
 
     def _reporting(self) -> Flags:
         return np.asarray(self._latest[..., :2].any(axis=(0, 2, 3)))

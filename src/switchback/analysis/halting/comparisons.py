@@ -8,6 +8,10 @@ ran BA give another. Most of the latest comparisons must show harm, and more of 
 Chance is how often the earlier ones showed such a difference in either direction. The same is tried with one
 comparison a pair, for harm that only a few busy clusters suffer.
 
+But what came earlier is no guarantee, since an hourly job can begin at any time, and make the two blocks of
+every pair differ. Only the coin is one: if treatment does nothing, a pair that differs is as likely to blame
+control. So the pairs must also pass a sign test.
+
 Most harm is there from the first block. The start is only one chance to be wrong, so it needs less evidence
 than any of the thousands of later moments.
 """
@@ -26,8 +30,8 @@ RECENT_BLOCKS = 128
 """How many the rule wants to see."""
 MOST_COMPARISONS = 0.75
 CHANCE_AT_START = 0.004
-"""Four comparisons out of four."""
-CHANCE_LATER = 1e-6
+"""Eight pairs out of eight, by the coin."""
+CHANCE_LATER, COINS_CHANCE_LATER = 1e-6, 0.001
 COUNTING_SIGMAS = 3
 
 
@@ -47,8 +51,20 @@ def follows_the_coin(windows: KeptWindows, sign: int, factor: float) -> bool:
     if not windows.sums.size or windows.sums.min() < 0:
         return False
     by_order = _comparisons(windows, windows.arms == (Arm.TREATMENT if sign > 0 else Arm.CONTROL))
-    ways = by_order.reshape(3, -1), by_order.sum(axis=2)
-    return any(_over_time(windows, factor, *way[1:, way[0] > 0]) for way in ways)
+    ways = by_order, by_order.sum(axis=2, keepdims=True)
+    return any(
+        _beats_the_coin(windows, factor, *way[1:]) and _over_time(windows, factor, *way[1:, way[0] > 0])
+        for way in ways
+    )
+
+
+def _beats_the_coin(windows: KeptWindows, factor: float, large: Floats, small: Floats) -> bool:
+    """They are by pair and comparison. All of a pair's may rest on one toss, so they count as one."""
+    votes = np.sign((large > factor * small).sum(axis=1) - (small > factor * large).sum(axis=1))
+    latest = votes[votes != 0][::-1]
+    chance = bdtrc(np.cumsum(latest > 0) - 1, np.arange(1, len(latest) + 1), 0.5)
+    at_start = windows.first_block == 0 and (chance[-1:] <= CHANCE_AT_START).any()
+    return bool(at_start or (chance <= COINS_CHANCE_LATER).any())
 
 
 def _over_time(windows: KeptWindows, factor: float, large: Floats, small: Floats) -> bool:

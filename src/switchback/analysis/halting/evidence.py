@@ -4,6 +4,7 @@ An unrelated incident takes no notice of us. So the evidence is coincidence, in 
 
 - The harm ended just after treatment was withdrawn, though it had lasted much longer before.
 - It came back just after treatment did, or after the same time on treatment as the last time.
+- It keeps coming back soon after treatment does, and stays away for ever longer rests in between.
 - Failing those, it has come several times, and never in a much longer time without treatment.
 
 One such coincidence is common in a fortnight, so evidence adds up over suspensions that look alike. To make
@@ -13,6 +14,7 @@ each worth more, the waits grow with the evidence, and are drawn at random so th
 import math
 from collections.abc import Sequence
 from random import Random
+from typing import NamedTuple
 
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
@@ -45,6 +47,9 @@ SPELLS_TO_REST, HARM_TO_REST_US = 3, 10 * MINUTE_US
 REST_PER_AGE, LONGEST_REST_US = 4, 24 * 60 * MINUTE_US
 LONGEST_PAST_LIMIT_US = 3 * MINUTE_US
 """A metric that stays past its limit is mostly suspended by then, so a longer spell was hovering."""
+RETURNS_TO_REST, LONGEST_STREAK_REST_US = 3, 60 * MINUTE_US
+ENOUGH_RETURNS = 9.0
+"""More than `ENOUGH`, since nothing is taken off for a streak that breaks."""
 LAST_CALM_US, LONGEST_TEST_US = 5 * MINUTE_US, 36 * 60 * MINUTE_US
 
 
@@ -114,6 +119,43 @@ def of_numbers(seen: Sequence[Suspension], exposed_share: float) -> float:
     ends_us = [-math.inf, *(one.recovered_us or one.until_us or math.inf for one in seen)]
     apart = sum(one.harmed_us - end_us >= APART_US for one, end_us in zip(seen, ends_us, strict=False))
     return -math.log(max(exposed_share, LEAST_EXPOSED_SHARE)) * apart
+
+
+class Streak(NamedTuple):
+    """Of suspensions whose harm went at once, stayed away, and came back soon after treatment did.
+
+    It needs no spell to last, so it finds harm that flickers. Each rest is twice the last, and harm that
+    takes no notice of treatment soon falls into one.
+    """
+
+    length: int = 0
+    evidence: float = 0
+
+    @property
+    def rest_us(self) -> int:
+        """At least, after its latest suspension."""
+        if self.length < RETURNS_TO_REST:
+            return 0
+        return min(2 * MINUTE_US << (self.length - RETURNS_TO_REST), LONGEST_STREAK_REST_US)
+
+
+def streak_of(suspensions: Sequence[Suspension]) -> Streak:
+    """They are for the same harm, and the streak ends with the last."""
+    streak, last = Streak(), None
+    for one in suspensions:
+        if one.confounded:
+            continue
+        if lag_us(one) > 3 * BLUR_US:
+            streak = Streak()
+        elif streak.length and last and last.until_us and last.recovered_us:
+            rested_us, treated_us = last.until_us - last.recovered_us, one.harmed_us - last.until_us
+            goes_on = rested_us >= streak.rest_us and -BLUR_US <= treated_us <= FLIP_US
+            worth = of_return(max(treated_us, 0), rested_us + treated_us) if streak.rest_us else 0
+            streak = Streak(streak.length + 1, streak.evidence + worth) if goes_on else Streak(1)
+        else:
+            streak = Streak(1)
+        last = one
+    return streak
 
 
 def rest_us(seen: Sequence[Suspension]) -> float:

@@ -12,6 +12,7 @@ import numpy as np
 
 from switchback.analysis.halting.bars import Bars
 from switchback.analysis.halting.before import Before
+from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.clockwork import Clockwork, Spell
 from switchback.analysis.halting.signals import Flags, Floats, Signal, over
 from switchback.analysis.halting.traffic import Traffic
@@ -30,6 +31,8 @@ HABIT_SPELLS, HABIT_S, LONGEST_HABIT_S = 3, 6 * 3600, 240
 """This many short bad spells that passed by themselves, in this long, are a habit."""
 TESTED_S = 600
 """A bad level that lasted this long without treatment is accepted until it ends. Any other, for this long."""
+FLICKER_S = 180
+"""Harm that comes and goes is judged by its mean over about this much time on treatment."""
 LONG_S = 3600
 """On treatment without a break."""
 
@@ -53,6 +56,10 @@ class Monitor:
         self._looked_s = now_s
         self._score_s, self._quiet_s = np.zeros(shape), np.full(shape, MOST_CREDIT_S, float)
         self._recent = np.zeros((2, *shape))
+        self._while_treated = np.zeros((2, *shape))
+        """As `_recent`, but over `FLICKER_S`, and only of treatment."""
+        self.untreated_spell_s = np.full(shape, -np.inf)
+        """When it was last bad, or well on the way, with no treatment to blame."""
         self._level, self._worst = np.full(shape, np.nan), np.zeros(shape)
         """Of late, and at its furthest from usual in this spell."""
         self._bad_untreated_s = np.zeros(shape)
@@ -109,8 +116,17 @@ class Monitor:
         lengths_s = np.median(self._passed[:, 1], axis=0)
         return np.where(often & (lengths_s <= LONGEST_HABIT_S), lengths_s, 0)
 
+    @property
+    def flickers(self) -> Flags:
+        """Its spells pass, but keep coming under treatment alone, and their mean is past the bar."""
+        again = self._passed[-2, 0] > self._looked_s - TESTED_S
+        beyond = self.bars.sign * (over(*self._while_treated) - self.bars.bar) > 0
+        alone = self.untreated_spell_s < self._looked_s - TESTED_S
+        return np.asarray(again & beyond & alone & ~self.bars.traffic)
+
     def together_beyond_limit(self, rows: Flags, column: int) -> bool:
-        total, divisor = self._recent[:, rows, column].sum(axis=1)
+        """Of those that still report. What a drained cluster last said would dilute the others for ever."""
+        total, divisor = self._recent[:, rows & (self._quiet_s[:, column] <= SETTLED_S), column].sum(axis=1)
         return bool(self.bars.sign[column] * (total - self.bars.limit[column] * divisor) > 0)
 
     def share_as_bad(self, reading: Floats, cell: tuple[int, int]) -> float:
@@ -128,6 +144,12 @@ class Monitor:
         self.recall(before.typical(), before.is_fresh)
         self.traffic.recall_bins(before.bins())
 
+    def take_over(self, old: "Monitor", cells: Cells) -> None:
+        """What is usual, from the watch over an earlier version of the experiment."""
+        self.bars.take_over(old.bars, cells)
+        if (cells.columns[self.bars.traffic] >= 0).any():
+            self.traffic.take_over(old.traffic, cells.rows)
+
     def assume_bad(self, row: int, column: int, began_s: float) -> None:
         self.bad[row, column], self._score_s[row, column] = True, self._full_s[row, column]
         self.began_s[row, column], self.last_bad_s[row, column] = began_s, self._looked_s
@@ -143,6 +165,8 @@ class Monitor:
         self._recent *= np.where(heard, np.exp(-self._quiet_s.clip(0, 600) / RECENT_S), 1)
         self._recent += reading[:2]
         self._level = over(*self._recent)
+        self._while_treated[:, treated] *= np.exp(-passed_s / FLICKER_S)
+        self._while_treated[:, treated] += reading[:2, treated]
         self.bars.set_for(reading, treated, self.calm, self.spells, self.traffic)
         self._accept()
 
@@ -185,6 +209,8 @@ class Monitor:
         self._bad_untreated_s = (self._bad_untreated_s + passed_s) * (self.bad & settled)
         began_untreated = ~treated & (self.began_s >= flipped_s + MOST_CREDIT_S)
         treated_throughout = treated & (flipped_s <= self.began_s + MOST_CREDIT_S)
+        never_treated = (self.treated_s == 0)[:, None]
+        self.untreated_spell_s[self.suffering & (began_untreated | never_treated)] = self._looked_s
         began, ended = self.bad & ~was_bad, was_bad & ~self.bad
         self.unaided = ((began & began_untreated) | (ended & treated_throughout)) & ~self.on_time
         self.ever_unaided |= self.unaided

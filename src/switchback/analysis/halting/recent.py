@@ -7,6 +7,8 @@ A measurement counts under its block's scheduled arm, excluded or not: a treatme
 its errors excluded.
 """
 
+from collections import defaultdict
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,6 +17,7 @@ from switchback.analysis.halting.comparisons import RECENT_BLOCKS, KeptWindows, 
 from switchback.analysis.halting.signals import Floats, Signal, Totals, signals_of
 from switchback.analysis.halting.traffic import VANISHED_FACTOR
 from switchback.clock import SECOND_US
+from switchback.ledger.fold import REQUESTS
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import Trip, Version
@@ -35,15 +38,17 @@ class RecentBlocks:
         self._kept_s = (experiment.edges_us[KEPT.stop] - experiment.edges_us[KEPT.start]) / SECOND_US
         self._blocks: dict[int, tuple[NDArray[np.int8], Floats]] = {}
         """Each cluster's arm, and its kept window by signal and part: see `Signal.read`."""
+        self._measurements: defaultdict[int, Floats] = defaultdict(lambda: np.zeros(len(self._rows)))
+        """By block and cluster, whatever they recorded."""
 
     def first_block(self, now_us: int) -> int:
         """Earlier ones are of no use."""
         block = self.version.experiment.block_at(now_us)
         return max(self.version.first_block, (block + 2 - RECENT_BLOCKS) // 2 * 2)
 
-    def add(self, cluster: str, block: int, arm: Arm, kept: Totals) -> None:
+    def add(self, cluster: str, block: int, arm: Arm, kept: Totals, measurements: int = 0) -> None:
         (arms, values), row = self.window(block), self._rows[cluster]
-        arms[row] = arm
+        arms[row], self._measurements[block][row] = arm, measurements
         for column, signal in enumerate(self._signals):
             values[row, column] = signal.read(kept, self._kept_s)
 
@@ -73,12 +78,17 @@ class RecentBlocks:
     def trip(self, now_us: int) -> Trip | None:
         first = self.first_block(now_us)
         self._blocks = {block: window for block, window in self._blocks.items() if block >= first}
+        for block in self._measurements.keys() - self._blocks.keys():
+            del self._measurements[block]
         if not self._blocks:
             return None
         arms, values = self._stacked(first)
         for column, signal in enumerate(self._signals):
             sums, counts = values[:, :, column, 0], values[:, :, column, 1]
-            if _harms(signal, KeptWindows(first - self.version.first_block, arms, sums, counts)):
+            if REQUESTS in signal.counted:
+                rows = [self._measurements[first + block] for block in range(sums.shape[1])]
+                sums = np.maximum(sums, np.transpose(rows))
+            if _harms(signal, KeptWindows(first, arms, sums, counts)):
                 return signal.trip
         return None
 

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from switchback.ledger.fold import REQUESTS
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.versions import Trip
 
@@ -27,6 +28,8 @@ class Signal(NamedTuple):
     bottom: str = ""
     """Set for a ratio."""
     limit: float | None = None
+    counted: tuple[str, ...] = ()
+    """Traffic is the most frequent of these, since a request need not record every metric."""
 
     @property
     def is_traffic(self) -> bool:
@@ -34,9 +37,13 @@ class Signal(NamedTuple):
 
     def read(self, totals: Totals, seconds: float) -> tuple[float, float, float]:
         """A sum, what to divide it by, and the number of measurements."""
-        count, total = totals.get(self.top, (0, 0))
         if self.is_traffic:
-            return count, seconds, seconds
+            return (
+                np.max([totals[name][0] for name in self.counted if name in totals] or 0, 0),
+                seconds,
+                seconds,
+            )
+        count, total = totals.get(self.top, (0, 0))
         if self.bottom:
             count, divisor = totals.get(self.bottom, (0, 0))
             return total, divisor, count
@@ -61,6 +68,9 @@ def signals_of(experiment: Experiment) -> list[Signal]:
     counting = [name for name, metric in experiment.metrics.items() if not metric.gauge]
     if experiment.auto_halt and counting:
         name = experiment.primary_metric if experiment.primary_metric in counting else counting[0]
-        counted = (experiment.metrics[name].ratio or (name,))[-1]
-        signals.append(Signal(Trip(metric=name, rule="traffic_vanished"), -1, counted))
+        scraped = bool(experiment.metrics[name].series)
+        alike = [each for each in counting if bool(experiment.metrics[each].series) == scraped]
+        counted = [(experiment.metrics[each].ratio or (each,))[-1] for each in alike]
+        counted += [] if scraped else [REQUESTS]
+        signals.append(Signal(Trip(metric=name, rule="traffic_vanished"), -1, name, counted=tuple(counted)))
     return signals

@@ -9,6 +9,7 @@ history's suspensions, so a server that takes over has only to learn the usual l
 """
 
 import math
+from collections.abc import Sequence
 from random import Random
 from typing import NamedTuple
 
@@ -16,12 +17,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from switchback.analysis.halting import evidence
+from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.evidence import BLUR_US, FLIP_US, MUCH_TRAFFIC
 from switchback.analysis.halting.exposure import Exposure
 from switchback.analysis.halting.monitor import LONG_S, Monitor
+from switchback.analysis.halting.neighbours import is_confounded, must_wait
 from switchback.analysis.halting.signals import Flags, Floats, signals_of
 from switchback.analysis.halting.traffic import SILENCE_S
 from switchback.clock import SECOND_US
+from switchback.ledger.fold import FIRST_MINUTES_US
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.versions import History, Suspension, Trip, Version
 
@@ -30,7 +34,6 @@ LEAST_HARM_US = 30 * SECOND_US
 LEAST_LOCAL_HARM_US = 75 * SECOND_US
 """For harm to less than `MUCH_TRAFFIC` of what is on treatment, or harm inside a washout."""
 MOST_PATIENCE_FOR_TRAFFIC_US = 90 * SECOND_US
-FIRST_MINUTES_US = 3 * MINUTE_US
 LONGEST_WAIT_US, LONGEST_HEALING_US, LONGEST_GRAVE_WAIT_US = (each * MINUTE_US for each in (15, 60, 360))
 """For harm to end. A meltdown may be slow to drain, and must not get its cause back meanwhile."""
 
@@ -51,12 +54,15 @@ class Suspender:
         takes_over = now_us > version.experiment.start_us + BLUR_US
         self.monitor = Monitor(len(self._clusters), self.signals, now_us / SECOND_US, takes_over)
         self.missed = np.zeros((3, len(self._clusters), len(self.signals)))
-        """A reading of what the shards had taken before this watch began. It matters only near the start."""
+        """A reading of the experiment's first seconds, which this watch may have missed, or seen blurred."""
+        self.broken_before = np.zeros((len(self._clusters), len(self.signals)), bool)
+        """A limit may have been broken already when the experiment began."""
+        self._neighbours: Sequence[History] = ()
         self._latest_us = 0
         """The start of the latest suspension that the monitor knows of. Another server may have made it."""
 
     def follow(self, version: Version) -> bool:
-        """After an edit. False if that changed what is watched, so that nothing learned still holds."""
+        """After an edit. False if that changed what is watched."""
         experiment = version.experiment
         if sorted(experiment.weights) != self._clusters or experiment.metrics != self._experiment.metrics:
             return False
@@ -66,9 +72,15 @@ class Suspender:
             self.exposure, self._experiment = Exposure(version), experiment
         return True
 
-    def look(self, history: History, reading: Floats, now_us: int) -> Decision:
+    def take_over(self, old: "Suspender") -> None:
+        """After an edit that `follow` could not."""
+        self.monitor.take_over(old.monitor, Cells(old._experiment, self._experiment))
+
+    def look(
+        self, history: History, reading: Floats, now_us: int, neighbours: Sequence[History] = ()
+    ) -> Decision:
         """`reading` is what `Monitor.look` takes. A decision that is not stored is made again."""
-        exposure = self.exposure
+        exposure, self._neighbours = self.exposure, neighbours
         exposure.advance(history, now_us)
         for one in history.suspended(now_us):
             if one.from_us > self._latest_us and one.recovered_us is None and (cell := self._cell(one)):
@@ -136,14 +148,19 @@ class Suspender:
         block_us = self._experiment.block_us
         if one.recovered_us is None:
             one = replace(one, recovered_us=max(one.from_us, int(monitor.last_bad_s[cell] * SECOND_US)))
+            confounded = is_confounded(one, self._neighbours, now_us) is not False
             returned = self._returned(earlier, one.witness, one.harmed_us)
             total = evidence.after_recovery(one, earlier, returned, monitor.spells[cell], block_us)
             suspect = evidence.is_suspect(total, share, sum(not each.suspect for each in before))
-            one = replace(one, evidence=round(total, 2), suspect=suspect)
+            if confounded:
+                total = min(total, earlier[-1].evidence if earlier else 0)
+            one = replace(one, evidence=round(total, 2), suspect=suspect, confounded=confounded)
         assert one.recovered_us is not None
-        if self._broke_limit_from_the_start(one, cell[1]):
-            return one, True
-        seen = self._only_under_treatment([*earlier, one], cell)
+        if self._broke_limit_from_the_start(one, cell):
+            by_neighbour = one.confounded and is_confounded(one, self._neighbours, now_us)
+            if by_neighbour is not True:
+                return one, by_neighbour is False
+        seen, streak = self._only_under_treatment([*earlier, one], cell), evidence.streak_of([*earlier, one])
         needed, rest_us = evidence.ENOUGH - math.log(share), evidence.rest_us(seen)
         # A relapse may be beginning. But a witness that falls silent must not keep treatment off for ever.
         calm_us = now_us - one.recovered_us - (0 if monitor.calm[cell] else LONGEST_WAIT_US)
@@ -151,9 +168,12 @@ class Suspender:
             return one, calm_us >= evidence.calm_to_halt_us(one, earlier, block_us)
         if evidence.of_numbers(seen, self._exposed_share(seen, cell[0], now_us)) >= needed:
             return one, calm_us >= max(evidence.calm_to_halt_us(one, earlier, block_us), rest_us)
-        mending_us = 0 if monitor.mended[cell] else LONGEST_WAIT_US
-        resumes = calm_us >= max(
-            evidence.calm_to_resume_us(one, self._draw(one.from_us)), rest_us, mending_us
+        if streak.evidence >= evidence.ENOUGH_RETURNS - math.log(share):
+            return one, calm_us >= streak.rest_us
+        mending_us, draw = 0 if monitor.mended[cell] else LONGEST_WAIT_US, self._draw(one.from_us)
+        waits_us = evidence.calm_to_resume_us(one, draw), draw.uniform(1, 2) * streak.rest_us, rest_us
+        resumes = calm_us >= max(*waits_us, mending_us) and not must_wait(
+            self._experiment.name, one, self._neighbours, now_us
         )
         return replace(one, until_us=now_us if resumes else None), False
 
@@ -166,7 +186,9 @@ class Suspender:
         if monitor.ever_unaided[cell]:
             return []
         seen = (
-            one for one in suspensions if one.recovered_us and one.harmed_us >= monitor.since_s * SECOND_US
+            one
+            for one in suspensions
+            if one.recovered_us and not one.confounded and one.harmed_us >= monitor.since_s * SECOND_US
         )
         return [one for one in seen if (own := self._cell(one)) and not monitor.ever_unaided[own]]
 
@@ -177,13 +199,17 @@ class Suspender:
         exposed_s = (monitor.long_treated_s if builds else monitor.treated_s)[row]
         return float(exposed_s / max(now_us / SECOND_US - monitor.since_s, 1))
 
-    def _broke_limit_from_the_start(self, one: Suspension, column: int) -> bool:
-        """An experiment starts only once, so harm that comes with it and goes with it is no coincidence."""
-        start_us = self._experiment.start_us
-        from_the_start = one.harmed_us <= start_us + BLUR_US and one.from_us <= start_us + FIRST_MINUTES_US
-        return (
-            self.signals[column].limit is not None and from_the_start and evidence.lag_us(one) <= 2 * BLUR_US
-        )
+    def _broke_limit_from_the_start(self, one: Suspension, cell: tuple[int, int]) -> bool:
+        """An experiment starts only once, so harm that comes with it and goes with it is no coincidence.
+
+        That is unless it was there before, or control had it too.
+        """
+        start_us, column = self._experiment.start_us, cell[1]
+        from_the_start = one.harmed_us <= start_us and one.from_us <= start_us + FIRST_MINUTES_US
+        if self.signals[column].limit is None or not from_the_start or evidence.lag_us(one) > 2 * BLUR_US:
+            return False
+        on_control = np.isfinite(self.monitor.untreated_spell_s[:, column]).any()
+        return not (on_control or self.broken_before[cell])
 
     def _explained(self, one: Suspension, now_us: int) -> Suspension:
         """By harm that takes no notice of treatment, or by a longer time on treatment that did none."""
@@ -225,13 +251,15 @@ class Suspender:
         start_us, began_us = self._experiment.start_us, int(self.monitor.began_s[row, column] * SECOND_US)
         if self.signals[column].is_traffic:
             return max(began_us, int(self.exposure.flipped_us[row]))  # Silence on control is only silence.
-        if now_us < start_us + FIRST_MINUTES_US and not self.monitor.bars.learned[row, column]:
-            # It has never been seen well. But if this watch began late, it may have been well meanwhile.
-            late_us = self.monitor.since_s * SECOND_US - start_us
-            well_us = late_us * (1 - self.monitor.share_as_bad(self.missed, (row, column)))
-            if late_us <= BLUR_US or well_us <= BLUR_US / 2:
+        if now_us < start_us + FIRST_MINUTES_US:
+            watched_from_us = int(self.monitor.since_s * SECOND_US)
+            share = self.monitor.share_as_bad(self.missed, (row, column))
+            if share >= 0.5 and began_us <= watched_from_us + BLUR_US:
                 return start_us
-        return began_us
+            never_well = not self.monitor.bars.learned[row, column] and watched_from_us <= start_us + BLUR_US
+            if math.isnan(share) and never_well:
+                return start_us
+        return max(began_us, start_us + 1)
 
     def _scope(self, suffering: Flags, reach: float) -> tuple[str, ...]:
         """An incident in a few clusters does not interrupt the others."""
@@ -269,7 +297,7 @@ class Suspender:
             lasts = any(each.trip == one.trip and _outlasted(each, washout_us) for each in suspensions)
             if monitor.fading[cell] or not (monitor.grave[cell] or (not warms_up and (lasts or came_late))):
                 return math.inf
-        return max(wait_us, habit_us, least_us)
+        return 0 if monitor.flickers[cell] else max(wait_us, habit_us, least_us)
 
 
 def _outlasted(one: Suspension, washout_us: int) -> bool:

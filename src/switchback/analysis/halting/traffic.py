@@ -10,6 +10,7 @@ Arrays are by cluster, and rates are requests a second. NaN stands for what is n
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from switchback.analysis.halting.signals import Flags, Floats, over
 
@@ -75,6 +76,12 @@ class Traffic:
         self._bins = np.where(np.isnan(bins), self._bins, bins)
         known = (expected := self._expected()) > 0
         self.usual[known], self._binned[known], self._factor = expected[known], True, self._by_noise()
+
+    def take_over(self, old: "Traffic", rows: NDArray[np.int_]) -> None:
+        """`rows` has each cluster's in `old`, or -1."""
+        known = (rows >= 0) & old._binned[rows] & (old.usual[rows] > 0)
+        self._bins[known], self._factor[known] = old._bins[rows[known]], old._factor[rows[known]]
+        self.usual[known], self._binned[known] = old.usual[rows[known]], True
 
     def forget(self, clusters: Flags) -> None:
         """Their traffic has changed for good."""

@@ -1,0 +1,79 @@
+"""Other experiments on the same cluster, whose treatments may be the cause of a harm.
+
+Harm that ends when two treatments are withdrawn together proves nothing against either. It is laid to the one
+that began clearly later, since the other had run without it. To tell them apart, they resume one at a time.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from switchback.analysis.halting.evidence import BLUR_US, LONGEST_REST_US, age_us
+from switchback.clock import SECOND_US
+from switchback.schedule.assignment import arms
+from switchback.schedule.experiment import MINUTE_US
+from switchback.schedule.versions import History, Suspension
+
+_SAMPLES = 16
+_CLEARLY_LATER_US = 2 * BLUR_US
+_TRIAL_US = 2 * MINUTE_US
+"""On treatment alone, beyond the time that the harm took to come."""
+
+
+def is_confounded(one: Suspension, neighbours: Sequence[History], now_us: int) -> bool | None:
+    """Whether another treatment explains its recovery as well. None while it is too soon to say."""
+    assert one.recovered_us is not None
+    found: bool | None = False
+    spell_us = one.from_us - one.harmed_us
+    during_us = [one.harmed_us + spell_us * (_SAMPLES + step) // (4 * _SAMPLES) for step in range(_SAMPLES)]
+    for other in neighbours:
+        ran = all(_is_treated(other, one.witness, at_us) for at_us in during_us)
+        left = not all(_is_treated(other, one.witness, at_us) for at_us in (one.recovered_us, now_us))
+        if not (ran and left) or _began_earlier(other, one):
+            continue
+        if not any(
+            its.trip.metric != one.trip.metric and its.recovered_us is None for its in _beside(other, one)
+        ):
+            return True
+        if now_us < one.recovered_us + 3 * BLUR_US:
+            found = None  # It was withdrawn for another harm, which may yet end as this one has.
+    return found
+
+
+def must_wait(name: str, one: Suspension, neighbours: Sequence[History], now_us: int) -> bool:
+    """Whether another has the first turn to resume. That is the one with less against it."""
+    for other in neighbours:
+        for its in _beside(other, one):
+            trial_us = min(1.25 * age_us(its) + _TRIAL_US, LONGEST_REST_US)
+            if its.recovered_us is None or other.state(now_us) != "running":
+                continue
+            if its.until_us is None and (its.evidence, other.name) < (one.evidence, name):
+                return True
+            if its.until_us is not None and now_us < its.until_us + trial_us:
+                return True
+    return False
+
+
+def _beside(other: History, one: Suspension) -> Iterator[Suspension]:
+    """Those that began during the same spell of harm."""
+    assert one.recovered_us is not None
+    for its in other.suspensions:
+        if its.covers(one.witness) and one.harmed_us <= its.from_us <= one.recovered_us + BLUR_US:
+            yield its
+
+
+def _began_earlier(other: History, one: Suspension) -> bool:
+    from_us = one.treated_us - _CLEARLY_LATER_US
+    instants_us = range(from_us, one.treated_us + 1, SECOND_US)
+    return all(_is_treated(other, one.witness, at_us) for at_us in (*instants_us, one.harmed_us))
+
+
+def _is_treated(history: History, cluster: str, at_us: int) -> bool:
+    block = history.experiment.block_at(at_us)
+    if not 0 <= block < history.blocks or (history.halted_us is not None and history.halted_us <= at_us):
+        return False
+    if any(
+        one.covers(cluster) and one.from_us <= at_us < (one.until_us or at_us + 1)
+        for one in history.suspensions
+    ):
+        return False
+    experiment = history.version_at(block).experiment
+    return cluster in experiment.weights and bool(arms(experiment.design, cluster, block, 1)[0])
