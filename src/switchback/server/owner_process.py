@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from switchback.server.core import OwnerCore
 from switchback.server.halting.growth import TotalsSource
+from switchback.server.halting.sight import Sight
 from switchback.server.http import metrics, shards
 from switchback.server.placement.workers import owner_name
 from switchback.server.process import Process, identity
@@ -32,9 +33,14 @@ async def own(settings: ServerSettings, number: int) -> None:
         owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(owners.close)
         routes = [*shards.routes(owners), *metrics.worker_routes(core)]
-        await process.serve_api(core, [*routes, *TotalsSource(core, process.transport).routes()], private)
+        sight = Sight(core)
+        routes += TotalsSource(core, process.transport, sight.totals).routes()
+        await process.serve_api(core, routes, private)
         feeds = await asyncio.get_running_loop().create_server(
             core.feeds.protocol, sock=bind(settings.bind, settings.ingest_port), ssl=settings.serving_tls()
         )
         cleanup.callback(feeds.close)
-        await core.work(*await to_server())
+        async with asyncio.TaskGroup() as tasks:
+            seeing = tasks.create_task(sight.run())
+            await core.work(*await to_server())
+            seeing.cancel()

@@ -7,7 +7,8 @@ import asyncio
 import logging
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
@@ -16,7 +17,8 @@ from aiohttp import web
 
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
-from switchback.ledger.fold import RunningTotals
+from switchback.hedge import first_answer
+from switchback.ledger.fold import RunningTotals, add_total
 from switchback.ledger.shards import cluster_of
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
@@ -25,6 +27,7 @@ from switchback.server.placement.heartbeat import Member
 
 _WORKER_TIMEOUT_S = 1.5
 _TIMEOUT_S = 2
+_RELAY_AFTER_S = 0.5
 _PATH = "running-totals"
 _SLOWER_WHEN_BEHIND = 3
 
@@ -39,6 +42,17 @@ class ShardTotals(msgspec.Struct, frozen=True, array_like=True):
     totals: RunningTotals
     is_behind: bool = False
     """Most of its nodes are waiting for it. Their traffic is only late, so its time counts less."""
+    openings: dict[int, RunningTotals] = {}
+    """See `Ledger.openings`."""
+
+
+class Watching(msgspec.Struct, frozen=True):
+    """What the watch tells each owner that it asks. To be asked is not enough to be watched."""
+
+    unseen: frozenset[str] = frozenset()
+    """The shards that its last look lacked."""
+    failing: frozenset[str] = frozenset()
+    """The experiments that it has long failed to judge."""
 
 
 class Growth(NamedTuple):
@@ -50,17 +64,17 @@ class Growth(NamedTuple):
 class Differences:
     def __init__(self) -> None:
         self._last: dict[str, ShardTotals] = {}
-        self._first: dict[str, RunningTotals] = {}
 
-    def missed(self) -> dict[str, Growth]:
-        """By cluster, what was in each shard's first answer."""
-        found: defaultdict[str, Growth] = defaultdict(lambda: Growth({}, 0))
-        for shard, first in self._first.items():
-            totals = found[cluster_of(shard)].totals
-            for name, (count, parts) in first.items():
-                others = totals.get(name, (0, 0))
-                totals[name] = others[0] + count, others[1] + math.fsum(parts)
-        return dict(found)
+    def opening(self, start_us: int) -> dict[str, Growth]:
+        """By cluster, the first moment of the experiments that began then."""
+        found: defaultdict[str, RunningTotals] = defaultdict(dict)
+        for shard, last in self._last.items():
+            for name, total in last.openings.get(start_us, {}).items():
+                add_total(found[cluster_of(shard)], name, *total)
+        return {
+            cluster: Growth({name: (count, math.fsum(parts)) for name, (count, parts) in totals.items()}, 0)
+            for cluster, totals in found.items()
+        }
 
     def take(self, answers: Iterable[ShardTotals]) -> dict[str, Growth]:
         """By cluster. A replayed ledger counts from a new zero, so its first answer is skipped."""
@@ -71,7 +85,6 @@ class Differences:
             if old and new.epoch < old.epoch:
                 continue
             self._last[new.shard], cluster = new, cluster_of(new.shard)
-            self._first.setdefault(new.shard, new.totals)
             if old and _continues(old, new):
                 worked_us[cluster] += (new.worked_us - old.worked_us) // (
                     _SLOWER_WHEN_BEHIND if new.is_behind else 1
@@ -91,51 +104,65 @@ def _continues(old: ShardTotals, new: ShardTotals) -> bool:
 
 
 class TotalsSource:
-    def __init__(self, core: Core, transport: HttpsTransport) -> None:
+    def __init__(
+        self,
+        core: Core,
+        transport: HttpsTransport,
+        of_process: Callable[[Watching], list[ShardTotals]] = lambda _: [],
+    ) -> None:
         self._core = core
         self._transport = transport
+        self._of_process = of_process
 
     def routes(self) -> list[web.RouteDef]:
-        async def answer(_: web.Request) -> web.Response:
-            return web.Response(body=msgspec.msgpack.encode(await self._of_server()))
+        async def answer(request: web.Request) -> web.Response:
+            body = await request.read()
+            watching = msgspec.msgpack.decode(body, type=Watching) if body else Watching()
+            if (name := request.query.get("of")) is None:
+                return web.Response(body=msgspec.msgpack.encode(await self._of_server(watching)))
+            if (server := self._core.membership.assignment.servers.get(name)) is None:
+                raise UnavailableError(f"{name} is not known here")
+            return web.Response(body=msgspec.msgpack.encode(await self._ask(server, watching, _TIMEOUT_S)))
 
         return [web.post(f"{ROOT}/{_PATH}", answer)]
 
-    async def of_install(self) -> list[ShardTotals]:
-        """Without those of any process that does not answer."""
+    async def of_install(self, watching: Watching) -> list[ShardTotals]:
+        """Without those of any process that does not answer, even through another server."""
         membership = self._core.membership
-        others = [
-            member for member in membership.live() if not member.worker_of and member.name != membership.name
-        ]
-        asks = (self._ask(member, _TIMEOUT_S) for member in others)
-        return list(chain(*await asyncio.gather(self._of_server(), *asks)))
+        servers = [member for member in membership.live() if not member.worker_of]
 
-    async def _of_server(self) -> list[ShardTotals]:
+        async def of_server(server: Member) -> list[ShardTotals]:
+            others = [each for each in servers if each.name not in (server.name, membership.identity.server)]
+            asks = [partial(self._ask, server, watching, _TIMEOUT_S)]
+            asks += [partial(self._ask, other, watching, _TIMEOUT_S, of=server.name) for other in others[:2]]
+            return (await first_answer(asks, _RELAY_AFTER_S, _TIMEOUT_S + _RELAY_AFTER_S))[1]
+
+        return await _of_all({server.name: of_server(server) for server in servers})
+
+    async def _of_server(self, watching: Watching) -> list[ShardTotals]:
         membership = self._core.membership
         workers = [member for member in membership.live() if member.worker_of == membership.name]
-        asks = (self._ask(member, _WORKER_TIMEOUT_S) for member in workers)
-        return list(chain(self._of_process(), *await asyncio.gather(*asks)))
+        asks = {worker.name: self._ask(worker, watching, _WORKER_TIMEOUT_S) for worker in workers}
+        return [*self._of_process(watching), *await _of_all(asks)]
 
-    def _of_process(self) -> list[ShardTotals]:
-        return [
-            ShardTotals(
-                name,
-                shard.epoch,
-                held.ledger.state.worked_us,
-                held.ledger.running_totals(),
-                len(shard.senders.waiting()) > len(shard.senders.by_stream) / 2,
-            )
-            for name, shard in self._core.shards.items()
-            if (held := shard.held)
-        ]
-
-    async def _ask(self, member: Member, timeout_s: float) -> list[ShardTotals]:
+    async def _ask(
+        self, member: Member, watching: Watching, timeout_s: float, **query: str
+    ) -> list[ShardTotals]:
+        peer, body = Peer(member.name, member.api_url, True), msgspec.msgpack.encode(watching)
         try:
             async with asyncio.timeout(timeout_s):
-                answer = await self._transport.call(
-                    Peer(member.name, member.api_url, True), "POST", _PATH, b""
-                )
-        except (UnavailableError, TimeoutError) as error:
-            log.warning("cannot watch the clusters of %s for harm: %r", member.name, error)
-            return []
+                answer = await self._transport.call(peer, "POST", _PATH, body, **query)
+        except TimeoutError:
+            raise UnavailableError(f"{member.name} did not answer within {timeout_s:g} s") from None
         return msgspec.msgpack.decode(answer, type=list[ShardTotals])
+
+
+async def _of_all(asks: Mapping[str, Awaitable[list[ShardTotals]]]) -> list[ShardTotals]:
+    async def of_one(name: str) -> list[ShardTotals]:
+        try:
+            return await asks[name]
+        except UnavailableError as error:
+            log.warning("cannot watch the clusters of %s for harm: %s", name, error)
+            return []
+
+    return list(chain(*await asyncio.gather(*map(of_one, asks))))

@@ -7,28 +7,36 @@ catching up never delays a suspension.
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
-from dataclasses import dataclass, field
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
 from switchback.analysis.halting.before import Before
+from switchback.analysis.halting.cells import Cells
+from switchback.analysis.halting.evidence import BLUR_US
 from switchback.analysis.halting.recent import RecentBlocks
-from switchback.analysis.halting.signals import Floats, signals_of
-from switchback.analysis.halting.suspending import FIRST_MINUTES_US, Suspender
+from switchback.analysis.halting.signals import Floats, Totals, signals_of
+from switchback.analysis.halting.suspending import Suspender
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
+from switchback.ledger.fold import FIRST_MINUTES_US
 from switchback.ledger.shards import cluster_of
 from switchback.log.totals import read_totals
+from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import History, Trip
 from switchback.server.core import Core
-from switchback.server.halting.growth import Differences, Growth, TotalsSource
+from switchback.server.halting.growth import Differences, Growth, TotalsSource, Watching
 from switchback.server.halting.halts import AskedHalt
+from switchback.server.halting.lately import Lately
 from switchback.server.results.reader import Reader
 
 LOOK_EVERY_S = 2.5
 _STALE_US = 60 * SECOND_US
 """A server that has not looked for this long starts afresh."""
+_FAILING_AFTER_US = 30 * SECOND_US
+_NEIGHBOURS_US = 3600 * SECOND_US
+"""An experiment that ended this lately may still explain a recovery."""
 _SILENT = Growth({}, 0)
 
 log = logging.getLogger(__name__)
@@ -40,7 +48,14 @@ class _Watched:
     recent: RecentBlocks
     unread: dict[str, int] = field(default_factory=dict)
     """By cluster, the first block whose seal it has not had."""
+    lately: Sequence[tuple[str, int, Totals]] = ()
+    """What its clusters had reported inside other blocks, when the watch over it began."""
+    earlier: Suspender | None = None
+    """Of the version before, until it has recalled what is usual."""
     recalled: bool = False
+    knows_start: bool = False
+    failing_us: dict[str, int] = field(default_factory=dict)
+    """Since when each of its tasks has failed."""
 
 
 class HarmWatch:
@@ -49,6 +64,8 @@ class HarmWatch:
         self._source = source
         self._reader = reader
         self._differences = Differences()
+        self._lately = Lately()
+        self._unseen: frozenset[str] = frozenset()
         self._watched: dict[str, _Watched] = {}
         self._looked_us = 0
 
@@ -66,24 +83,30 @@ class HarmWatch:
     async def _look(self, now_us: int) -> None:
         if abs(now_us - self._looked_us) > _STALE_US:
             log.info("this server is now watching for harm")
-            self._differences, self._watched = Differences(), {}
+            self._differences, self._lately, self._watched = Differences(), Lately(), {}
         self._looked_us = now_us
         self._watched = {
             name: watched
             for name, history in self._core.catalog.histories.items()
             if history.state(now_us) == "running" and (watched := self._watch(history, now_us))
         }
-        soon = any(
-            history.state(now_us + _STALE_US) == "running"
-            for history in self._core.catalog.histories.values()
-        )
-        if not (self._watched or soon):
+        histories = self._core.catalog.histories.values()
+        if not any(one.experiment.start_us - _STALE_US <= now_us < one.end_us for one in histories):
             self._differences = Differences()
             return
-        growth = self._differences.take(await self._source.of_install())
+        failing = frozenset(
+            name
+            for name, watched in self._watched.items()
+            if now_us - min(watched.failing_us.values(), default=now_us) >= _FAILING_AFTER_US
+        )
+        answers = await self._source.of_install(Watching(self._unseen, failing))
+        self._unseen = frozenset(self._core.membership.assignment.owners) - {each.shard for each in answers}
+        growth = self._differences.take(answers)
+        self._lately.add(growth, now_us)
         for name, watched in self._watched.items():
             async with _contained(name):
-                await self._decide(name, watched.suspender, growth, now_us)
+                with _noting_failure(watched, "look", now_us):
+                    await self._decide(name, watched.suspender, growth, now_us)
 
     def _watch(self, history: History, now_us: int) -> _Watched | None:
         version, old = (
@@ -93,18 +116,27 @@ class HarmWatch:
         if old and old.recent.version.digest == version.digest:
             return old
         if old and old.suspender.follow(version):
-            return _Watched(old.suspender, RecentBlocks(version), recalled=True)
-        if signals_of(version.experiment) or history.suspended(now_us):
-            return _Watched(Suspender(version, now_us), RecentBlocks(version))
-        return None
+            return replace(old, recent=RecentBlocks(version), unread={})
+        if not (signals_of(version.experiment) or history.suspended(now_us)):
+            return None
+        suspender = Suspender(version, now_us)
+        suspender.broken_before[:] = True  # Until it is known.
+        if old:
+            suspender.take_over(old.suspender)
+        lately = list(self._lately.of(version.experiment.weights))
+        return _Watched(
+            suspender, RecentBlocks(version), lately=lately, earlier=old.suspender if old else None
+        )
 
     async def _decide(
         self, name: str, suspender: Suspender, growth: Mapping[str, Growth], now_us: int
     ) -> None:
         history = self._core.catalog.history(name)
         if now_us < history.experiment.start_us + FIRST_MINUTES_US:
-            suspender.missed = _reading(suspender, self._differences.missed())
-        suspensions, trip = suspender.look(history, _reading(suspender, growth), now_us)
+            suspender.missed = _reading(suspender, self._differences.opening(history.experiment.start_us))
+        others = self._core.catalog.histories.values() if history.suspended(now_us) else ()
+        neighbours = [one for one in others if one.name != name and one.end_us > now_us - _NEIGHBOURS_US]
+        suspensions, trip = suspender.look(history, _reading(suspender, growth), now_us, neighbours)
         if suspensions != history.suspensions:
             for one in suspensions[len(history.suspensions) :]:
                 log.warning("suspending %s on %s: %s", name, one.where, one.trip)
@@ -121,18 +153,47 @@ class HarmWatch:
 
     async def _judge_seals(self, name: str, watched: _Watched, now_us: int) -> None:
         async with _contained(name):
-            news = await self._add_seals(watched, now_us)
-            if not watched.recalled:
-                watched.suspender.monitor.recall(await asyncio.to_thread(watched.recent.typical))
-                if watched.recent.version.experiment.block_at(now_us) < 2:
-                    watched.suspender.monitor.recall_before(await self._read_before(watched, now_us))
-                watched.recalled = True
-            if news and (trip := await asyncio.to_thread(watched.recent.trip, now_us)):
-                self._halt(name, trip, now_us)
+            with _noting_failure(watched, "seals", now_us):
+                news = await self._add_seals(watched.recent, watched.unread, now_us)
+                if not watched.recalled:
+                    await self._recall(watched, now_us)
+                await self._ask_if_broken_before(watched, now_us)
+                if news and (trip := await asyncio.to_thread(watched.recent.trip, now_us)):
+                    self._halt(name, trip, now_us)
+
+    async def _recall(self, watched: _Watched, now_us: int) -> None:
+        """What is usual. Each source replaces the last where it knows anything."""
+        suspender, version = watched.suspender, watched.recent.version
+        experiment = version.experiment
+        suspender.monitor.recall(await asyncio.to_thread(watched.recent.typical))
+        if experiment.block_at(now_us) < version.first_block + 2:
+            suspender.monitor.recall_before(await self._read_before(watched, now_us))
+            if version.first_block and watched.earlier is None:
+                history = self._core.catalog.history(experiment.name)
+                earlier = RecentBlocks(history.version_at(version.first_block - 1))
+                await self._add_seals(earlier, {}, experiment.start_of(version.first_block))
+                cells = Cells(earlier.version.experiment, experiment)
+                suspender.monitor.recall(cells.moved(await asyncio.to_thread(earlier.typical), 0))
+        if watched.earlier:
+            suspender.take_over(watched.earlier)
+        watched.recalled, watched.earlier = True, None
+
+    async def _ask_if_broken_before(self, watched: _Watched, now_us: int) -> None:
+        """Once for an experiment, when every report from before its start has come."""
+        age_us = now_us - watched.recent.version.experiment.start_us
+        limited = any(signal.limit is not None for signal in watched.suspender.signals)
+        if limited and BLUR_US <= age_us < FIRST_MINUTES_US and not watched.knows_start:
+            watched.suspender.broken_before = (await self._read_before(watched, now_us)).broke_limit()
+            watched.knows_start = True
 
     async def _read_before(self, watched: _Watched, now_us: int) -> Before:
-        experiment, rows = watched.recent.version.experiment, watched.suspender.exposure.rows
-        before = Before(len(rows), watched.suspender.signals, experiment.start_us, now_us)
+        version, rows = watched.recent.version, watched.suspender.exposure.rows
+        experiment = version.experiment
+        before = Before(
+            len(rows), watched.suspender.signals, experiment.start_of(version.first_block), now_us
+        )
+        for cluster, number, seen in watched.lately:
+            before.add(rows[cluster], number, seen)
         heads, _ = await self._reader.follower.snapshot(experiment.name, experiment.weights)
         for shard, head in heads.items():
             async for minutes in read_totals(self._reader.store, head, before.since_us):
@@ -142,9 +203,8 @@ class HarmWatch:
                 await asyncio.sleep(0)  # The looks must go on.
         return before
 
-    async def _add_seals(self, watched: _Watched, now_us: int) -> bool:
+    async def _add_seals(self, recent: RecentBlocks, unread: dict[str, int], now_us: int) -> bool:
         """Return whether there were any. Nothing is asked until a block has ended."""
-        recent, unread = watched.recent, watched.unread
         experiment, first = recent.version.experiment, recent.first_block(now_us)
         starts = {cluster: max(first, unread.get(cluster, 0)) for cluster in experiment.weights}
         if min(starts.values()) >= (ended := experiment.block_at(now_us)):
@@ -160,7 +220,10 @@ class HarmWatch:
             for metric, (count, total, *_) in line.totals.items():
                 excluded = kept.get(metric, (0, 0))
                 kept[metric] = count + excluded[0], total + excluded[1]
-            recent.add(line.seal.cluster, line.seal.plan.block, line.seal.plan.arm, kept)
+            measurements = sum(
+                sum(each[KEPT]) for each in (line.seal.confirmed, *line.seal.excluded.values())
+            )
+            recent.add(line.seal.cluster, line.seal.plan.block, line.seal.plan.arm, kept, measurements)
             unread[line.seal.cluster] = line.seal.plan.block + 1
         return bool(wanted)
 
@@ -170,6 +233,16 @@ def _reading(suspender: Suspender, growth: Mapping[str, Growth]) -> Floats:
     clusters, signals = suspender.exposure.rows, suspender.signals
     reading = [[each.read(*growth.get(cluster, _SILENT)) for each in signals] for cluster in clusters]
     return np.array(reading, float).reshape(len(clusters), len(signals), 3).transpose(2, 0, 1)
+
+
+@contextlib.contextmanager
+def _noting_failure(watched: _Watched, task: str, now_us: int) -> Iterator[None]:
+    try:
+        yield
+    except Exception:
+        watched.failing_us.setdefault(task, now_us)
+        raise
+    watched.failing_us.pop(task, None)
 
 
 @contextlib.asynccontextmanager

@@ -20,6 +20,8 @@ from collections.abc import AsyncIterator, Iterable, Iterator
 from enum import Enum, auto
 from typing import Any, NamedTuple, Protocol
 
+from msgspec.structs import replace
+
 from switchback.clock import SECOND_US, Clock
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.ledger.caches import CacheTrouble
@@ -67,6 +69,13 @@ class Fault(NamedTuple):
     """On the monotonic clock."""
 
 
+class Withheld(NamedTuple):
+    """Experiments whose grants are expired on a shard, because nothing would see their harm."""
+
+    names: frozenset[str]
+    why: str
+
+
 class Owner(Protocol):
     """The process, as each of its shards sees it."""
 
@@ -100,6 +109,7 @@ class OwnedShard:
         """Committed since this process opened it."""
         self.meter = LoadMeter(owner.clock.monotonic_us())
         self.senders = Senders()
+        self.withheld: Withheld | None = None
         self._owner = owner
         self._about = {"cluster": name}
         self._lost_ledger = asyncio.Event()
@@ -160,6 +170,9 @@ class OwnedShard:
         """A shard that keeps failing works for a moment after each replay, so a fault stays shown."""
         if self._fault and self._owner.clock.monotonic_us() - self._fault.at_us < _FAULT_SHOWN_US:
             return f"The shard of {self.name} had a fault, and restarts by itself: {self._fault.error}"
+        if self.withheld:
+            names = ", ".join(sorted(self.withheld.names))
+            return f"Nodes of {self.name} run control in {names}, for as long as {self.withheld.why}."
         return None
 
     async def _claim(self, lost_us: int) -> LogWriter | None:
@@ -261,7 +274,7 @@ class OwnedShard:
                 ack, last = answer.ack, answer.last
                 sender.welcomed |= answer.welcome
                 grant = self._grant(sender) if answer.welcome or sender.wants_grant else None
-                sender.wants_grant = False
+                sender.wants_grant, sender.last_ack = False, ack or sender.last_ack
                 summary = AckSummary(answer.batches, ack.next_seq, ack.credit_bytes) if ack else None
                 line.reply(welcome if answer.welcome else None, ack, grant, ack=summary, last=last)
         for (_, done), marked in zip(self._marks, ready.marks, strict=False):
@@ -271,6 +284,18 @@ class OwnedShard:
         if self.held and (restores := self.state.caches.restores).latest_us != self._restored_us:
             self._restored_us = restores.latest_us
             self._send_grants_to(restores.nodes)
+
+    def withhold(self, withheld: Withheld | None) -> None:
+        if withheld != self.withheld:
+            self.withheld = withheld
+            self._send_grants_to(list(self.senders.by_stream))
+
+    def give_credit(self, sender: Sender, credit_bytes: int) -> bool:
+        """By repeating its last Ack, so that it goes on sending. Return whether it has credit left."""
+        if (ack := sender.last_ack) and ack.credit_bytes < credit_bytes:
+            ack = sender.last_ack = replace(ack, credit_bytes=credit_bytes, late=())
+            self._lines[sender].reply(ack, ack=AckSummary(0, ack.next_seq, credit_bytes))
+        return ack is not None and sender.queued_bytes < ack.credit_bytes
 
     async def mark(self, stream: str, gone: bool, by: str) -> None:
         """Return once the mark is committed. The stream may close first, or leave in a split."""
@@ -317,7 +342,12 @@ class OwnedShard:
         self.load_bytes_per_s += cost_bytes * SECOND_US / _LOAD_MEMORY_US - weight * self.load_bytes_per_s
 
     def _grant(self, sender: Sender) -> Grant | None:
-        return self.held.grant(sender, self._question, self._owner.redial_us) if self.held else None
+        grant = self.held.grant(sender, self._question, self._owner.redial_us) if self.held else None
+        if grant is None or self.withheld is None:
+            return grant
+        names = self.withheld.names
+        experiments = (replace(one, expires_us=0) if one.name in names else one for one in grant.experiments)
+        return replace(grant, experiments=tuple(experiments))
 
     def _send_grant(self, sender: Sender) -> None:
         self._lines[sender].reply(self._grant(sender))

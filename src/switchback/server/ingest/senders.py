@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from switchback.server.flow_control import weight_bytes
 from switchback.server.ingest.traffic import Meter
 from switchback.wire.batch import Group
-from switchback.wire.messages import Close, Hello, Send
+from switchback.wire.messages import Ack, Close, Hello, Send
 
 
 class Sender:
@@ -23,6 +23,7 @@ class Sender:
         self.welcomed = False
         self.wants_grant = False
         """With its next answer."""
+        self.last_ack: Ack | None = None
         self.meter = Meter()
         self.groups: tuple[Group, ...] = ()
         """Of its latest batch."""
@@ -66,6 +67,9 @@ class Senders:
 
     def waiting(self) -> list[Sender]:
         return [*self._pending, *self._parked]
+
+    def is_parked(self, sender: Sender) -> bool:
+        return sender in self._parked
 
     def agents(self) -> list[Sender]:
         return [each for each in self.by_stream.values() if each.hello.role == "agent"]

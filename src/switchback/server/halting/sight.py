@@ -1,0 +1,155 @@
+"""What an owner shows the harm watch, and what it does when the watch cannot see.
+
+The watch sees the batches that a shard has taken, and those that it holds back for want of room. If it
+cannot see a shard for long, the shard's nodes get expired grants, so they run control until it can. Only time
+with a quorum counts, so nodes still follow their leases through an outage of the servers.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import islice
+
+from switchback.analysis.halting.signals import signals_of
+from switchback.clock import SECOND_US
+from switchback.errors import FormatError
+from switchback.ledger.columns import runs_of
+from switchback.ledger.fold import REQUESTS, Fold, RunningTotals, add_total
+from switchback.ledger.payload import unpack_payload
+from switchback.ledger.shards import cluster_of
+from switchback.schedule.versions import History
+from switchback.server.core import Core
+from switchback.server.flow_control import MOST_BYTES
+from switchback.server.halting.growth import ShardTotals, Watching
+from switchback.server.ingest.limits import BUDGET_BYTES
+from switchback.server.ingest.owned_shard import OwnedShard, Withheld
+from switchback.server.ingest.senders import Sender
+from switchback.wire.batch import decode_batch
+from switchback.wire.messages import Send
+
+BLIND_AFTER_S = 45
+"""Another server takes the watch over in less."""
+_PEEK_AFTER_S = 2
+_NOT_ASKED = "the harm watch cannot reach its owner"
+_NOT_HEARD = "its nodes' measurements cannot be taken in"
+_NOT_JUDGED = "the harm watch has failed"
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Waiting:
+    """A sender whose first message has not been taken."""
+
+    first: object
+    waited_s: int = 0
+    unheard_s: int = 0
+    peeked: int = 0
+    totals: RunningTotals = field(default_factory=dict)
+    """Of its first `peeked` messages."""
+
+
+@dataclass
+class _Seen:
+    unasked_s: int = 0
+    waiting: dict[Sender, _Waiting] = field(default_factory=dict)
+    worked_us: int = 0
+    frozen_us: int = 0
+    """In which the ledger's time stood still, though its nodes were heard."""
+
+
+class Sight:
+    def __init__(self, core: Core) -> None:
+        self._core = core
+        self._seen: defaultdict[OwnedShard, _Seen] = defaultdict(_Seen)
+        self._failing: frozenset[str] = frozenset()
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(1)
+            self.pass_second()
+
+    def totals(self, watching: Watching) -> list[ShardTotals]:
+        self._failing, found = watching.failing, []
+        for name, shard in self._core.shards.items():
+            seen = self._seen[shard]
+            if name not in watching.unseen:
+                seen.unasked_s = 0
+            if held := shard.held:
+                totals, heard = dict(held.ledger.running_totals()), 0
+                for sender, waiting in seen.waiting.items():
+                    heard += bool(waiting.peeked and not waiting.unheard_s)
+                    if sender.inbox and sender.inbox[0] is waiting.first:
+                        for metric, total in waiting.totals.items():
+                            add_total(totals, metric, *total)
+                is_behind = len(shard.senders.waiting()) - heard > len(shard.senders.by_stream) / 2
+                worked_us, openings = held.ledger.state.worked_us + seen.frozen_us, held.ledger.openings()
+                found.append(ShardTotals(name, shard.epoch, worked_us, totals, is_behind, openings))
+        return found
+
+    def pass_second(self) -> None:
+        core, now = self._core, self._core.time.now()
+        if now is None or not core.healthy:
+            return
+        running = [one for one in core.catalog.histories.values() if one.state(now.low_us) == "running"]
+        watched = [one for one in running if signals_of(one.experiment)]
+        self._seen = defaultdict(_Seen, {shard: self._seen[shard] for shard in core.shards.values()})
+        for shard, seen in self._seen.items():
+            with shard.containing_faults():
+                names = [one.name for one in watched if _covers(one, shard, now.low_us)]
+                seen.unasked_s = seen.unasked_s + 1 if names else 0
+                self._listen(shard, seen, now.high_us, peeks=bool(names))
+                withheld = self._withheld(seen, frozenset(names))
+                if withheld and withheld != shard.withheld:
+                    log.warning("withholding treatment on %s: %s", shard.name, withheld.why)
+                shard.withhold(withheld)
+
+    def _withheld(self, seen: _Seen, names: frozenset[str]) -> Withheld | None:
+        if seen.unasked_s >= BLIND_AFTER_S:
+            return Withheld(names, _NOT_ASKED)
+        if names and any(each.unheard_s >= BLIND_AFTER_S for each in seen.waiting.values()):
+            return Withheld(names, _NOT_HEARD)
+        return Withheld(names & self._failing, _NOT_JUDGED) if names & self._failing else None
+
+    def _listen(self, shard: OwnedShard, seen: _Seen, now_us: int, peeks: bool) -> None:
+        senders, before, seen.waiting = shard.senders, seen.waiting, {}
+        for sender in senders.waiting():
+            if not (sender.inbox and isinstance(sender.inbox[0], Send)) or sender.hello.courier:
+                continue
+            waiting = before.get(sender)
+            if waiting is None or waiting.first is not sender.inbox[0]:
+                waiting = _Waiting(sender.inbox[0])
+            seen.waiting[sender] = waiting
+            waiting.waited_s += 1
+            waiting.unheard_s += 1
+            if peeks and waiting.waited_s >= _PEEK_AFTER_S and senders.is_parked(sender):
+                _peek(sender, waiting, now_us)
+                if shard.give_credit(sender, min(BUDGET_BYTES // len(senders.by_stream), MOST_BYTES)):
+                    waiting.unheard_s = 0
+        if shard.held:
+            if seen.worked_us == shard.state.worked_us and any(
+                not w.unheard_s for w in seen.waiting.values()
+            ):
+                seen.frozen_us += SECOND_US
+            seen.worked_us = shard.state.worked_us
+
+
+def _covers(history: History, shard: OwnedShard, now_us: int) -> bool:
+    return (
+        cluster_of(shard.name) in history.version_at(history.experiment.block_at(now_us)).experiment.weights
+    )
+
+
+def _peek(sender: Sender, waiting: _Waiting, now_us: int) -> None:
+    for message in islice(sender.inbox, waiting.peeked, None):
+        if isinstance(message, Send):
+            with contextlib.suppress(FormatError):  # It is refused when its turn comes.
+                batch = decode_batch(message.batch)
+                for run in runs_of(batch, unpack_payload(batch), 0, now_us):
+                    (fold := Fold([0], None)).add(run)
+                    waiting.totals = fold.added_to(waiting.totals, ())
+                if sender.hello.role == "app":
+                    add_total(waiting.totals, REQUESTS, batch.count)
+    waiting.peeked = len(sender.inbox)

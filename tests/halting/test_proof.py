@@ -1,0 +1,77 @@
+"""A final halt needs proof that it is this treatment that does the harm."""
+
+import numpy as np
+import pytest
+
+from switchback.analysis.halting.suspending import Suspender
+from tests.halting.test_suspending import LIMITED, PLAIN, incident, live, melts
+from tests.halting.watch_rig import Rig, plan
+from tests.ledger.driver import Driver, rows, stamp
+from tests.schedule.world import T0, S
+
+
+def test_an_outage_at_the_start_that_control_has_too_halts_nothing():
+    run = live(LIMITED, incident(0, 30, 1), 900, clusters=2)
+    assert run.spans_s and run.trip is None
+    assert live(LIMITED, melts(0), 900, clusters=2).ended_s <= 60
+
+
+@pytest.mark.parametrize(("outage_from_s", "halts"), [(-40, False), (-15, False), (0, True)])
+async def test_a_limit_that_was_broken_before_the_start_takes_a_second_spell(outage_from_s, halts):
+    rig = Rig(lambda second, *_: {"x": (100, float(outage_from_s <= second - 120 < 25))})
+    await rig.catalog.create(plan("other", 0, {"x": PLAIN}, first="C", auto_halt=False))
+    await rig.catalog.create(plan("x", 120, {"x": LIMITED}))
+    await rig.run_until(400)
+    assert rig.suspended_s("x") and bool(rig.trips) == halts
+
+
+@pytest.mark.parametrize(("failed_at_first", "from_the_start"), [(0, False), (500, True)])
+def test_an_outage_that_begins_inside_the_first_report_is_not_from_the_start(failed_at_first, from_the_start):
+    def reading(count, total):
+        parts = [[each.read({"x": (count, total)}, 5) for each in suspender.signals]]
+        return np.array(parts, float).transpose(2, 0, 1)
+
+    history = live(LIMITED, melts(0), 0).history
+    suspender = Suspender(history.versions[0], T0)
+    suspender.missed = reading(500, failed_at_first)
+    for second, failed in (10, 200 + failed_at_first), (20, 1000):
+        suspensions, _ = suspender.look(history, reading(1000, failed), T0 + second * S)
+    assert (suspensions[0].harmed_us == T0) == from_the_start
+
+
+def test_the_ledger_keeps_an_experiments_first_seconds_apart():
+    driver = Driver()
+    driver.open(0)
+    driver.join("s")
+    driver.at(20).send("s", 20, rows([stamp(0)], [1, 4.9, 5.1, 19], [1, 2, 4, 8]))
+    assert list(driver.ledger.openings().values()) == [{"x": (2, [3])}]
+    assert driver.at(200).ledger.openings() == {}
+
+
+@pytest.mark.parametrize("risky", ["a-risky", "z-risky"])
+@pytest.mark.parametrize(("metric", "after_s"), [(LIMITED, 0), (PLAIN, 0), (LIMITED, 600)])
+async def test_of_two_experiments_that_begin_together_only_the_harmful_one_halts(risky, metric, after_s):
+    age = {"s": 0}
+
+    def serve(second, _, treated):
+        age["s"] = age["s"] + 1 if risky in treated else 0
+        return {"x": (100, 0.3 if age["s"] > after_s else 0.002)}
+
+    rig = Rig(serve)
+    await rig.catalog.create(plan("before", 0, {"x": PLAIN}, first="C", auto_halt=False))
+    await rig.catalog.create(plan("harmless", 120, {"x": LIMITED}))
+    await rig.catalog.create(plan(risky, 120, {"x": metric}))
+    await rig.run_until(4000 + 25 * after_s)
+    assert list(rig.trips) == [risky]
+    assert not rig.catalog.history("harmless").suspended(rig.world.now_us)
+
+
+@pytest.mark.parametrize("recorded", ["listed", "requests"])
+async def test_a_treatment_that_cuts_misses_loses_no_traffic(recorded):
+    other = "ms" if recorded == "listed" else "\x1frequests"
+    rig = Rig(
+        lambda at, _, treated: {other: (100, 5.5), "miss_ms": (5 if treated and at > 600 else 40, 99.5)}
+    )
+    await rig.catalog.create(plan("x", 0, {"miss_ms": PLAIN} | ({"ms": PLAIN} if other == "ms" else {})))
+    await rig.run_until(1200)
+    assert not rig.suspended_s("x")

@@ -1,0 +1,139 @@
+"""Treatment runs only where the harm watch can see."""
+
+import asyncio
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from switchback.errors import UnavailableError
+from switchback.server.halting.growth import ShardTotals, TotalsSource, Watching
+from switchback.server.halting.sight import BLIND_AFTER_S, Sight
+from switchback.server.ingest import limits
+from switchback.server.placement.heartbeat import Member
+from switchback.wire.messages import Ack, Grant
+from tests.halting.test_suspending import PLAIN
+from tests.halting.watch_rig import Rig, plan
+from tests.schedule.world import S
+from tests.server.clients import CLUSTER, RawClient, started
+from verification.simulation.loop import simulated
+
+
+class Watched:
+    """One server, and one node that sends 100 measurements a second for as long as it has credit."""
+
+    @classmethod
+    async def start(cls):
+        self = cls()
+        self.world = world = await started()
+        self.machine = world.install.machines["s1"]
+        experiment = world.experiment("alpha", [CLUSTER], block_us=S, blocks=600)
+        await world.users.write("create", msgspec.structs.replace(experiment, auto_halt=True))
+        self.node = await RawClient.join(world)
+        ((slot, self.core),) = ((s, c) for s, c in self.machine.server.owners.items() if c.shards)
+        self.sight, self._process = Sight(self.core), self.machine.server.workers[slot].process
+        self._process.start(self.sight.run())
+        self.ack, self.grant, self._sizes = self.node.first_ack, None, []
+        self._listening = asyncio.create_task(self._listen())
+        return self
+
+    async def run(self, seconds, watching):
+        """Return how many measurements the watch has seen."""
+        seen = 0
+        for _ in range(seconds):
+            if sum(self._sizes[self.ack.next_seq :]) < self.ack.credit_bytes:
+                self.node.say(send := self.node.batch(len(self._sizes), rows=100))
+                self._sizes.append(len(send.batch))
+            await asyncio.sleep(1)
+            if watching is not None:
+                for shard in self._process.run(lambda: self.sight.totals(watching)):
+                    seen = shard.totals.get("value", (0,))[0]
+        return seen
+
+    @property
+    def withheld(self):
+        return self.grant is not None and self.grant.experiments[0].expires_us == 0
+
+    async def _listen(self):
+        while message := await self.node.next(within_s=900):
+            self.ack = message if isinstance(message, Ack) else self.ack
+            self.grant = message if isinstance(message, Grant) else self.grant
+
+
+@pytest.mark.parametrize(
+    ("watching", "why"),
+    [
+        (None, "cannot reach"),
+        (Watching(unseen=frozenset([CLUSTER])), "cannot reach"),
+        (Watching(failing=frozenset(["alpha"])), "has failed"),
+    ],
+    ids=["not-asked", "answers-are-lost", "not-judged"],
+)
+@simulated
+async def test_treatment_is_withheld_while_the_watch_cannot_see_and_status_says_so(watching, why):
+    watched = await Watched.start()
+    await watched.run(2 * BLIND_AFTER_S, Watching())
+    assert not watched.withheld and not watched.core.faults()
+    await watched.run(BLIND_AFTER_S + 2, watching)
+    assert watched.withheld and why in watched.core.faults()[0]
+    await watched.run(3, Watching())
+    assert not watched.withheld and not watched.core.faults()
+
+
+@pytest.mark.parametrize("cause", ["dead node", "full disk"])
+@simulated
+async def test_the_watch_sees_batches_that_are_held_back_and_counts_them_once(monkeypatch, cause):
+    monkeypatch.setattr(limits, "OPEN_SUMMARIES", 8)
+    watched = await Watched.start()
+    await watched.run(20, Watching())
+    if cause == "dead node":
+        watched.dead = await RawClient.join(watched.world)
+        monkeypatch.setattr("switchback.ledger.sealing.due", lambda *_: iter(()))
+    else:
+        watched.machine.disk.others_bytes = 1 << 30
+    before = await watched.run(30, Watching())
+    taken = watched.ack.next_seq
+    after = await watched.run(120, Watching())
+    assert watched.ack.next_seq == taken and after - before == 12_000 and not watched.withheld
+    monkeypatch.undo()
+    watched.machine.disk.others_bytes = 0
+    assert (
+        await watched.run(60, Watching()) - after in (5900, 6000, 6100) and watched.ack.next_seq > taken + 170
+    )
+
+
+@simulated
+async def test_treatment_is_withheld_once_a_held_back_node_can_send_no_more(monkeypatch):
+    monkeypatch.setattr("switchback.server.halting.sight.MOST_BYTES", 1)
+    watched = await Watched.start()
+    await watched.run(20, Watching())
+    watched.machine.disk.others_bytes = 1 << 30
+    await watched.run(40 + BLIND_AFTER_S + 10, Watching())
+    assert watched.withheld and "cannot be taken in" in watched.core.faults()[0]
+
+
+async def test_a_watch_that_cannot_read_says_so_to_the_owners():
+    rig = Rig(lambda *_: {"x": (100, 5.5)})
+    rig.reads_fail = True
+    await rig.catalog.create(plan("x", 0, {"x": PLAIN}))
+    await rig.run_until(45)
+    assert rig.told == Watching(failing=frozenset("x"))
+    rig.reads_fail = False
+    await rig.run_until(60)
+    assert rig.told == Watching()
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+@simulated
+async def test_totals_come_through_a_third_server_when_one_link_is_cut(hangs):
+    servers = [Member(name=n, api_url=n, ingest_address="", pid=0, data_dir="") for n in ("s1", "s2", "s3")]
+
+    async def call(peer, _, __, body, of=None):
+        if peer.name == "s2":
+            await asyncio.sleep(3600 * hangs)
+            raise UnavailableError("no route")
+        return msgspec.msgpack.encode([ShardTotals(of or peer.name, 1, 0, {})])
+
+    membership = SimpleNamespace(live=lambda: servers, identity=servers[0], name="s1/reader")
+    source = TotalsSource(SimpleNamespace(membership=membership), SimpleNamespace(call=call))
+    assert sorted(each.shard for each in await source.of_install(Watching())) == ["s1", "s2", "s3"]
