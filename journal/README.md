@@ -182,9 +182,15 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 Each says who found the bug, how it showed, its cause, its fix and its test.
 
+- [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
 - [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
 - [A first start could strand an etcd member for good](bug-first-start-strands-a-member.md)
+- [Errors that flickered were never halted, and could be left to run](bug-flickering-harm.md)
+- [The harm watch learned harm as the usual level](bug-harm-learned-as-usual.md)
+- [A cut link, a low disk or a dead node blinded the harm watch](bug-harm-watch-blind.md)
+- [A server that could not reach S3 stayed the harm watch](bug-harm-watch-without-s3.md)
+- [Harmless experiments were halted for good as harmful](bug-harmless-halted-as-harmful.md)
 - [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
