@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from switchback.api.scans import Audited, Event
 from switchback.errors import UnavailableError
 from switchback.log.retention import Retention
+from switchback.schedule.versions import History
 from switchback.segments.store import Ref
 from switchback.server.scans.audit import audit
 from switchback.server.scans.pool import ScanPool
@@ -184,3 +185,12 @@ async def test_an_abandoned_or_killed_scan_does_not_spoil_the_next(pool, a):
             for worker in workers():
                 worker.kill()
     assert await last_event(pool, a.scan("audit")) == Audited("a", 30, 240, [])
+
+
+async def test_a_block_that_sealed_before_a_late_halt_landed_passes(store, a):
+    await a.run(3)
+    scan = a.scan("audit")
+    brief = replace(scan.history.experiment, lease_us=1_000_000)
+    halted = replace(History.begin(brief), horizon=40, halted_us=brief.start_us)
+    assert halted.blocks == 1
+    assert await audited(store, replace(scan, history=halted)) == Audited("a", 3, 24, [])

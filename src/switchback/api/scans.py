@@ -21,7 +21,10 @@ class Problem(msgspec.Struct, frozen=True):
 
 
 class Expired(msgspec.Struct, frozen=True):
-    """Sealed blocks whose raw measurements retention has deleted, wholly or in part."""
+    """Sealed blocks whose raw measurements retention has deleted, wholly or in part.
+
+    Some between the first and the last may be whole, if their `keep_raw` was longer.
+    """
 
     cluster: str
     first_block: int

@@ -37,6 +37,7 @@ from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.pack import kind_of, lane_of
 from switchback.segments.store import Lane, Ref, SegmentStore
+from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.frames import decode
 
 PACK_REPORTS_FROM_BYTES = 8 << 10
@@ -100,7 +101,8 @@ class Chapter(msgspec.Struct, frozen=True, array_like=True):
     segments: list[Ref]
     """Empty only where a split begins a log."""
     at_us: int
-    """The latest of their steps. No measurement in them is later."""
+    """No block that begins later was opened in them or before them. It is the latest of their steps, or the
+    date of the chapter before, unless fleet time was set back as the chapter ended."""
 
 
 class Reports(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -342,8 +344,19 @@ class LogWriter:
                 turn_bytes = 0
                 await asyncio.sleep(0)  # A long replay would stop the heartbeat.
         self._chapter = [ref for ref, _ in tail]
-        self._chapter_at_us = max((step.at_us for _, step in tail), default=0)
+        before_us = (await read_chapter(store, self.head.checkpoint)).at_us if self.head.checkpoint else 0
+        self._chapter_at_us = max([before_us, *(step.at_us for _, step in tail)])
         return ledger
+
+    def set_back(self, to_us: int) -> bool:
+        """If the log's dates are well past that, the next step must end the chapter, which gets that date.
+
+        Otherwise every later block would seem to need the chapters before it.
+        """
+        if self._chapter_at_us <= to_us + NEWBORN_WAIT_US:
+            return False
+        self._chapter_at_us = to_us
+        return True
 
     @property
     def wants_checkpoint(self) -> bool:

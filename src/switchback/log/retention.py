@@ -39,7 +39,7 @@ from switchback.log.chain import (
 )
 from switchback.log.expiry import is_expired
 from switchback.log.lanes import is_overdue, keep_s_of
-from switchback.log.policy import Policy, RetentionPeriod
+from switchback.log.policy import MAX_PINS, Policy, RetentionPeriod
 from switchback.metadata import audit_trail
 from switchback.metadata.store import MetaStore, Outcome
 from switchback.schedule.plan import BlockPlan
@@ -52,7 +52,6 @@ from switchback.wire.frames import decode
 RETENTION = "retention"
 PERIODS_KEPT = 16
 LONGEST_PERIOD_US = 3600 * SECOND_US
-_MAX_PINNED = 15_000
 _LOOK_EVERY_US = 5 * SECOND_US
 
 log = logging.getLogger(__name__)
@@ -83,7 +82,7 @@ class Retention:
         self._period_us = LONGEST_PERIOD_US
         self.last_read = Policy()
         self.problem = ""
-        """Why this server's last round failed."""
+        """Why this server's last round failed, or what holds expiry up."""
 
     async def policy(self) -> Policy:
         self.last_read = policy_in(await self._meta.transact(read=[RETENTION]))
@@ -106,7 +105,7 @@ class Retention:
             try:
                 await expire(policy_in(read := await self._meta.transact(read=[RETENTION])).expiry)
                 await self.step(read)
-                self.problem = ""
+                self.problem = _crowding(self.last_read)
             except (UnavailableError, FormatError) as error:
                 if self.problem != str(error):
                     log.warning("retention waits: %s", error)
@@ -182,13 +181,15 @@ class Retention:
             needs_from = min([needs_from, *(policy.period_at(plan.start_us) for plan in running)])
         older = sorted(pack for pack in needed if packs.period_of(pack) < needs_from)
         pinned = policy.pinned | dict.fromkeys(older, policy.period)
-        if len(pinned) > _MAX_PINNED:
-            raise UnavailableError(
-                f"the shards need {len(pinned):,} old packs, over the limit of {_MAX_PINNED:,}"
-            )
-        return replace(
-            policy, periods=(*periods[:-1], replace(periods[-1], needs_from=needs_from)), pinned=pinned
-        )
+        # The lane for unreadable experiments is no experiment's `keep_raw`.
+        own = {keep_s: 0 for pack in needed if (keep_s := packs.lane_of(pack).keep_s)} | policy.own
+        periods = (*periods[:-1], replace(periods[-1], needs_from=needs_from))
+        return replace(policy, periods=periods, pinned=pinned, own=own)
+
+
+def _crowding(policy: Policy) -> str:
+    needed_now = sum(last == policy.period for last in policy.pinned.values())
+    return f"the shards need more old packs than the limit of {MAX_PINS:,}" if needed_now >= MAX_PINS else ""
 
 
 async def needs(

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 import msgspec
 
 from switchback.segments import pack as packs
-from switchback.segments.store import Ref
+from switchback.segments.store import Lane, Ref
 
 
 class Expiry(msgspec.Struct, frozen=True):
@@ -19,17 +19,23 @@ class Expiry(msgspec.Struct, frozen=True):
     """Older packs that a shard still needs."""
     own: dict[int, int] = {}
     """For each `keep_raw`, in seconds, the first period that has not expired by it."""
+    shared: dict[int, int] = {}
+    """The same for its packs that the install's retention keeps too. Both must allow that at one moment."""
 
     def __bool__(self) -> bool:
         return bool(self.before_period) or any(self.own.values())
 
+    def kept_from(self, lane: Lane) -> int:
+        """The first period that has not expired in that lane."""
+        if not lane.keep_s:
+            return self.before_period
+        own = self.own.get(lane.keep_s, 0)
+        return self.shared.get(lane.keep_s, min(own, self.before_period)) if lane.or_install else own
+
     def covers(self, pack: str) -> bool:
         if not pack.startswith("raw-") or pack in self.pinned:
             return False
-        period, lane = packs.period_of(pack), packs.lane_of(pack)
-        return (period < self.before_period or not lane.or_install) and (
-            not lane.keep_s or period < self.own.get(lane.keep_s, 0)
-        )
+        return packs.period_of(pack) < self.kept_from(packs.lane_of(pack))
 
     def covers_any(self, refs: Iterable[Ref]) -> bool:
         return any(map(self.covers, {ref.pack for ref in refs}))

@@ -79,6 +79,8 @@ class Catalog:
         self.histories: Mapping[str, History] = {}
         self.broken: Mapping[str, str] = {}
         """Keys that cannot be used, and why. They are left out of everything else."""
+        self.lacks_experiment = False
+        """Some experiment is among those, so no measurement is known to be outside every block."""
         self._catalog_revision = -1
         self._recent = RecentWrites()
         self._items: dict[str, Schedule | Credential | str] = {}
@@ -390,6 +392,7 @@ class Catalog:
 
         items = dict(sorted(self._items.items()))
         self.broken = {key: item for key, item in items.items() if isinstance(item, str)}
+        self.lacks_experiment = any(key.startswith(EXPERIMENTS) for key in self.broken)
         self.access.load(item for item in items.values() if isinstance(item, Credential))
         self.histories = {item.name: item.history for item in items.values() if isinstance(item, Schedule)}
         self._changed()

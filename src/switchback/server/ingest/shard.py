@@ -22,7 +22,7 @@ from switchback.ledger.seal import LATEST_FORMAT, Report
 from switchback.ledger.sources import uncounted_from_us
 from switchback.ledger.split import upper_half
 from switchback.log.chain import Draft, LogWriter
-from switchback.log.lanes import chapter_lane, step_lane
+from switchback.log.lanes import UNKNOWN_KEEPS_S, LateLanes, chapter_lane, step_lane
 from switchback.metadata.audit_trail import Act, marking
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import Lane, SegmentKind
@@ -98,6 +98,7 @@ class Shard:
         self._left_us = dict.fromkeys(ledger.state.roster.streams, ledger.state.worked_us)
         """When each stream's last connection ended, in worked time. The last owner's ended with it."""
         self._lane = Lane()
+        self._late_lanes = LateLanes()
         self._resumed = True
         self._owner_worked_us = 0
         self._upkeep_worked_us = 0
@@ -138,9 +139,23 @@ class Shard:
         """For each raw segment of the last step."""
         histories, lane = self._catalog.histories.values(), self._lane
         return [
-            chapter_lane(self.cluster, histories, lane.apart) if draft.in_chapter_lane(index) else lane
+            chapter_lane(self.cluster, histories, lane.apart, self._unknown_keeps_s())
+            if draft.in_chapter_lane(index)
+            else lane
             for index in range(len(draft.raw))
         ]
+
+    def _unknown_keeps_s(self) -> Iterable[int]:
+        return UNKNOWN_KEEPS_S if self._catalog.lacks_experiment else ()
+
+    def _keeps_late_rows(self, from_us: int) -> bool:
+        state, histories = self.ledger.state, self._catalog.histories
+        late_for = (
+            histories[name]
+            for name, spans in state.sealed.spans.items()
+            if name in histories and any(from_us < span.end_us for span in spans)
+        )
+        return self._late_lanes.admit(self._lane, late_for, from_us, state.worked_us)
 
     def plans_due(self, at_us: int) -> list[BlockPlan] | None:
         return self._catalog.plans(self.cluster, self.ledger.state.opened, at_us, limits.STEP_OPENS)
@@ -150,13 +165,17 @@ class Shard:
         if (plans := self.plans_due(at_us)) is None:
             return None
         ledger, state = self.ledger, self.ledger.state
-        self._lane = step_lane([*state.unsealed(), *plans], self._catalog.histories, at_us)
-        wants_checkpoint = self.log.wants_checkpoint or self.log.leaves_lane(self._lane)
+        unsealed = [*state.unsealed(), *plans]
+        also_s = [*self._unknown_keeps_s(), *self._late_lanes.keeps_s(state.worked_us)]
+        self._lane = step_lane(unsealed, self._catalog.histories, at_us, also_s)
+        is_set_back = self.log.set_back(max([at_us, *(plan.start_us for plan in unsealed)]))
+        wants_checkpoint = is_set_back or self.log.wants_checkpoint or self.log.leaves_lane(self._lane)
         state_before = ledger.checkpoint() if wants_checkpoint else None
         # The time before a new owner's first step was not its own, and the old owner may have counted it.
         ledger.advance(at_us, state.worked_us + (0 if self._resumed else worked_us - self._owner_worked_us))
         self._owner_worked_us = worked_us
         step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
+        step.keeps_late_rows, step.keeps_every_row = self._keeps_late_rows, self._catalog.lacks_experiment
         if state.format < LATEST_FORMAT:
             step.apply(Upgrade(LATEST_FORMAT))
         if state.heard_us > at_us + NEWBORN_WAIT_US:

@@ -5,6 +5,7 @@ complete. The answers leave the server only after it. If the commit fails, the l
 """
 
 from collections import Counter
+from collections.abc import Callable
 from itertools import chain
 
 import msgspec
@@ -82,6 +83,10 @@ class StepBuilder:
         """In new batches, by the span of time in which each was cut."""
         self.totals: Minutes = {}
         """For the reports."""
+        self.keeps_late_rows: Callable[[int], bool] = lambda from_us: True
+        """Whether the step will be kept for as long as late rows from that time on must be."""
+        self.keeps_every_row = False
+        """Also those that are outside every block that is known."""
         self._outside: Outside | None = None
         self._ledger = ledger
         self._archiver = archiver
@@ -109,7 +114,7 @@ class StepBuilder:
     def take(self, sender: Sender) -> int | None:
         """Apply the sender's next message, and return the work that it was, in bytes.
 
-        None if the message stays where it is, since it needs something from the archive, or its Ack is full.
+        None if the message stays where it is, since it needs the archive or another lane, or its Ack is full.
         """
         owed = self._owed.get(sender) or self._owed.setdefault(sender, _PendingAnswer())
         message, work_bytes = sender.inbox[0], 0
@@ -250,6 +255,10 @@ class StepBuilder:
         if seq >= mark.next_seq and not is_allowed(batch, self._rounding, self._ledger.state.at_us):
             owed.last = Refuse("unavailable", f"batch {seq} is rounded more than an experiment now allows")
             return len(send.batch)
+        if seq >= mark.next_seq and batch.groups:
+            from_us = min(group.first_us for group in batch.groups) + shift_of(batch, send.shift_us)
+            if from_us < self._ledger.state.sealed.until_us and not self.keeps_late_rows(from_us):
+                return None
         if not self._owe_answers(sender, owed, seq):
             return None
         owed.answered_bytes += len(send.batch)
@@ -297,7 +306,9 @@ class StepBuilder:
                 all_outside = outside.add(runs_of(batch, planes, shift_us, state.at_us))
                 # Rows also say how far a gap before them reaches, and whether a restore lost their blocks.
                 may_be_lost = state.restored_us is not None and any(group.stamps for group in batch.groups)
-                return all_outside and batch.seq == mark.next_seq and not may_be_lost
+                return (
+                    all_outside and batch.seq == mark.next_seq and not (may_be_lost or self.keeps_every_row)
+                )
         return False
 
     def add_totals(self) -> None:

@@ -38,7 +38,7 @@ class _Closed(NamedTuple):
 async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
     problems: list[Problem] = []
     left = set(scan.digests)
-    measurements, expired = 0, None
+    checked, measurements, expired = 0, 0, None
 
     def found(block: int | None, problem: str) -> None:
         problems.append(Problem(scan.cluster, block, problem))
@@ -47,16 +47,18 @@ async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
     for block in plans.keys() - left:
         found(block, "it is scheduled and a later block is sealed, but it has no seal")
     try:
-        scan, expired = await unexpired(store, scan)
-        left = set(scan.digests)
-        published, doubts = {}, {}
-        async for seal in published_seals(store, scan):
-            published[seal.plan.block] = seal.digest()
-            doubts[seal.plan] = seal.doubts
-        if left:
-            async for seal, logged in _recomputed(store, scan, doubts):
+        parts, _, expired = await unexpired(store, scan)
+        left = {block for part in parts for block in part.digests}
+        for part in parts:
+            published, doubts = {}, {}
+            async for seal in published_seals(store, part):
+                published[seal.plan.block] = seal.digest()
+                doubts[seal.plan] = seal.doubts
+            last = max(part.digests)
+            async for seal, logged in _recomputed(store, part, doubts):
                 if (block := seal.plan.block) in left:
                     left.remove(block)
+                    checked += 1
                     claims = {
                         "the log recorded": logged,
                         "the published seal has": published.get(block),
@@ -66,22 +68,24 @@ async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
                         found(block, problem)
                     measurements += sum(seal.counts.values())
                     yield Progress(measurements)
-                if not left:
+                if block == last:
                     break
         for block in left:
             found(block, "it is published, but the log has no record of its sealing")
     except (UnavailableError, FormatError) as error:
         found(min(left, default=None), f"the log cannot be read, so {len(left)} seals are unchecked: {error}")
     problems.sort(key=lambda problem: problem.block or 0)
-    yield Audited(scan.cluster, len(scan.digests) - len(left), measurements, problems, expired)
+    yield Audited(scan.cluster, checked, measurements, problems, expired)
 
 
 def _scheduled_plans(scan: Scan) -> dict[int, BlockPlan]:
-    """The cluster's frozen blocks, from the scan's first to its last."""
+    """The cluster's frozen blocks, from the scan's first to its last.
+
+    A halt that commits late can end its experiment before a block that a shard has opened meanwhile.
+    """
     last = min(max(scan.digests, default=-1), scan.history.horizon - 1)
-    plans = Schedule(scan.history).plans(
-        scan.cluster, scan.first_block, scan.history.experiment.start_of(last)
-    )
+    history = msgspec.structs.replace(scan.history, halted_us=None)
+    plans = Schedule(history).plans(scan.cluster, scan.first_block, history.experiment.start_of(last))
     return {plan.block: plan for plan in plans or ()}
 
 

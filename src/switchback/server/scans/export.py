@@ -3,13 +3,14 @@
 A row's tally is worked out here from its stamp and its time, not read from the ledger, so the two files
 check each other. A measurement is late if the log has it after the record that closed its block. That can be
 at any later time, so the scan goes on until it has met as many late ones as the reports announce. The logs
-of a cluster's shards are read one after another.
+of a cluster's shards are read one after another. Earlier releases let late rows expire before their block,
+whose seal is then flagged as expired.
 """
 
 import io
 import sys
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Collection, Iterator
 from typing import Any, Literal
 
 import pyarrow as pa
@@ -20,7 +21,8 @@ from switchback.errors import FormatError
 from switchback.ledger.lost import first_open
 from switchback.ledger.records import Deliver, Join, Open, PartClosed, Sealed
 from switchback.ledger.refold import doubt_edges_us
-from switchback.log.chain import Head, open_plans, read_ledger, read_since, read_tail
+from switchback.log.chain import open_plans, read_ledger, read_since, read_tail
+from switchback.log.expiry import Stretch
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
 from switchback.server.scans.export_rows import RawRows
@@ -64,37 +66,26 @@ class _ParquetStream:
 async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
     plans: dict[int, BlockPlan] = {}
     doubts: dict[int, list[int]] = {}
-    counted = blocks = 0
-    whole, expired = await unexpired(store, scan)
-    late_in = await late_by_shard(store, scan)
-    late_by_block = sum(late_in.values(), Counter[int]())
-    sealed = _ParquetStream("sealed", sealed_schema())
-    seals = []
-    async for seal in published_seals(store, scan):
-        if seal.plan.block in whole.digests:
+    counted = 0
+    parts, stretches, expired = await unexpired(store, scan)
+    for part in parts:
+        async for seal in published_seals(store, part):
             plans[seal.plan.block] = seal.plan
             doubts[seal.plan.block] = doubt_edges_us(seal.doubts)
             counted += sum(seal.counts.values())
-        blocks += 1
-        seals.append(seal)
-        if len(seals) == _SEALS_A_GROUP or blocks == len(scan.digests):
-            for chunk in sealed.write(sealed_table(seals, late_by_block, whole.first_block)):
-                yield chunk
-            seals = []
-    for chunk in sealed.close():
-        yield chunk
+    late_in = await late_by_shard(store, scan)
 
     unsealed_us = [*scan.lost_spans_us, (await _others_open_us(store, scan), sys.maxsize)]
     rows = RawRows(scan.history, scan.cluster, plans, doubts, unsealed_us)
     raw = _ParquetStream("raw", rows.schema, **rows.parquet_options)
     late = 0
-    for start, head in whole.heads.items() if plans else ():
-        late += sum(late_in[start][block] for block in whole.digests)
-        async for _ in _gather(store, whole, head, rows, late):
+    for start, some in stretches.items() if plans else ():
+        late += sum(late_in[start][block] for block in plans)
+        async for _ in _gather(store, scan, some, plans, rows, late):
             for chunk in raw.write(rows.take()):
                 yield chunk
             yield Progress(rows.count)
-        if head != scan.heads[start]:
+        if len(some) > 1:
             late = min(late, rows.late)
     if (rows.counted, rows.late) != (counted, late):
         raise FormatError(
@@ -102,6 +93,20 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
             f"but its reports say {counted:,} and {late:,}. Run `switchback audit`."
         )
     for chunk in raw.close():
+        yield chunk
+
+    late_by_block = sum(late_in.values(), Counter[int]())
+    whole = plans.keys() - (late_by_block - rows.late_by_block).keys()
+    sealed = _ParquetStream("sealed", sealed_schema())
+    seals, blocks = [], 0
+    async for seal in published_seals(store, scan):
+        blocks += 1
+        seals.append(seal)
+        if len(seals) == _SEALS_A_GROUP or blocks == len(scan.digests):
+            for chunk in sealed.write(sealed_table(seals, late_by_block, whole)):
+                yield chunk
+            seals = []
+    for chunk in sealed.close():
         yield chunk
     yield Exported(scan.cluster, blocks, rows.count, rows.late, rows.held_back, expired)
 
@@ -113,29 +118,36 @@ async def _others_open_us(store: SegmentStore, scan: Scan) -> int:
 
 
 async def _gather(
-    store: SegmentStore, scan: Scan, head: Head, rows: RawRows, late: int
+    store: SegmentStore,
+    scan: Scan,
+    stretches: list[Stretch],
+    blocks: Collection[int],
+    rows: RawRows,
+    late: int,
 ) -> AsyncIterator[None]:
     """Feed one shard's log to `rows`, and pause whenever they should be taken."""
-    name, last_block = scan.history.name, max(scan.digests)
-    checkpoint, steps = await read_since(store, head, scan.since_us)
-    ledger = await read_ledger(store, scan.cluster, checkpoint)
-    state = ledger.state
-    joined = {key: (without_secrets(each.node), each.role) for key, each in state.roster.streams.items()}
-    rows.opened = state.opened.get(name, -1)
-    rows.sealed = first_open(ledger, name) - 1
-    async for step in steps:
-        for record in step.records:
-            match record:
-                case Join():
-                    joined[record.stream] = without_secrets(record.node), record.role
-                case Open() if record.plan.experiment == name:
-                    rows.opened = record.plan.block
-                case Sealed() | PartClosed() if record.experiment == name:
-                    rows.sealed = max(rows.sealed, record.block)
-                case Deliver():
-                    rows.add(record, step.at_us, joined)
-                    if rows.full:
-                        yield
-        if rows.sealed >= last_block and rows.late >= late:
-            break
+    name, since_us, last_block = scan.history.name, scan.since_us_of(min(blocks)), max(blocks)
+    for stretch in (each for each in stretches if each.until_us >= since_us):
+        checkpoint, steps = await read_since(store, stretch.head, max(since_us, stretch.since_us))
+        ledger = await read_ledger(store, scan.cluster, checkpoint)
+        state = ledger.state
+        joined = {key: (without_secrets(each.node), each.role) for key, each in state.roster.streams.items()}
+        rows.opened = state.opened.get(name, -1)
+        rows.sealed = first_open(ledger, name) - 1
+        async for step in steps:
+            for record in step.records:
+                match record:
+                    case Join():
+                        joined[record.stream] = without_secrets(record.node), record.role
+                    case Open() if record.plan.experiment == name:
+                        rows.opened = record.plan.block
+                    case Sealed() | PartClosed() if record.experiment == name:
+                        rows.sealed = max(rows.sealed, record.block)
+                    case Deliver():
+                        rows.add(record, step.at_us, joined)
+                        if rows.full:
+                            yield
+            if rows.sealed >= last_block and rows.late >= late:
+                yield
+                return
     yield

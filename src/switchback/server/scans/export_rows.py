@@ -1,6 +1,7 @@
 """The columns of an export's measurements. docs/reference.md describes them."""
 
 from bisect import bisect_right
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple
@@ -86,6 +87,7 @@ class RawRows:
         self.opened = self.sealed = -1
         """The last block that the log has opened, and sealed, at the point where it is being read."""
         self.count = self.counted = self.late = self.held_back = 0
+        self.late_by_block: Counter[int] = Counter()
         self._grid = history.experiment
         self._cluster = cluster
         self._plans = plans
@@ -213,6 +215,7 @@ class RawRows:
         self.count += count
         self.counted += count * (labels.tally is not None)
         self.late += count * labels.late
+        self.late_by_block[labels.block] += count * labels.late
         self.held_back += count * labels.held_back
 
 

@@ -1,6 +1,6 @@
 """The columns of an export's seals. docs/reference.md describes them."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -58,7 +58,7 @@ def sealed_schema() -> Any:
     )
 
 
-def sealed_table(seals: Sequence[Seal], late: Mapping[int, int], first_whole_block: int) -> Any:
+def sealed_table(seals: Sequence[Seal], late: Mapping[int, int], whole_blocks: Container[int]) -> Any:
     rows = []
     for seal in seals:
         brief = msgspec.to_builtins(summarize(seal, late.get(seal.plan.block, 0)))
@@ -70,7 +70,7 @@ def sealed_table(seals: Sequence[Seal], late: Mapping[int, int], first_whole_blo
                 **brief["counts"],
                 **{f"{name}_time": brief[f"{name}_us"] for name in ("start", "end", "sealed")},
                 "experiment": seal.plan.experiment,
-                "raw_expired": seal.plan.block < first_whole_block,
+                "raw_expired": seal.plan.block not in whole_blocks,
                 "excluded_by_reason": brief["excluded"],
                 "metrics": {
                     name: totals | rest["metrics"][name] for name, totals in brief["metrics"].items()

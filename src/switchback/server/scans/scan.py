@@ -1,18 +1,20 @@
 """What `audit` and `export` share: a request to read one cluster's logs, and what they have published."""
 
-import sys
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import AsyncIterator
-from typing import Literal
+from operator import attrgetter
+from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from switchback.api.scans import Expired
 from switchback.ledger.records import PartClosed, Sealed, Split
 from switchback.ledger.seal import LateNote, Seal
 from switchback.ledger.shards import END, FIRST
 from switchback.log.chain import Head, read_cluster_heads, read_ledger, read_reports, read_since
-from switchback.log.expiry import whole_part
+from switchback.log.expiry import Stretch, whole_stretches
 from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
@@ -43,49 +45,60 @@ class Scan(msgspec.Struct, frozen=True):
 
     @property
     def since_us(self) -> int:
-        return self.history.experiment.start_of(self.first_block)
+        return self.since_us_of(self.first_block)
+
+    def since_us_of(self, block: int) -> int:
+        """From when a log must be read for that block."""
+        return self.history.experiment.start_of(block)
 
 
 async def with_other_shards(meta: MetaStore, scan: Scan) -> Scan:
     """A split cluster's heads must be of one revision, so the first shard's is read again."""
     _, heads = await read_cluster_heads(meta, scan.cluster)
-    return msgspec.structs.replace(scan, head=heads.pop(FIRST), others=heads) if len(heads) > 1 else scan
+    return replace(scan, head=heads.pop(FIRST), others=heads) if len(heads) > 1 else scan
 
 
-async def unexpired(store: SegmentStore, scan: Scan) -> tuple[Scan, Expired | None]:
-    """The part of the scan whose raw measurements are all there, and the blocks before it.
+class Unexpired(NamedTuple):
+    scans: list[Scan]
+    """Each has blocks whose raw measurements are all there, and heads that lead to them over no gap."""
+    stretches: dict[str, list[Stretch]]
+    """Of each shard's log, oldest first. Late measurements can be in any."""
+    expired: Expired | None
 
-    If a later stretch of a log has expired, its head stops before that. What came later is left out.
-    """
-    if not (scan.expiry and scan.digests):
-        return scan, None
-    last = await anext(published_seals(store, scan), None)
-    since_us, heads = scan.since_us, {}
-    for start, head in scan.heads.items():
-        # The seal has the first shard's time. By its own, another may have been done with the block sooner.
-        until_us = (last.sealed_us if start == FIRST else last.plan.end_us) if last else sys.maxsize
-        heads[start], whole_us = await whole_part(store, head, scan.since_us, until_us, scan.expiry)
-        since_us = max(since_us, whole_us)
-    cut_short = scan.others and heads != scan.heads
-    if (
-        last
-        and cut_short
-        and since_us <= last.plan.start_us
-        and not await _have_every_part(store, scan.cluster, heads, last.plan)
-    ):
-        since_us = last.plan.end_us
-    scan = msgspec.structs.replace(scan, head=heads.pop(FIRST), others=heads)
-    if since_us == scan.since_us:
-        return scan, None
-    first = scan.history.experiment.block_at(since_us - 1) + 1
-    gone = [block for block in scan.digests if block < first]
-    rest = msgspec.structs.replace(
-        scan,
-        first_block=first,
-        digests={block: digest for block, digest in scan.digests.items() if block >= first},
-        late={block: count for block, count in scan.late.items() if block >= first},
+
+async def unexpired(store: SegmentStore, scan: Scan) -> Unexpired:
+    expiry = scan.expiry if scan.digests else Expiry()
+    stretches = {
+        start: [each async for each in whole_stretches(store, head, scan.since_us, expiry)][::-1]
+        for start, head in scan.heads.items()
+    }
+    if all(some[-1].since_us == scan.since_us for some in stretches.values()):
+        return Unexpired([scan] if scan.digests else [], stretches, None)
+    groups: dict[tuple[int, ...], list[BlockPlan]] = {}
+    async for seal in published_seals(store, scan):
+        since_us, places = scan.since_us_of(seal.plan.block), []
+        for start, some in stretches.items():
+            # The seal has the first shard's time. By its own, another may have been done with it sooner.
+            until_us = seal.sealed_us if start == FIRST else seal.plan.end_us
+            at = bisect_right(some, since_us, key=attrgetter("since_us")) - 1
+            places.append(at if at >= 0 and until_us <= some[at].until_us else -1)
+        if -1 not in places:
+            groups.setdefault(tuple(places), []).append(seal.plan)
+    scans = []
+    for place, plans in sorted(groups.items()):
+        heads = {start: some[at].head for (start, some), at in zip(stretches.items(), place, strict=True)}
+        plans.sort(key=attrgetter("block"))
+        if scan.others and heads != scan.heads:
+            while plans and not await _have_every_part(store, scan.cluster, heads, plans[-1]):
+                plans.pop()
+        if blocks := [plan.block for plan in plans]:
+            digests = {block: scan.digests[block] for block in blocks}
+            first = heads.pop(FIRST)
+            scans.append(replace(scan, head=first, others=heads, first_block=blocks[0], digests=digests))
+    gone = scan.digests.keys() - {block for each in scans for block in each.digests}
+    return Unexpired(
+        scans, stretches, Expired(scan.cluster, min(gone), max(gone), len(gone)) if gone else None
     )
-    return rest, Expired(scan.cluster, min(gone), max(gone), len(gone)) if gone else None
 
 
 async def _have_every_part(
