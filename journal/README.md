@@ -182,15 +182,32 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 Each says who found the bug, how it showed, its cause, its fix and its test.
 
+- [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
+- [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
 - [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
 - [A first start could strand an etcd member for good](bug-first-start-strands-a-member.md)
 - [Errors that flickered were never halted, and could be left to run](bug-flickering-harm.md)
+- [A good backup was replaced by a bad one](bug-good-backup-replaced.md)
 - [The harm watch learned harm as the usual level](bug-harm-learned-as-usual.md)
 - [A cut link, a low disk or a dead node blinded the harm watch](bug-harm-watch-blind.md)
 - [A server that could not reach S3 stayed the harm watch](bug-harm-watch-without-s3.md)
 - [Harmless experiments were halted for good as harmful](bug-harmless-halted-as-harmful.md)
 - [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
+- [A first retention deleted what young blocks needed](bug-idle-pins-expire-young-blocks.md)
+- [An interrupted `remove` could not be run again](bug-interrupted-remove.md)
+- [An interrupted restore of a split cluster could not be run again](bug-interrupted-restore-of-split-cluster.md)
+- [An edit of `keep_raw` hid the blocks that were kept](bug-keep-raw-edit-hides-blocks.md)
+- [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
+- [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
+- [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
+- [One bad bit ended all backups, and `--verify` stopped at a bad sector](bug-one-bad-bit-ends-backups.md)
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
+- [Pins piled up until nothing could expire](bug-pins-stop-expiry.md)
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
+- [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
+- [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
+- [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)
+- [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
+- [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)

@@ -1,12 +1,14 @@
 """What a restore makes of a schedule, and of the revisions that nodes see."""
 
+import random
+
 from msgspec.structs import replace
 
 from switchback.clock import Interval
 from switchback.metadata.sqlite import SqliteMeta
-from switchback.schedule.changes import end_by_restore, halt
+from switchback.schedule.changes import MAX_HISTORY_BYTES, end_by_restore, halt
 from switchback.schedule.grants import Schedule
-from switchback.schedule.versions import decode_history
+from switchback.schedule.versions import Suspension, Trip, decode_history
 from switchback.server.catalog.catalog import Catalog, restoration_puts
 from switchback.server.catalog.restore_state import Restoration
 from tests.reports.logs import BLOCK_S, T0, S, history
@@ -44,4 +46,26 @@ async def test_grants_outrank_the_lost_history_on_servers_old_and_new(tmp_path):
     for catalog in running, restarted:
         await catalog.read()
         assert catalog.revision == T0 + (await meta.transact()).revision
+    await meta.close()
+
+
+async def test_the_longest_history_has_room_for_suspensions_and_a_restore(tmp_path):
+    rng, meta = random.Random(1), SqliteMeta(tmp_path / "meta")
+    names = [rng.randbytes(64).hex() for _ in range(2000)]
+    longest = replace(history(clusters=names), horizon=0)
+    for _ in range(2):
+        longest = longest.extended(longest.experiment, 0)
+    assert len(longest.encode()) < MAX_HISTORY_BYTES
+    await meta.transact(put={"experiments/e": longest.encode(), "catalog": b"{}"})
+    catalog = Catalog(meta, lambda: Interval(T0, T0))
+    trip = Trip(metric="x", rule="twice_as_bad")
+    suspension = Suspension(
+        trip=trip, from_us=T0, clusters=tuple(names), witness="a", treated_us=0, harmed_us=0
+    )
+    await catalog.suspend("e", (), [suspension])
+    assert catalog.history("e").suspensions == (suspension,)
+    ended = end_by_restore(catalog.history("e"), {}, T0)
+    assert len(ended.loss.first_blocks) == 2000
+    assert (await meta.transact(put={"experiments/e": ended.stored()})).succeeded
+    assert decode_history(ended.stored()) == ended
     await meta.close()

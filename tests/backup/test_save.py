@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import errno
+import os
 
 import msgspec
 import pytest
 
 from switchback.api.backup import Snapshot
+from switchback.backup import folder as folders
 from switchback.backup.folder import BackupFolder
 from switchback.backup.restore import check
 from switchback.backup.save import save
@@ -14,7 +17,7 @@ from switchback.backup.segments import FolderSegments
 from switchback.backup.snapshots import expiry_of, heads_of
 from switchback.clock import SECOND_US
 from switchback.errors import FormatError, InputError, UnavailableError
-from switchback.log.chain import read_ledger, read_since
+from switchback.log.chain import read_chapter, read_ledger, read_since
 from switchback.log.expiry import whole_since_us
 from tests.storage.test_retention import packs_on, retaining
 from verification.simulation.loop import simulated
@@ -119,3 +122,88 @@ def test_an_emptied_install_cannot_replace_its_backup(moments, tmp_path):
     with pytest.raises(InputError, match="left alone"):
         back_up(folder, moment.fetch, msgspec.structs.replace(moment.snapshot, revision=10**6, entries=heads))
     assert check(folder) == before
+
+
+def verify(folder, moment, fetch=None):
+    return save(folder, contextlib.nullcontext(fetch or moment.fetch), lambda: moment.snapshot, verify=True)
+
+
+def oldest_segment(folder, moment):
+    async def find():
+        store, checkpoint = FolderSegments(folder), heads_of(moment.snapshot)["busy"].checkpoint
+        return (await read_chapter(store, checkpoint)).segments[0]
+
+    return asyncio.run(find())
+
+
+def spoil(folder, ref):
+    with open(folder.path / "packs" / ref.pack, "r+b") as file:
+        file.seek(ref.offset)
+        file.write(b"spoilt")
+
+
+@pytest.mark.parametrize("mending", [False, True])
+def test_what_was_written_before_a_failed_sync_is_written_again(moments, tmp_path, monkeypatch, mending):
+    """The pages of a failed sync can still be read. They reach the disk only if they are written again."""
+    folder, (old, new, *_) = BackupFolder(tmp_path), moments
+    back_up(folder, old.fetch, old.snapshot)
+    if mending:
+        back_up(folder, new.fetch, new.snapshot)
+        spoil(folder, oldest_segment(folder, new))
+    before = {path: path.read_bytes() for path in tmp_path.glob("packs/*")}
+
+    def fail(path):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with monkeypatch.context() as patch, pytest.raises(InputError, match="No space"):
+        patch.setattr(folders, "sync", fail)
+        verify(folder, new)
+    unsynced = [path for path in tmp_path.glob("packs/*") if path.read_bytes() != before.get(path)]
+    assert unsynced
+    for path in unsynced:
+        os.utime(path, (0, 0))
+    monkeypatch.setattr(folders, "sync", (synced := []).append)
+    back_up(folder, new.fetch, new.snapshot)
+    assert all(path.stat().st_mtime and path in synced for path in unsynced)
+    synced.clear()
+    assert back_up(folder, new.fetch, new.snapshot).fetched_bytes == 0
+    assert len(synced) < len(folder.sizes())
+
+
+@pytest.mark.parametrize("verifying", [False, True])
+def test_a_server_that_was_rolled_back_cannot_replace_its_backup(moments, tmp_path, verifying):
+    folder, (old, _, new, _) = BackupFolder(tmp_path), moments
+    before = back_up(folder, new.fetch, new.snapshot).backup
+    caught_up = msgspec.structs.replace(old.snapshot, revision=10**6)
+    with pytest.raises(InputError, match="left alone"):
+        save(folder, contextlib.nullcontext(old.fetch), lambda: caught_up, verify=verifying)
+    assert check(folder) == before
+
+
+def test_a_bad_sector_is_mended(moments, tmp_path, monkeypatch):
+    folder, moment, pread = BackupFolder(tmp_path), moments[1], os.pread
+    back_up(folder, moment.fetch, moment.snapshot)
+    spoil(folder, oldest_segment(folder, moment))
+
+    def read(*place):
+        if b"spoilt" in (data := pread(*place)):
+            raise OSError(errno.EIO, "Input/output error")
+        return data
+
+    monkeypatch.setattr(os, "pread", read)
+    with pytest.raises(FormatError, match="packs/raw-"):
+        check(folder)
+    assert verify(folder, moment).backup == check(folder)
+
+
+def test_raw_rows_that_the_install_has_lost_are_listed_and_asked_for_again(moments, tmp_path):
+    (whole, folder), moment = (BackupFolder(tmp_path / name) for name in "ab"), moments[1]
+    back_up(whole, moment.fetch, moment.snapshot)
+    lost = oldest_segment(whole, moment)
+
+    async def lacking(refs):
+        return b"".join([bytes(ref.size) if ref == lost else await moment.fetch([ref]) for ref in refs])
+
+    for _ in range(2):
+        assert back_up(folder, lacking, moment.snapshot).backup.lost == check(folder).lost == [lost]
+    assert back_up(folder, moment.fetch, moment.snapshot).backup.lost == check(folder).lost == []

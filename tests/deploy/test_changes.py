@@ -45,6 +45,7 @@ def test_a_server_is_swapped_for_a_new_one(three_servers: Install, cli: Cli) -> 
     assert "s3 is not ready" in cli("remove", install.folder, "s2", check=False).stderr
     install.up()
     cli("remove", install.folder, "s2")
+    assert "Removed s2" in cli("remove", install.folder, "s2").stdout  # As after an interruption.
     assert "was removed" in cli("server", old_bundle, "--data", install.data("s2"), check=False).stderr
     assert voters(install) == asyncio.run(known_servers(install)) == ["s1", "s3", "s4"]
 

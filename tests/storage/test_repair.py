@@ -351,3 +351,29 @@ def _harm(disk, old, rng) -> None:
                 rng.choice([disk.corrupt, disk.truncate])(name, rng.randrange(size))
     else:
         disk.restore(rng.choice([{}, old]))
+
+
+@simulated
+async def test_a_file_that_cannot_be_written_holds_up_no_other_and_is_filled_later():
+    install = Install("abc")
+    install.kill("c")
+    install.not_live.add("c")
+    await fill(install, "ab")
+    disk, (bad, *others) = install.disks["c"], sorted(packs_of(install.disks["a"]))
+    write, failures = disk.write, []
+
+    async def failing(name, offset, data):
+        if name == bad:
+            failures.append(name)
+            raise OSError(5, "Input/output error")
+        return await write(name, offset, data)
+
+    disk.write = failing
+    install.start("c")
+    await asyncio.sleep(30)
+    assert len(others) > 2 and sorted(packs_of(disk)) == others
+    await asyncio.sleep(600)
+    assert 3 < len(failures) < 30
+    disk.write = write
+    await asyncio.sleep(repair.MAX_REWRITE_PAUSE_S + 10)
+    assert install.fewest_copies() == 3

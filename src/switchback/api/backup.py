@@ -25,5 +25,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     entries: dict[str, bytes]
 
 
-class Wanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Wanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     segments: Annotated[list[Ref], msgspec.Meta(min_length=1, max_length=MAX_REFS)]
+    zeros_if_lost: bool = False
+    """Whether a segment that the server cannot read comes as zeros, and not as an error."""

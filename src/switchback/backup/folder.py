@@ -3,14 +3,20 @@
 A frame is the only one that was ever at its place, so adding frames cannot harm the backup that is there.
 `backup.json` is replaced last, in one step, and packs are deleted only after that. An interrupted run thus
 leaves the backup before it whole.
+
+To read a frame does not show that it is stored: Linux keeps serving pages whose sync failed, and reports the
+failure once. So each write is first listed in `unsynced`, until a run finishes. The next run writes whatever
+is listed again. The list is never synced, since after a power cut every read is from the disk.
 """
 
 import contextlib
+import errno
 import fcntl
 import os
-from collections.abc import Iterable, Iterator, Sequence
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,12 +27,16 @@ from switchback.api.backup import Snapshot
 from switchback.durable import make_folder, sync, write_secret
 from switchback.errors import FormatError, InputError
 from switchback.segments import pack as packs
+from switchback.segments.replicated.folder import uncache
 from switchback.segments.replicated.transport import PackName
 from switchback.segments.store import Ref
+from switchback.spans import Spans, union
 
 FORMAT = 1
 MANIFEST = "backup.json"
-_OURS = {MANIFEST, MANIFEST + ".new", "packs", "lost+found"}
+_UNSYNCED = "unsynced"
+_LISTED = re.compile(r"^(\S+) ([0-9]+) ([0-9]+)$", re.MULTILINE)
+_OURS = {MANIFEST, MANIFEST + ".new", _UNSYNCED, "packs", "lost+found"}
 _SYNCS_AT_ONCE = 16
 
 
@@ -34,6 +44,8 @@ class Contents(msgspec.Struct, frozen=True):
     snapshot: Snapshot
     packs: dict[PackName, int]
     """Each with its least size."""
+    lost: list[Ref] = []
+    """Raw segments that the install itself could not read."""
 
 
 class _Manifest(msgspec.Struct, frozen=True):
@@ -46,6 +58,15 @@ class Backup(NamedTuple):
     id: str
     snapshot: Snapshot
     packs: dict[str, int]
+    lost: list[Ref]
+
+
+def describe_loss(backup: Backup) -> str:
+    return (
+        f"The backup has every seal, but lacks {len(backup.lost):,} of the segments of raw measurements, "
+        f"which the install could not read. The first is in {backup.lost[0].pack}. "
+        "`switchback audit` names their blocks."
+    )
 
 
 class BackupFolder:
@@ -96,7 +117,7 @@ class BackupFolder:
             contents = msgspec.json.decode(manifest.contents, type=Contents)
         except (msgspec.DecodeError, ValueError) as error:
             raise FormatError(f"{file} is damaged ({error}). Use another folder.") from error
-        return Backup(manifest.digest[:16], contents.snapshot, contents.packs)
+        return Backup(manifest.digest[:16], contents.snapshot, contents.packs, contents.lost)
 
     def publish(self, contents: Contents, unsynced: Iterable[str]) -> Backup:
         with ThreadPoolExecutor(_SYNCS_AT_ONCE) as threads:
@@ -107,20 +128,40 @@ class BackupFolder:
         write_secret(self.path / MANIFEST, msgspec.json.encode(manifest))
         for name in self.sizes().keys() - contents.packs.keys():
             (self._packs / name).unlink()
-        return Backup(manifest.digest[:16], contents.snapshot, contents.packs)
+        (self.path / _UNSYNCED).unlink(missing_ok=True)
+        return Backup(manifest.digest[:16], contents.snapshot, contents.packs, contents.lost)
+
+    def unproven(self, ends: Mapping[str, int]) -> dict[str, Spans]:
+        """What a run may have written since the one that ended its packs there. 0.4.0 kept no list."""
+        found = {pack: [(ends.get(pack, 0), size)] for pack, size in self.sizes().items()}
+        with contextlib.suppress(FileNotFoundError):
+            for pack, start, end in _LISTED.findall((self.path / _UNSYNCED).read_text("latin-1")):
+                if pack in found:
+                    found[pack].append((int(start), int(end)))
+        return {pack: spans for pack, some in found.items() if (spans := union(some))}
+
+    def uncache(self) -> None:
+        """So that the next reads are from the disk."""
+        for pack in self.sizes():
+            with open(self._packs / pack, "rb") as file:
+                uncache(file.fileno(), 0, 0)
 
     def sizes(self) -> dict[str, int]:
         with os.scandir(self._packs) as entries:
             return {entry.name: entry.stat().st_size for entry in entries if packs.is_name(entry.name)}
 
     def read(self, pack: str, offset: int, size: int) -> bytes:
-        """Less at the end of the file, and nothing if there is none."""
+        """Less at the end of the file, and nothing if there is none or a sector is bad."""
         try:
             file = os.open(self._packs / pack, os.O_RDONLY)
         except FileNotFoundError:
             return b""
         try:
             return os.pread(file, size, offset)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return b""
         finally:
             os.close(file)
 
@@ -135,17 +176,36 @@ class BackupFolder:
     def lacking(self, refs: Sequence[Ref]) -> list[Ref]:
         return [ref for ref in refs if self.find(ref) is None]
 
-    def add(self, refs: Sequence[Ref], segments: bytes) -> None:
-        """`segments` are those of `refs`, end to end. Raises FormatError at one that fails its digest."""
-        at = 0
-        for pack, some in groupby(refs, key=lambda ref: ref.pack):
-            descriptor = os.open(self._packs / pack, os.O_WRONLY | os.O_CREAT, 0o600)
-            with open(descriptor, "wb") as file:
-                for ref in some:
-                    offset = ref.offset - packs.HEADER.size
-                    frame, made = packs.encode(pack, offset, [segments[at : at + ref.size]])
-                    if made != [ref]:
-                        raise FormatError(f"a segment of {pack} was damaged on its way")
-                    file.seek(offset)
-                    file.write(frame)
-                    at += ref.size
+    def add(self, refs: Sequence[Ref], segments: bytes) -> list[Ref]:
+        """`segments` are those of `refs`, end to end. Raises FormatError at one that fails its digest.
+
+        Returns those for which a server sent zeros, as it does for a segment that it cannot read.
+        """
+        at, lost, frames = 0, [], defaultdict(list)
+        for ref in refs:
+            offset, segment = ref.offset - packs.HEADER.size, segments[at : at + ref.size]
+            frame, made = packs.encode(ref.pack, offset, [segment])
+            if made == [ref]:
+                frames[ref.pack].append((offset, frame))
+            elif segment == bytes(ref.size):
+                lost.append(ref)
+            else:
+                raise FormatError(f"a segment of {ref.pack} was damaged on its way")
+            at += ref.size
+        for pack, some in frames.items():
+            self.write(pack, some)
+        return lost
+
+    def write(self, pack: str, frames: Sequence[tuple[int, bytes]]) -> None:
+        """Each goes at its offset."""
+        with open(self.path / _UNSYNCED, "a", opener=_private) as listed:
+            spans = union((offset, offset + len(frame)) for offset, frame in frames)
+            listed.write("".join(f"\n{pack} {start} {end}\n" for start, end in spans))
+        with open(_private(self._packs / pack, os.O_WRONLY | os.O_CREAT), "wb") as file:
+            for offset, frame in frames:
+                file.seek(offset)
+                file.write(frame)
+
+
+def _private(path: str | Path, flags: int) -> int:
+    return os.open(path, flags, 0o600)

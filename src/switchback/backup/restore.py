@@ -16,7 +16,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from switchback.backup.folder import Backup, BackupFolder
+from switchback.backup.folder import Backup, BackupFolder, describe_loss
 from switchback.backup.segments import FolderSegments
 from switchback.backup.snapshots import heads_of, policy_of, under
 from switchback.backup.target import Target
@@ -30,9 +30,9 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Step
 from switchback.ledger.shards import FIRST, start_of
 from switchback.log.chain import HEADS, SPLITS, Head, LogWriter, decode_head
-from switchback.log.lanes import chapter_lane
+from switchback.log.lanes import UNKNOWN_KEEPS_S, chapter_lane
 from switchback.log.parts import put_whole
-from switchback.log.retention import RETENTION
+from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata import audit_trail
 from switchback.metadata.store import MAX_OPERATIONS, Outcome
 from switchback.metadata.transaction import MAX_TRANSACTION_BYTES
@@ -43,6 +43,7 @@ from switchback.segments.bucket import Bucket
 from switchback.segments.store import PackGroup
 from switchback.server.catalog.catalog import CATALOG, CREDENTIALS, EXPERIMENTS, restoration_puts
 from switchback.server.catalog.restore_state import RESTORE, Restoration, restoration_in
+from switchback.spans import Spans, union
 
 OWNER = "(restore)"
 _NEVER = "A restore never replaces a history, so nothing was changed. Restore into a new or emptied install."
@@ -65,16 +66,22 @@ class Restored(msgspec.Struct, frozen=True):
 
 def check(folder: BackupFolder) -> Backup:
     """Read all of it. The caller holds its lock."""
+    return _checked(folder)[0]
+
+
+def _checked(folder: BackupFolder) -> tuple[Backup, dict[str, Spans]]:
+    """With the frames that it needs, by pack."""
     if (backup := folder.load()) is None:
         raise InputError(f"{folder.path} holds no finished backup. Name a folder that `backup` has filled.")
+    store = FolderSegments(folder, lost=backup.lost)
     try:
-        asyncio.run(FolderSegments(folder).complete(backup.snapshot, {}))
+        asyncio.run(store.complete(backup.snapshot, {}))
     except FormatError as error:
         raise FormatError(
             f"The backup in {folder.path} is damaged: {error}. Nothing was changed. Use another copy, or "
             "mend it with `switchback backup --verify` if its install still runs."
         ) from error
-    return backup
+    return backup, {pack: union(frames) for pack, frames in store.frames.items()}
 
 
 def restore(
@@ -87,12 +94,14 @@ def restore(
 ) -> Restored:
     with folder.locked(write=False):
         progress("Checking the backup.")
-        backup = check(folder)
+        backup, needed = _checked(folder)
+        if backup.lost:
+            progress(describe_loss(backup))
         _start(install, servers, s3)
         with install.locked():
             manifest = install.manifest()
             require_ready(install.bundle(manifest.servers[0].name).tls(), manifest.servers)
-            restored = asyncio.run(_restore(folder, backup, install, by, progress))
+            restored = asyncio.run(_restore(folder, backup, needed, install, by, progress))
             for server in manifest.servers:
                 (install.data(server.name) / AWAIT_RESTORE).unlink(missing_ok=True)
         return restored
@@ -112,7 +121,12 @@ def _start(install: Install, servers: int | None, s3: Bucket | None) -> None:
 
 
 async def _restore(
-    folder: BackupFolder, backup: Backup, install: Install, by: str, progress: Progress
+    folder: BackupFolder,
+    backup: Backup,
+    needed: Mapping[str, Spans],
+    install: Install,
+    by: str,
+    progress: Progress,
 ) -> Restored:
     async with contextlib.AsyncExitStack() as cleanup:
         target, snapshot = Target(install, cleanup), backup.snapshot
@@ -120,27 +134,28 @@ async def _restore(
         state, guard = restoration_in(begun), {RESTORE: begun.revision_of(RESTORE)}
         try:
             progress(f"Copying {sum(backup.packs.values()) / 1e6:,.0f} MB.")
-            await target.take_packs(folder, backup.packs)
+            await target.take_packs(folder, backup.packs, needed)
             histories, heads = await _new_epoch(target, FolderSegments(folder), backup, state.at_us)
             put = (
                 under(snapshot, CREDENTIALS)
                 | under(snapshot, audit_trail.ACTS)
                 | under(snapshot, EXPERIMENTS)
             )
-            put |= {EXPERIMENTS + history.name: history.encode() for history in histories}
+            put |= {EXPERIMENTS + history.name: history.stored() for history in histories}
             put |= {HEADS + shard: msgspec.msgpack.encode(head) for shard, head in heads.items()}
             put |= {SPLITS + shard: b"" for shard in heads if start_of(shard) != FIRST}
-            _check_empty(await target.transact(read=[HEADS]))  # A node may have got in just before step 2.
+            _check_no_node_got_in(await target.transact(read=[HEADS, SPLITS]))
             for some in _transactions(put):
                 await target.transact(expect=guard, put=some)
             act = audit_trail.Act(
                 state.at_us, by, "restore", backup.id, f"from the backup of {format_instant(snapshot.at_us)}"
             )
             last = restoration_puts(replace(state, done=True)) | audit_trail.puts("install", [act])
-            outcome = await target.transact(
-                expect=guard, put=last | under(snapshot, RETENTION), read=[RESTORE]
-            )
-        except UnavailableError as error:
+            last[RETENTION] = msgspec.msgpack.encode(
+                policy_of(snapshot)
+            )  # Its own knows none of these packs.
+            outcome = await target.transact(expect=guard, put=last, read=[RESTORE])
+        except (UnavailableError, FormatError) as error:
             raise UnavailableError(
                 f"The restore did not finish: {error}\nThe install stays closed. Run this again to carry on."
             ) from error
@@ -186,8 +201,15 @@ def _check_empty(outcome: Outcome) -> None:
                 f"This install holds a log of {key.removeprefix(HEADS)}. {_NEVER} To keep nodes out, put a "
                 f"file named {AWAIT_RESTORE} in each server's empty data folder before it starts."
             )
-        if key == RETENTION:
-            raise InputError(f"This install has had a retention set. {_NEVER}")
+    policy = policy_in(outcome)
+    if policy.keep_us or policy.expiry:
+        raise InputError(f"This install has had a retention set. {_NEVER}")
+
+
+def _check_no_node_got_in(outcome: Outcome) -> None:
+    """One may have, just before step 2. Only an earlier try that passed this can have put a split there."""
+    if not any(key.startswith(SPLITS) for key in outcome.entries):
+        _check_empty(outcome)
 
 
 async def _new_epoch(
@@ -197,6 +219,7 @@ async def _new_epoch(
     for value in under(backup.snapshot, EXPERIMENTS).values():
         with contextlib.suppress(FormatError):  # It was unusable before, and goes in as it is.
             histories.append(decode_history(value))
+    also_s = UNKNOWN_KEEPS_S if len(histories) < len(under(backup.snapshot, EXPERIMENTS)) else ()
     heads, period = heads_of(backup.snapshot), policy_of(backup.snapshot).period
     logs: dict[str, tuple[LogWriter, Ledger]] = {}
     for shard in sorted({*heads, *(c for h in histories for v in h.versions for c in v.experiment.weights)}):
@@ -214,7 +237,7 @@ async def _new_epoch(
 
     async def append(log: LogWriter, step: Step, state_before: bytes | None) -> None:
         draft = log.draft(step, [], state_before)
-        group = PackGroup(period, chapter_lane(log.cluster, histories))
+        group = PackGroup(period, chapter_lane(log.cluster, histories, also_s=also_s))
         raw = await put_whole(partial(target.put, "raw", group=group), draft.raw)
         log.committed(log.next_head(draft, raw, []), 0, now_us)
 

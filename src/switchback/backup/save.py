@@ -8,13 +8,15 @@ import asyncio
 import itertools
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
+from operator import attrgetter
 from typing import NamedTuple
 
 from switchback.api.backup import Snapshot
 from switchback.backup.folder import Backup, BackupFolder, Contents
-from switchback.backup.segments import Fetch, FolderSegments
+from switchback.backup.segments import LOGS_AT_ONCE, Fetch, FolderSegments, each
 from switchback.backup.snapshots import expiry_of, heads_of, under
 from switchback.errors import FormatError, InputError, UnavailableError
+from switchback.log.reports import read_link
 from switchback.schedule.versions import decode_history
 from switchback.server.catalog.catalog import EXPERIMENTS
 
@@ -36,13 +38,15 @@ def save(
     """With `verify`, read all that earlier runs stored too, and fetch again whatever is damaged."""
     snapshot = ask()
     with folder.locked(write=True):
-        earlier = folder.load()
+        trusted = earlier = folder.load()
         if earlier:
             _check_follows(folder, snapshot, earlier.snapshot)
             sizes = folder.sizes()
             if verify or any(sizes.get(pack, 0) < size for pack, size in earlier.packs.items()):
-                earlier = None
-        return asyncio.run(_save(folder, source, ask, snapshot, earlier))
+                trusted = None
+        if verify:
+            folder.uncache()
+        return asyncio.run(_save(folder, source, ask, snapshot, earlier, trusted))
 
 
 async def _save(
@@ -50,13 +54,24 @@ async def _save(
     source: AbstractAsyncContextManager[Fetch],
     ask: Callable[[], Snapshot],
     snapshot: Snapshot,
+    earlier: Backup | None,
     trusted: Backup | None,
 ) -> Saved:
     async with source as fetch:
         store = FolderSegments(folder, fetch)
+        unproven = folder.unproven(earlier.packs if earlier else {})
+        for pack, where in unproven.items():
+            await store.write_again(pack, where)
         for start in itertools.count(1):
             try:
+                if earlier:
+                    await _check_has_seals(folder, store, snapshot, earlier.snapshot)
                 await store.complete(snapshot, heads_of(trusted.snapshot) if trusted else {})
+                covers = expiry_of(snapshot).covers
+                await store.fill([ref for ref in trusted.lost if not covers(ref.pack)] if trusted else [])
+                store.lost = {ref for ref in store.lost if not covers(ref.pack)}
+                if store.lost and expiry_of(ask()).covers_any(store.lost):
+                    raise UnavailableError("raw measurements expired meanwhile")
                 break
             except UnavailableError as error:
                 before, snapshot = snapshot, ask()
@@ -75,30 +90,50 @@ async def _save(
         if pack in sizes
     }
     kept = {pack: end for pack, end in sorted(ends.items()) if not expiry.covers(pack)}
-    return Saved(
-        folder.publish(Contents(snapshot, kept), kept.keys() & store.ends.keys()), store.fetched_bytes
-    )
+    contents = Contents(snapshot, kept, sorted(store.lost, key=attrgetter("pack", "offset")))
+    return Saved(folder.publish(contents, kept.keys() & {*store.ends, *unproven}), store.fetched_bytes)
+
+
+async def _check_has_seals(folder: BackupFolder, store: FolderSegments, new: Snapshot, old: Snapshot) -> None:
+    """A server that came back from an older copy of its disk catches up in revisions, and seals afresh."""
+    new_heads, old_heads = heads_of(new), heads_of(old)
+
+    async def follow(shard: str) -> None:
+        ref = new_heads[shard].reports
+        while ref != old_heads[shard].reports:
+            if ref is None:
+                raise _left_alone(folder)
+            ref = (await read_link(store, ref)).previous
+
+    await each(follow, old_heads, LOGS_AT_ONCE)
 
 
 def _check_follows(folder: BackupFolder, new: Snapshot, old: Snapshot) -> None:
     """After a disaster, a scheduled backup of the emptied install must not replace the one that is needed."""
 
-    def versions(snapshot: Snapshot) -> set[str]:
-        found = set()
+    def decisions(snapshot: Snapshot) -> set[object]:
+        found = set[object]()
         for value in under(snapshot, EXPERIMENTS).values():
             try:
-                found |= {version.digest for version in decode_history(value).versions}
+                history = decode_history(value)
             except FormatError:
                 continue  # `switchback list` reports it, and it is copied as it is.
+            found |= {version.digest for version in history.versions}
+            found |= {(history.name, "set aside", one.created_us) for one in history.set_asides}
+            found |= {(history.name, "halted")} if history.halted_us is not None else set()
         return found
 
     if not (
         (new.install, new.restored_us) == (old.install, old.restored_us)
         and new.revision >= old.revision
         and heads_of(new).keys() >= heads_of(old).keys()
-        and versions(new) >= versions(old)
+        and decisions(new) >= decisions(old)
     ):
-        raise InputError(
-            f"{folder.path} holds a backup of another install, or of this one before it was emptied or "
-            "restored. It was left alone. Name a new folder."
-        )
+        raise _left_alone(folder)
+
+
+def _left_alone(folder: BackupFolder) -> InputError:
+    return InputError(
+        f"{folder.path} holds a backup of another install, or of this one before it was emptied or "
+        "restored, or rolled back. It was left alone. Name a new folder."
+    )

@@ -1,6 +1,7 @@
 """Making sure that a folder has every segment of a snapshot: by checking, and fetching what it lacks."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
@@ -8,9 +9,11 @@ from switchback.api.backup import MAX_REFS, Snapshot
 from switchback.backup.folder import BackupFolder
 from switchback.backup.reach import leaves
 from switchback.backup.snapshots import expiry_of, heads_of
-from switchback.errors import FormatError
+from switchback.errors import FormatError, UnavailableError
 from switchback.log.chain import Head
+from switchback.segments import pack as packs
 from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
+from switchback.spans import Span, Spans
 
 T = TypeVar("T")
 Fetch = Callable[[Sequence[Ref]], Awaitable[bytes]]
@@ -38,10 +41,14 @@ async def each(work: Callable[[T], Coroutine[None, None, None]], items: Iterable
 class FolderSegments:
     """A SegmentStore that only reads. Without `fetch`, a segment that the folder lacks is a FormatError."""
 
-    def __init__(self, folder: BackupFolder, fetch: Fetch | None = None) -> None:
+    def __init__(self, folder: BackupFolder, fetch: Fetch | None = None, lost: Iterable[Ref] = ()) -> None:
         self.ends: dict[str, int] = {}
         """By pack: how far the segments that were asked for reach."""
+        self.frames: defaultdict[str, list[Span]] = defaultdict(list)
+        """By pack: where the segments are that a check found, with their headers."""
         self.fetched_bytes = 0
+        self.lost = set(lost)
+        """Raw segments that the install cannot read. A restore can do without them."""
         self._folder = folder
         self._fetch = fetch
 
@@ -53,7 +60,11 @@ class FolderSegments:
     async def get(self, ref: Ref) -> bytes:
         self._note([ref])
         segment = self._folder.find(ref)
-        return await self._bring([ref]) if segment is None else segment
+        if segment is None:
+            segment = await self._bring([ref])
+            if ref in self.lost:
+                raise UnavailableError(f"no server can read {ref.pack} at offset {ref.offset:,}")
+        return segment
 
     async def complete(self, snapshot: Snapshot, known: Mapping[str, Head]) -> None:
         """Whatever the heads in `known` lead to is taken to be here."""
@@ -61,21 +72,37 @@ class FolderSegments:
 
         async def follow(cluster: str) -> None:
             async for refs in leaves(self, heads[cluster], known.get(cluster, Head()), expiry):
-                self._note(refs)
-                for some in _requests(await asyncio.to_thread(self._folder.lacking, refs)):
-                    await self._bring(some)
+                await self.fill([ref for ref in refs if ref not in self.lost])
 
         await each(follow, heads, LOGS_AT_ONCE)
+
+    async def fill(self, refs: Sequence[Ref]) -> None:
+        self._note(refs)
+        for some in _requests(await asyncio.to_thread(self._folder.lacking, refs)):
+            await self._bring(some)
+
+    async def write_again(self, pack: str, where: Spans) -> None:
+        """The good frames there, so that the next sync covers them."""
+
+        async def read(offset: int, size: int) -> bytes:
+            return self._folder.read(pack, offset, size)
+
+        for span in where:
+            async for window in packs.walk(pack, span, read):
+                self._folder.write(pack, [(good[0], window.part(good)) for good in window.good])
 
     def _note(self, refs: Sequence[Ref]) -> None:
         for ref in refs:
             self.ends[ref.pack] = max(self.ends.get(ref.pack, 0), ref.offset + ref.size)
+            if self._fetch is None:
+                self.frames[ref.pack].append((ref.offset - packs.HEADER.size, ref.offset + ref.size))
 
     async def _bring(self, refs: Sequence[Ref]) -> bytes:
         if self._fetch is None:
             raise FormatError(f"packs/{refs[0].pack} is missing or damaged at offset {refs[0].offset:,}")
         segments = await self._fetch(refs)
-        await asyncio.to_thread(self._folder.add, refs, segments)
+        self.lost.difference_update(refs)
+        self.lost.update(await asyncio.to_thread(self._folder.add, refs, segments))
         self.fetched_bytes += len(segments)
         return segments
 

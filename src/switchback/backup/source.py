@@ -33,9 +33,11 @@ class _Servers:
         self._failed: set[str] = set()
 
     async def fetch(self, refs: Sequence[Ref]) -> bytes:
-        body, problems = msgspec.json.encode(Wanted(list(refs))), {}
-        for pause_s in range(ROUNDS):
+        """Once every server has failed again and again, zeros will do for what none can read."""
+        problems = {}
+        for pause_s, zeros_if_lost in [*((pause_s, False) for pause_s in range(ROUNDS)), (0, True)]:
             await asyncio.sleep(pause_s)
+            body = msgspec.json.encode(Wanted(list(refs), zeros_if_lost))
             self._urls.append(self._urls.pop(0))
             for url in sorted(self._urls, key=self._failed.__contains__):
                 try:

@@ -10,7 +10,7 @@ import msgspec
 from switchback.backup.folder import BackupFolder
 from switchback.backup.segments import each
 from switchback.deploy.install import Install
-from switchback.errors import UnavailableError
+from switchback.errors import FormatError, UnavailableError
 from switchback.metadata.store import Outcome
 from switchback.metadata.transaction import checked
 from switchback.segments import pack as packs
@@ -20,6 +20,7 @@ from switchback.segments.replicated.writer import COPIES, affinity
 from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
 from switchback.server.http.time import ask_time
 from switchback.server.process import open_bucket
+from switchback.spans import Spans, minus
 
 if TYPE_CHECKING:
     from switchback.segments.s3 import S3Segments
@@ -85,19 +86,33 @@ class Target:
     ) -> list[Ref]:
         return await _insist(lambda: (self._bucket or self._disks).put(kind, segments, group))
 
-    async def take_packs(self, folder: BackupFolder, sizes: Mapping[str, int]) -> None:
-        """Return once each is in the bucket, or is synced on three servers (or on the only one)."""
+    async def take_packs(
+        self, folder: BackupFolder, sizes: Mapping[str, int], needed: Mapping[str, Spans]
+    ) -> None:
+        """Return once each is in the bucket, or is synced on three servers (or on the only one).
+
+        A disk may give other bytes than it did for the check, so the `needed` frames are checked again.
+        """
 
         async def take(pack: str) -> None:
+            bucket, left = self._bucket, needed.get(pack, ())
+            whole = await asyncio.to_thread(folder.read, pack, 0, sizes[pack]) if bucket else b""
+
             async def read(offset: int, size: int) -> bytes:
+                if bucket:
+                    return whole[offset : offset + size]
                 return await asyncio.to_thread(folder.read, pack, offset, size)
 
-            if bucket := self._bucket:
-                data = await read(0, sizes[pack])
-                return await _insist(lambda: bucket.put_pack(pack, data))
             async for window in packs.walk(pack, (0, sizes[pack]), read):
-                for span in window.good:
+                left = minus(left, window.good)
+                for span in () if bucket else window.good:
                     await self._write(pack, span[0], window.part(span))
+            if left:
+                raise FormatError(
+                    f"packs/{pack} passed its check, and then read wrongly at offset {left[0][0]:,}."
+                )
+            if bucket:
+                await _insist(lambda: bucket.put_pack(pack, whole))
 
         await each(take, (pack for pack, size in sizes.items() if size <= SMALL_PACK_BYTES), 16)
         await each(take, (pack for pack, size in sizes.items() if size > SMALL_PACK_BYTES), 3)

@@ -9,7 +9,7 @@ import click
 
 from switchback.api.backup import Snapshot
 from switchback.backup import restore as restoring
-from switchback.backup.folder import BackupFolder
+from switchback.backup.folder import BackupFolder, describe_loss
 from switchback.backup.save import save
 from switchback.backup.source import fetching
 from switchback.cli.client import Client
@@ -18,7 +18,7 @@ from switchback.cli.options import FOLDER, install_folder
 from switchback.cli.output import clean, json_option, note, print_json, say
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
-from switchback.errors import InputError
+from switchback.errors import FormatError, InputError
 from switchback.schedule.durations import format_second
 from switchback.segments.bucket import Bucket
 
@@ -44,14 +44,15 @@ def backup(folder: Path, verify: bool, as_json: bool) -> None:
     size_bytes, snapshot = sum(saved.packs.values()), saved.snapshot
     if as_json:
         sizes = {"bytes": size_bytes, "fetched_bytes": fetched_bytes}
-        return print_json(
-            {"backup": saved.id, "at_us": snapshot.at_us, "revision": snapshot.revision, **sizes}
+        print_json({"backup": saved.id, "at_us": snapshot.at_us, "revision": snapshot.revision, **sizes})
+    else:
+        when = format_second(snapshot.at_us)
+        say(
+            f"{clean(folder)} holds backup {saved.id}, of the install as it was at {when}: "
+            f"{size_bytes / 1e6:,.1f} MB, of which {fetched_bytes / 1e6:,.1f} MB are new."
         )
-    when = format_second(snapshot.at_us)
-    say(
-        f"{clean(folder)} holds backup {saved.id}, of the install as it was at {when}: "
-        f"{size_bytes / 1e6:,.1f} MB, of which {fetched_bytes / 1e6:,.1f} MB are new."
-    )
+    if saved.lost:
+        raise FormatError(f"{describe_loss(saved)} Every later run asks for them again.")
 
 
 @click.command()

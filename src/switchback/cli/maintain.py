@@ -46,8 +46,11 @@ def remove(folder: Path, name: str) -> None:
         f"Removed {name}. Its data is no longer needed"
         + (f": {clean(install.data(name))}" if after.local else ".")
     )
-    if not after.local and after.members != before.members:
-        joining = [f", {member.name} first" for member in after.members if member not in before.members]
+    if not after.local and (after.members != before.members or name in before.removed):
+        new = removal.unseated(install) or [
+            member for member in after.members if member not in before.members
+        ]
+        joining = [f", {member.name} first" for member in new]
         say(f"etcd's members have changed. {_ROLL}{''.join(joining)}.")
 
 

@@ -1,16 +1,23 @@
 """Waiting until an install can spare a server."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable, Sequence
+
+import msgspec
 
 from switchback import spans
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.install import Install
 from switchback.deploy.remote import not_whole
 from switchback.errors import UnavailableError
+from switchback.log.retention import RETENTION, policy_in
+from switchback.metadata.store import Outcome
+from switchback.metadata.transaction import checked
+from switchback.segments.expiry import Expiry
 from switchback.segments.replicated.https import HttpsTransport
-from switchback.segments.replicated.inventory import Survey
+from switchback.segments.replicated.inventory import INVENTORY_TIMEOUT_S, Survey
 from switchback.segments.replicated.writer import COPIES
 from switchback.segments.store import Peer
 from switchback.spans import Spans
@@ -50,12 +57,15 @@ async def await_copies(
     if bundle.machine().s3:
         return  # The servers hold no packs.
     transport = HttpsTransport(bundle.tls(), bundle.machine().server_token)
-    replicas = {s.name: transport.to(Peer(s.name, s.api_url, True)) for s in [*staying, *leaving]}
+    peers = [Peer(server.name, server.api_url, True) for server in [*staying, *leaving]]
+    replicas = {peer.name: transport.to(peer) for peer in peers}
     survey = Survey(staying[0].name, lambda: list(replicas), lambda: replicas, copies_needed=2)
     try:
         said, clean_rounds, first = "", 0, dict[str, Spans]()
         while clean_rounds < 3:  # A survey judges what it saw one round before.
             await asyncio.sleep(SURVEY_S)
+            with contextlib.suppress(UnavailableError, TimeoutError):  # Inventories do not report deletions.
+                survey.expire(await _expiry(transport, peers[survey.rounds % len(staying)]))
             await survey.round()
             silent = [server.name for server in staying if not survey.views[server.name].present]
             if not (silent or first):
@@ -68,6 +78,12 @@ async def await_copies(
                 progress(said := text)
     finally:
         await transport.close()
+
+
+async def _expiry(transport: HttpsTransport, peer: Peer) -> Expiry:
+    asked = msgspec.msgpack.encode(checked(None, None, (), [RETENTION]))
+    answer = await asyncio.wait_for(transport.call(peer, "POST", "metadata", asked), INVENTORY_TIMEOUT_S)
+    return policy_in(msgspec.msgpack.decode(answer, type=Outcome)).expiry
 
 
 def _lacks_copies(survey: Survey, pack: str, wanted: Spans) -> bool:

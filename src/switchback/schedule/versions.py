@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import Literal
 
 import msgspec
+import zstandard
 from blake3 import blake3
 
 from switchback.clock import SECOND_US
@@ -18,6 +19,9 @@ from switchback.schedule.durations import format_instant
 from switchback.schedule.experiment import Experiment
 
 FORMAT = 1
+PLAIN_BYTES = 1_000_000
+"""A larger history is stored compressed, since one transaction must hold it. An edit may fill this, and
+suspensions and a restore then add to it, mostly with names that it has already."""
 HALT_COMMIT_US = SECOND_US
 """A halt is dated before it commits. Leases may still begin for this long after its date."""
 
@@ -248,12 +252,17 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     def encode(self) -> bytes:
         return msgspec.json.encode(self)
 
+    def stored(self) -> bytes:
+        data = self.encode()
+        return data if len(data) <= PLAIN_BYTES else zstandard.compress(data, 9)
+
 
 def decode_history(data: bytes) -> History:
     """Read a stored history, and check its chain."""
     try:
-        history = msgspec.json.decode(data, type=History)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        plain = zstandard.decompress(data) if data.startswith(zstandard.FRAME_HEADER) else data
+        history = msgspec.json.decode(plain, type=History)
+    except (msgspec.DecodeError, UnicodeDecodeError, zstandard.ZstdError) as error:
         raise FormatError(f"its history cannot be read: {error}") from error
     if history.format != FORMAT:
         raise FormatError(f"its history has format {history.format}, which needs a newer release")

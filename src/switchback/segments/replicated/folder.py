@@ -168,7 +168,7 @@ class FolderDisk:
             return b""
         try:
             if not cached:
-                _uncache(file, offset, size)
+                uncache(file, offset, size)
             return os.pread(file, size, offset)
         finally:
             os.close(file)
@@ -176,8 +176,12 @@ class FolderDisk:
     def _sizes(self) -> dict[str, int]:
         with self._naming:
             self._make_folder()
+        sizes = {}
         with os.scandir(self._folder) as entries:
-            return {entry.name: entry.stat().st_size for entry in entries}
+            for entry in entries:
+                with contextlib.suppress(FileNotFoundError):  # It has just expired.
+                    sizes[entry.name] = entry.stat().st_size
+        return sizes
 
     def _space(self) -> Space:
         existing = next(folder for folder in (self._folder, *self._folder.parents) if folder.exists())
@@ -191,7 +195,7 @@ def _write_all(file: int, offset: int, data: memoryview) -> None:
         written += os.pwrite(file, data[written:], offset + written)
 
 
-def _uncache(file: int, offset: int, size: int) -> None:
+def uncache(file: int, offset: int, size: int) -> None:
     if sys.platform == "linux":
         os.posix_fadvise(file, offset, size, os.POSIX_FADV_DONTNEED)
 

@@ -10,7 +10,7 @@ import contextlib
 import functools
 import logging
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 
 from switchback import spans
 from switchback.errors import UnavailableError
@@ -33,6 +33,7 @@ MIN_SCRUB_REST_S = 60.0
 MAX_SCRUB_REST_S = 7 * 86400.0
 REREAD_S = 30.0
 RELIST_S_PER_PACK = 0.005
+MAX_REWRITE_PAUSE_S = 300.0
 MIN_SAVE_S = 15.0
 SAVE_S_PER_PACK = 0.001
 
@@ -44,6 +45,8 @@ class Repair:
         self._local = local
         self._survey = survey
         self._live = live
+        self._unwritable: dict[str, tuple[float, float]] = {}
+        """By pack whose file could not be written: when to try again, and the pause before that."""
         self._scrub_due_s = self._relist_due_s = self._save_due_s = self._reread_due_s = -math.inf
 
     async def run(self) -> None:
@@ -69,7 +72,9 @@ class Repair:
                 local.unread[pack] = spans.union(local.unread.get(pack, ()), where)
             local.unreadable.clear()
         for pack, where in list(local.unread.items()):
-            with contextlib.suppress(UnavailableError):
+            if self._rests(pack):
+                continue
+            with contextlib.suppress(UnavailableError), self._rewriting(pack):
                 unknown = spans.minus(where, local.copy(pack).good)
                 await _paced(local.examine(pack, unknown), REFILL_BYTES_PER_S)
                 if local.unread.get(pack) is where:
@@ -81,7 +86,8 @@ class Repair:
         sources = [(name, replica) for name, replica in self._live().items() if name != self._local.name]
         until_s = _now_s() + REFILL_PLAN_S
         # The fewest copies first, and among those the seals, whose kind sorts first.
-        for pack in sorted(wanted, key=lambda pack: (wanted[pack][0], pack)):
+        due = (pack for pack in wanted if not self._rests(pack))
+        for pack in sorted(due, key=lambda pack: (pack in self._unwritable, wanted[pack][0], pack)):
             if not self._local.writable or _now_s() > until_s:
                 return
             sources = sources[1:] + sources[:1]
@@ -92,11 +98,30 @@ class Repair:
                 missing = spans.minus(wanted[pack][1], self._local.copy(pack).good)
                 try:
                     fetched = self._fetch(source, pack, spans.common(missing, view.good(pack)))
-                    await _paced(fetched, REFILL_BYTES_PER_S)
+                    with self._rewriting(pack):
+                        await _paced(fetched, REFILL_BYTES_PER_S)
                 except (TimeoutError, UnavailableError) as error:
                     log.debug("cannot refill %s from %s: %r", pack, name, error)
                     if isinstance(error, TimeoutError):
                         sources.remove((name, source))
+
+    def _rests(self, pack: str) -> bool:
+        return pack in self._unwritable and _now_s() < self._unwritable[pack][0]
+
+    @contextlib.contextmanager
+    def _rewriting(self, pack: str) -> Iterator[None]:
+        """A failed write stops all others until the next probe. So one bad file is tried ever more seldom."""
+        was_sound, before = not self._local.failure, self._local.copy(pack).good
+        try:
+            yield
+        except UnavailableError:
+            if was_sound and self._local.failure:
+                log.warning("%s cannot repair its file %s: %s", self._local.name, pack, self._local.failure)
+                pause_s = min(2 * self._unwritable.get(pack, (0, ROUND_S))[1], MAX_REWRITE_PAUSE_S)
+                self._unwritable[pack] = _now_s() + pause_s, pause_s
+            raise
+        if spans.minus(self._local.copy(pack).good, before):
+            self._unwritable.pop(pack, None)
 
     async def _fetch(self, source: Replica, pack: str, where: Spans) -> AsyncIterator[int]:
         read = functools.partial(_read, source, pack)

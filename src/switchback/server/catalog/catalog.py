@@ -359,7 +359,7 @@ class Catalog:
         return (
             {}
             if history is self.histories.get(history.name)
-            else {EXPERIMENTS + history.name: history.encode()}
+            else {EXPERIMENTS + history.name: history.stored()}
         )
 
     def _horizon_moves(self, now_us: int) -> dict[str, bytes]:
@@ -367,7 +367,7 @@ class Catalog:
         put: dict[str, bytes] = {}
         for name, history in self.histories.items():
             if (moved := frozen(history, now_us)) is not history:
-                value = moved.encode()
+                value = moved.stored()
                 size_bytes = len(value) + sum(map(len, put.values()))
                 if put and (size_bytes > MAX_HISTORY_BYTES // 2 or len(put) == MAX_MOVES):
                     break

@@ -48,9 +48,14 @@ def routes(catalog: Catalog, meta: MetaStore, store: SegmentStore, install: str)
             entries={key: entry.value for key, entry in outcome.entries.items() if key != RESTORE},
         )
 
-    async def read(ref: Ref) -> bytes:
+    async def read(ref: Ref, zeros_if_lost: bool) -> bytes:
         async with reads:
-            return await store.get(ref)
+            try:
+                return await store.get(ref)
+            except UnavailableError:
+                if not zeros_if_lost:
+                    raise
+                return bytes(ref.size)
 
     async def segments(
         _: web.Request, body: Wanted
@@ -60,7 +65,7 @@ def routes(catalog: Catalog, meta: MetaStore, store: SegmentStore, install: str)
         if min(sizes) < 0 or sum(sizes) > MAX_BYTES or not all(packs.is_name(r.pack) for r in body.segments):
             raise InputError(f"Ask for segments that a log leads to, and for at most {MAX_BYTES:,} bytes.")
         async with requests:
-            reading = [asyncio.create_task(read(ref)) for ref in body.segments]
+            reading = [asyncio.create_task(read(ref, body.zeros_if_lost)) for ref in body.segments]
             try:
                 return web.Response(body=b"".join(await asyncio.gather(*reading)))
             finally:

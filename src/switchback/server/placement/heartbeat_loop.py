@@ -221,6 +221,7 @@ class HeartbeatLoop:
             if not server.live and outcome.revision_of(SERVERS + name) < self._assigned_revision
         }
         splits = [key.removeprefix(SPLITS) for key in outcome.entries if key.startswith(SPLITS)]
+        splits = splits if self._catalog.restoration.done else []  # The restore still writes their heads.
         needed = self._catalog.clusters().union(splits, map(cluster_of, splits))
         now = self._time.now()
         sealing = now is not None and is_sealing(self._catalog.histories.values(), now.middle_us)

@@ -1,0 +1,115 @@
+"""Restores on real servers, from a damaged install and into one that has waited or was left half done."""
+
+import asyncio
+import contextlib
+import json
+import time
+
+import msgspec
+import pytest
+
+from switchback.backup.folder import BackupFolder
+from switchback.backup.restore import restore
+from switchback.backup.target import Target
+from switchback.cli.client import Client
+from switchback.deploy.install import Install
+from switchback.errors import UnavailableError
+from switchback.log.chain import Head, decode_head, read_chapter
+from switchback.log.policy import Policy, RetentionPeriod
+from switchback.log.retention import RETENTION, policy_in
+from switchback.schedule.experiment import Experiment, Metric
+from switchback.segments.replicated.folder import FolderDisk
+from tests.backup.test_restore import CLUSTERS, sealed_everywhere, seals, traffic
+from tests.waiting import until
+
+
+@pytest.fixture
+def other(tmp_path):
+    install = Install(tmp_path / "other")
+    yield install
+    install.kill("s1")
+
+
+@pytest.fixture
+def sealed(one_server, tmp_path):
+    with traffic(tmp_path / "spool"):
+        experiment = Experiment(
+            name="e",
+            weights=dict.fromkeys(CLUSTERS, 1.0),
+            start_us=time.time_ns() // 1000 + 3_000_000,
+            block_us=1_000_000,
+            washout_us=0,
+            blocks=2,
+            seed=1,
+            primary="hit",
+            metrics={"hit": Metric("higher")},
+            keep_raw_us=3_600_000_000,  # So its end is the end of a chapter.
+        )
+        Client().post("/v1/experiments", {"experiment": experiment})
+        sealed_everywhere("e", 1)
+    return seals("e")
+
+
+def transact(install, **call):
+    async def run():
+        async with contextlib.AsyncExitStack() as cleanup:
+            return await Target(install, cleanup).transact(**call)
+
+    return asyncio.run(run())
+
+
+def test_damage_to_raw_rows_leaves_a_backup_of_all_else(
+    one_server, sealed, other, cli, tmp_path, monkeypatch
+):
+    folder, key = one_server.data("s1") / "server" / "segments", f"shards/{CLUSTERS[0]}"
+
+    class Disk:
+        async def get(self, ref):
+            return await FolderDisk(folder).read(ref.pack, ref.offset, ref.size)
+
+    def its_segments():
+        checkpoint, found = decode_head(transact(one_server, read=[key]).entries[key].value).checkpoint, []
+        while checkpoint:
+            chapter = asyncio.run(read_chapter(Disk(), checkpoint))
+            checkpoint, found = chapter.previous, found + chapter.segments
+        return [ref for ref in found if "-k3600-" in ref.pack]
+
+    ref = until(its_segments)[0]
+    with open(folder / ref.pack, "r+b") as file:
+        file.seek(ref.offset)
+        file.write(b"spoilt")
+    backup = cli("backup", tmp_path / "backup", check=False)
+    assert backup.returncode == 1 and "lacks 1 of the segments" in backup.stderr
+    assert "lacks 1 of the segments" in cli("restore", tmp_path / "backup", other.folder).stderr
+    monkeypatch.setenv("SWITCHBACK_CONFIG", str(other.config_path))
+    assert seals("e") == sealed
+    problems = json.loads(cli("audit", "e", "--json", check=False).stdout)["problems"]
+    assert {problem["cluster"] for problem in problems} == {CLUSTERS[0]}
+
+
+def test_a_restore_is_run_again_after_a_long_wait_and_a_bad_read(sealed, other, cli, tmp_path, monkeypatch):
+    cli("backup", tmp_path / "backup")
+    folder = BackupFolder(tmp_path / "backup")
+    other.up(1, await_restore=True)
+    waited = Policy(periods=(RetentionPeriod(0, 0, 0), RetentionPeriod(99, time.time_ns() // 1000, 99)))
+    transact(other, put={RETENTION: msgspec.msgpack.encode(waited)})
+
+    def progress(text):
+        if text.startswith("Copying"):
+            folder.read = lambda *place: BackupFolder.read(folder, *place)[:-1]
+
+    with pytest.raises(UnavailableError, match="read wrongly"):
+        restore(folder, other, None, None, "me", progress)
+    del folder.read
+
+    # As a restore of a split cluster leaves it before its last step, once an earlier release has claimed it.
+    claimed = msgspec.msgpack.encode(Head(epoch=7, owner="s1"))
+    transact(other, put={"splits/wide/80": b"", "shards/wide/80": claimed, "shards/wide": claimed})
+    beat = transact(other, read=["time"]).revision
+    until(lambda: transact(other, read=["time"]).revision > beat + 3)
+    assert b"wide" not in transact(other, read=["assignment"]).entries["assignment"].value
+
+    restore(folder, other, None, None, "me", print)
+    assert policy_in(transact(other, read=[RETENTION])).period < 99
+    monkeypatch.setenv("SWITCHBACK_CONFIG", str(other.config_path))
+    assert seals("e") == sealed
