@@ -63,6 +63,20 @@ def test_halt_names_what_it_cannot_reach_and_fails_also_for_a_halt_credential(ri
     assert pool_size(rig) == 4
 
 
+def test_an_experiment_that_once_had_the_cluster_has_not_taken_its_setting_over(rig):
+    rig.create("first", block="1s", arms=POOLS, lease="1s", more="auto_halt = false")
+    (file := rig.folder / "first.toml").write_text(file.read_text().replace('["a", "b"]', '["b"]'))
+    effective_us = rig.json("edit", file)["effective_us"]
+    until(lambda: time.time() * 1e6 > effective_us)
+    rig.create(block="3s", arms=POOLS, clusters=("a",), more="auto_halt = false")
+    agent = pool_agent(rig, "a")
+    until(lambda: pool_size(rig) == 16)
+    rig.sealed_past("e", "a", time.time())
+    kill_with_its_watchdog(agent)
+    halted = rig.cli("halt", "e", "--json", check=False)
+    assert [each["name"] for each in json.loads(halted.stdout)["exposures"]] == ["pool"]
+
+
 def test_a_rollback_by_hand_stays_through_blocks_and_agents_until_it_is_taken_back(rig, cache):
     def rolled_back():
         return any("put it back on control" in each["text"] for each in rig.json("status")["attention"])

@@ -68,7 +68,7 @@ class Pipe:
 
 
 class SimulatedNode(RequestSource):
-    def __init__(self, world: "World", clock, folder, spool_bytes, apply, float32) -> None:
+    def __init__(self, world: "World", clock, folder, spool_bytes, apply, float32, reach) -> None:
         super().__init__(clock)
         self.clock, self.folder = clock, folder
         self.id = world.random.randbytes(16).hex()
@@ -76,7 +76,7 @@ class SimulatedNode(RequestSource):
         origin = Origin(self.id, "node", "app", "boot-1", now_us, clock.wall_us() - now_us, float32)
         spool = Spool(folder, origin, spool_bytes)
         self.stream = Stream(
-            world.link_config(clock), spool, self, asyncio.get_running_loop().call_soon, apply
+            world.link_config(clock), spool, self, asyncio.get_running_loop().call_soon, apply, reach=reach
         )
         self.stream.start()
         self._world = world
@@ -156,9 +156,11 @@ class World:
         random = Random(self.random.random())
         return LinkConfig("cache-01", "token", self.configured, self._open, clock, random, self.read_token)
 
-    def node(self, *, clock=None, folder=None, spool_bytes=DEFAULT_SPOOL_BYTES, apply=None, float32=()):
+    def node(
+        self, *, clock=None, folder=None, spool_bytes=DEFAULT_SPOOL_BYTES, apply=None, float32=(), reach=None
+    ):
         folder = folder or MemoryFolder()
-        return SimulatedNode(self, clock or SimulatedClock(), folder, spool_bytes, apply, float32)
+        return SimulatedNode(self, clock or SimulatedClock(), folder, spool_bytes, apply, float32, reach)
 
     async def ready_node(self, **options) -> SimulatedNode:
         node = self.node(**options)

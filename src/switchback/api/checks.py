@@ -48,8 +48,8 @@ class Exposure(msgspec.Struct, frozen=True):
     """Something that a halt is not known to have put back on control."""
 
     kind: Literal["cache", "on_flip", "cluster", "nodes"]
-    """on_flip: a node that applies settings, and is not connected. cluster: no owner answered for it.
-    nodes: others that are not connected, which stop by themselves when their lease ends."""
+    """on_flip: a node that applies settings, and has not confirmed control. cluster: no owner answered for
+    it. nodes: others that are not connected, which stop by themselves when their lease ends."""
     cluster: str
     name: str
     text: str

@@ -14,6 +14,7 @@ from operator import attrgetter
 
 import msgspec
 
+from switchback.ledger.drivers import Drivers
 from switchback.ledger.restores import SHARED_SETTING, Restores
 from switchback.ledger.seal import Doubt
 from switchback.schedule.plan import BlockPlan
@@ -62,6 +63,7 @@ class Caches(msgspec.Struct, array_like=True):
     """By open block. A source's measurements are timed at the end of the interval in which they finished, so
     a doubt lasts this much longer, and takes in every interval that touched it."""
     restores: Restores = msgspec.field(default_factory=Restores)
+    drivers: Drivers = msgspec.field(default_factory=Drivers)
 
     def note_interval(self, plan: BlockPlan, interval_us: int) -> None:
         if interval_us > self.longest_interval_us.get(_key(plan), 0):
@@ -132,11 +134,12 @@ class Caches(msgspec.Struct, array_like=True):
     def doubts(self, plan: BlockPlan) -> tuple[Doubt, ...]:
         """By cache, then in order of time."""
         doubts = tuple(self._doubts(plan)) if self.known else ()
-        if self.restores.nodes or self.restores.spans:
-            doubts += tuple(
-                Doubt(SHARED_SETTING, max(plan.start_us, from_us - from_us % self.tick_us), to_us)
-                for from_us, to_us in self.restores.in_doubt(plan.start_us, plan.end_us)
+        doubts += tuple(
+            Doubt(SHARED_SETTING, max(plan.start_us, from_us - from_us % self.tick_us), to_us)
+            for from_us, to_us in union(
+                self.restores.in_doubt(plan.start_us, plan.end_us), self.drivers.doubts(plan)
             )
+        )
         if not (longer_us := self.longest_interval_us.get(_key(plan))):
             return doubts
         return tuple(
@@ -147,6 +150,7 @@ class Caches(msgspec.Struct, array_like=True):
 
     def forget(self, plan: BlockPlan) -> None:
         self.vouched.pop(_key(plan), None)
+        self.drivers.forget(plan)
         self.longest_interval_us.pop(_key(plan), None)
 
     def _forget_retired(self, before_us: int) -> None:

@@ -198,6 +198,8 @@ class Ledger:
         stream.report = cache.node if cache else None
         if cache:
             self._take_report(batch.stream, stream, cache)
+            if cache.driver and state.format > 3:
+                appliers.take_driver(state, batch.stream, cache.driver, record)
         if stream.latest_us > state.latest_us:
             state.latest_us = stream.latest_us
         if stream.ended_us is not None and stream.ended_us < stream.latest_us:
@@ -286,6 +288,7 @@ class Ledger:
                 roster.streams.pop(key, None)
                 self.late_bytes -= sum(map(answer_bytes, state.late.pop(key, ())))
         roster.gone = {key: gone for key, gone in roster.gone.items() if state.holds(key, gone.role)}
+        state.debts.narrow(lambda key: state.holds(key, "app"))
 
     def _fold(self) -> None:
         if self._folding is not None:
@@ -356,6 +359,7 @@ class Ledger:
         stream.ended_us = max(stream.watermark_us, stream.latest_us, lost_until_us)
         sources.release(state, leave.stream)
         state.caches.restores.leave(leave.stream)
+        appliers.end_driver(state, leave.stream)
         state.progress[leave.stream].closed = True
         if not state.tallies:
             self._forget()
@@ -369,6 +373,7 @@ class Ledger:
             state.roster.add_gap(mark.stream, stream.watermark_us, state.at_us, reason)
             stream.ended_us = state.at_us
             sources.release(state, mark.stream)
+            appliers.end_driver(state, mark.stream, mark)
             if state.format > 1:
                 state.roster.list_as_gone(mark.stream, state.at_us, state.format)
             if state.format > 2:

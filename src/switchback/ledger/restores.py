@@ -61,6 +61,10 @@ class Restores(msgspec.Struct, array_like=True):
                     other.lapsed = True
                     self._note_restore(other.said.machine, lapse_us[0], at_us)
 
+    def assume_restore(self, at_us: int) -> None:
+        """A node has ended with no word of its last call. It may not have told its own machine either."""
+        self._note_restore(-1, at_us, at_us)
+
     def leave(self, stream: str) -> None:
         if node := self.nodes.pop(stream, None):
             self._settle(node, node.watermark_us)

@@ -7,9 +7,9 @@ from blake3 import blake3
 
 from switchback.schedule.plan import KEPT, BlockPlan
 
-Format = Literal[1, 2, 3]
+Format = Literal[1, 2, 3, 4]
 """Which rules a ledger follows, and which fields its seals have."""
-LATEST_FORMAT: Format = 3
+LATEST_FORMAT: Format = 4
 
 
 class MetricSummary(msgspec.Struct, frozen=True, array_like=True):

@@ -3,6 +3,7 @@
 import msgspec
 
 from switchback.ledger.caches import Caches
+from switchback.ledger.debts import Debts
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.late import SealedTime
 from switchback.ledger.merge import SealPart
@@ -56,6 +57,7 @@ class State(msgspec.Struct, array_like=True):
     calls: dict[int, int] = {}
     """The stream that delivered each recent record call, oldest first; see `ledger.calls`."""
     last_call_us: int = 0
+    debts: Debts = msgspec.field(default_factory=Debts)
 
     @property
     def is_split(self) -> bool:

@@ -78,6 +78,7 @@ typedef struct {
     PyObject *token;
     PyObject *writers;
     PyObject *clock;
+    bool token_noted; /* It only spares a call, so threads may race to set it. */
 } StampSet;
 
 static int pin_init(StampSet *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
@@ -373,7 +374,18 @@ static PyObject *request_ended(Request *self, void *Py_UNUSED(closure)) {
 }
 
 static PyObject *request_token(Request *self, void *Py_UNUSED(closure)) {
-    return Py_NewRef(self->pin->token);
+    StampSet *pin = (StampSet *)Py_NewRef((PyObject *)self->pin);
+    PyObject *token = Py_NewRef(pin->token);
+    if (!__atomic_load_n(&pin->token_noted, __ATOMIC_RELAXED)) {
+        __atomic_store_n(&pin->token_noted, true, __ATOMIC_RELAXED);
+        PyObject *noted = PyObject_CallMethod((PyObject *)pin, "note_token", NULL);
+        if (!noted) {
+            Py_CLEAR(token);
+        }
+        Py_XDECREF(noted);
+    }
+    Py_DECREF(pin);
+    return token;
 }
 
 LOCK_4(request_arm)

@@ -2,6 +2,10 @@
 
 Requests never wait for it: they compare what is due by their own clock with what was last applied. An
 experiment counts as unapplied from before its call starts until that returns, as it may fail halfway.
+
+A setting outlives experiments and versions. So whoever leaves one puts it back on control before the next
+takes it over, and control is owed until a call for it has succeeded. The servers store that debt before any
+treatment is applied, or else a node could be killed on treatment and never be missed.
 """
 
 import asyncio
@@ -11,9 +15,13 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from switchback.clock import SECOND_US, Clock, Fix, drift_us
 from switchback.node.restores import LOCK_RETRY_US, RestoreNotices
-from switchback.node.stamper import Choice, GrantState, Settings, due
+from switchback.node.stamper import Choice, Decision, GrantState, Settings, due
+from switchback.node.vouching import Vouching
+from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS
+from switchback.wire.messages import ExperimentGrant
 from switchback.wire.node_report import Flips
 from switchback.wire.stamp import Arm, Status
+from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, Duty
 
 FIRST_RETRY_US = 50_000
 MAX_RETRY_US = SECOND_US
@@ -51,13 +59,19 @@ class Flipper:
         self.obeyed = 0, 0
         """The last notice of another machine's restore that it has acted on, and when it had."""
         self.has_news = False
-        """That is in no report yet."""
+        """That, or a change in what it owes, is in no report yet."""
+        self.granted: tuple[ExperimentGrant, ...] = ()
+        """As the servers gave them, since only their halts are final."""
+        self.declared: frozenset[str] = frozenset()
+        """The experiments for which the servers know that it owes control."""
+        self.vouching = Vouching()
+        self.failure = ""
+        """Why a call failed that has not succeeded since."""
+        self.finished = False
         self._notice_us = self._seen_notice_us = 0
         self._notices = notices
-        self._alone: set[str] = set()
-        """Experiments whose lease has ended here, and perhaps nowhere else."""
-        self._stopped: set[str] = set()
-        """Those, and the halted and suspended, of which a machine that is cut off may not have heard."""
+        self._running: dict[str, Decision] = {}
+        """In the order of their starts."""
         self._apply = apply
         self._grant_state = grant_state
         self._publish = publish
@@ -65,6 +79,9 @@ class Flipper:
         self._applied: dict[str, Choice | Status] = {}
         self._controls: dict[str, Choice] = {}
         """What to go back to, for each experiment that the node has entered and not yet left."""
+        self._called: dict[str, tuple[Settings, int]] = {}
+        """The last call that succeeded, and when it began."""
+        self._owed: set[str] = set()
         self._retries: dict[str, tuple[Choice, int, int]] = {}
         """What failed, when to try it again, and the wait before that."""
         self._changed = asyncio.Event()
@@ -91,12 +108,42 @@ class Flipper:
                 max(now.low_us, first_us - drift_us(2 * lease_us) - (now.high_us - now.low_us)),
                 now.high_us + interval_us + lease_us + APPLY_ALLOWANCE_US,
             )
-        applied_us, self.has_news = fix.at(applied_us).high_us if notice_us else 0, False
+        applied_us = fix.at(applied_us).high_us if notice_us else 0
         return Flips(machine, self.restores, restored_us, notice_us, applied_us, lapse_us)
+
+    def duties(self, fix: Fix) -> tuple[Duty, ...]:
+        """For a batch."""
+        owed, duties = self._owed_controls(), []
+        for name in sorted(owed.keys() | self._called.keys())[:MAX_GROUPS]:
+            called, began_us = self._called.get(name, ({}, None))
+            settings = sorted(key[:MAX_LABEL_CHARACTERS] for key in owed.get(name, called) if key)
+            called_us = 0 if began_us is None else fix.at(began_us).low_us
+            duties.append(Duty(name, tuple(settings[:MAX_GROUPS]), name in owed, called_us))
+        return tuple(duties)
+
+    def note_reported(self) -> None:
+        self.has_news = False
+        self.vouching.forget_closed()
+        known = self._controls.keys() | {grant.name for grant in self.granted}
+        self._called = {name: call for name, call in self._called.items() if name in known}
+
+    def review(self, now_us: int) -> None:
+        """Bring `vouching` up to now. Call it before each change to what is applied, and after."""
+        decisions, _ = due(self._grant_state(), now_us)
+        held = {
+            name: stamp
+            for name, (stamp, choice, _) in decisions.items()
+            if stamp and stamp.status is Status.CONFIRMED and self._applied.get(name) == choice
+        }
+        if self._notices and self._notices.mark != self.mark:
+            self.vouching.interrupt()
+            self.poke()
+        else:
+            self.vouching.review(held, now_us)
 
     def end(self) -> None:
         """Make `run` return once every experiment has been left."""
-        self._ending = True
+        self._ending, self.granted = True, ()
         self.poke()
 
     async def run(self) -> None:
@@ -106,15 +153,23 @@ class Flipper:
             if self._notices:
                 self._see_mark(self._notices.mark)
             if self._seen_notice_us != self._notice_us:
-                self._seen_notice_us, self._applied = self._notice_us, without_treatments(self._applied)
-                self._publish(dict(self._applied))
+                self._seen_notice_us = self._notice_us
+                self._doubt_all()
             wanted, wake_us = self._wanted(now_us)
+            self.review(now_us)
+            if self._ending and not wanted:
+                self.finished = True
+                return
             if self.obeyed[0] != self._seen_notice_us and not wanted:
                 self.obeyed, self.has_news = (self._seen_notice_us, now_us), True
+            if (owed := set(self._owed_controls())) != self._owed:
+                self._owed, self.has_news = owed, True
+            if self.has_news:
                 self._publish(dict(self._applied))
-            if self._ending and not wanted:
-                return
+                self._changed.clear()
             for name, choice in wanted.items():
+                if choice.arm is Arm.TREATMENT and name not in self.declared:
+                    continue
                 failed, retry_us, _ = self._retries.get(name, (None, 0, 0))
                 if failed != choice or retry_us <= now_us:
                     if choice.arm is Arm.CONTROL or self._may_apply_treatment():
@@ -128,10 +183,45 @@ class Flipper:
                     async with asyncio.timeout(min(wake_us - now_us, SECOND_US) / SECOND_US):
                         await self._changed.wait()
 
+    def _owed_controls(self) -> dict[str, Settings]:
+        """For what may be on treatment, and what it may yet put there."""
+        owed = {
+            grant.name: grant.runs[0].settings[Arm.CONTROL] if grant.runs else {}
+            for grant in self.granted
+            if not grant.halted
+        }
+        for name, control in self._controls.items():
+            if name in owed or self._is_dirty(name):
+                owed[name] = control.settings
+        return owed
+
+    def _is_dirty(self, name: str) -> bool:
+        """Whether this node's calls may have left the settings on anything but control."""
+        return name in self._applied and self._applied[name] != self._controls[name]
+
+    def _status(self, name: str) -> Status | None:
+        stamp = self._running[name].stamp if name in self._running else None
+        return stamp.status if stamp else None
+
+    def _is_stopped(self, name: str) -> bool:
+        status = self._status(name)
+        return status is not None and status.is_stopped
+
     def _see_mark(self, mark: bytes) -> None:
         if mark != self.mark:
+            self.vouching.interrupt()
             self.mark, self._applied = mark, without_treatments(self._applied)
             self._publish(dict(self._applied))
+
+    def _doubt_all(self) -> None:
+        """Another machine's node may have left either arm. Only the control of a stopped experiment stays."""
+        self.vouching.interrupt()
+        self._applied = {
+            name: state
+            for name, state in without_treatments(self._applied).items()
+            if self._is_dirty(name) or self._status(name) is not Status.CONFIRMED
+        }
+        self._publish(dict(self._applied))
 
     def _may_apply_treatment(self) -> bool:
         mark = self._notices.quiet_mark() if self._notices else self.mark
@@ -140,54 +230,88 @@ class Flipper:
         return mark is not None
 
     def _wanted(self, now_us: int) -> tuple[dict[str, Choice], int]:
-        """The calls to make, and when to look again.
-
-        Endings come first, as the next experiment may drive the same setting. Retries come last.
-        """
-        decisions, until_us = due(self._grant_state(), now_us)
-        running = {name: decision for name, decision in decisions.items() if decision.stamp}
-        self._alone = {
-            name for name, (stamp, _, _) in running.items() if stamp and stamp.status is Status.EXPIRED
+        """The calls that can be made now, with retries last, and when to look again."""
+        grant_state = self._grant_state()
+        decisions, until_us = due(grant_state, now_us)
+        names = (grant.name for grant in sorted(grant_state.experiments, key=lambda grant: grant.start_us))
+        self._running = {
+            name: decisions[name] for name in names if name in decisions and decisions[name].stamp
         }
-        self._stopped = {name for name, (stamp, _, _) in running.items() if stamp and stamp.status.is_stopped}
-        wanted = {}
+        wanted = self._endings()
+        for name, decision in self._running.items():
+            if name not in wanted and not self._is_taken_over(name):
+                self._controls[name] = decision.control
+                if self._applied.get(name) != decision.choice:
+                    wanted[name] = decision.choice
+        free, awaited = [], set[str]()
+        for name, choice in wanted.items():
+            if awaited.isdisjoint(choice.settings):
+                free.append(name)
+            awaited.update(choice.settings)
+        free.sort(key=lambda name: self._retries[name][1] if name in self._retries else 0)
+        return {name: wanted[name] for name in free}, until_us
+
+    def _endings(self) -> dict[str, Choice]:
+        """The controls that are due because an experiment has ended, or an edit has dropped a setting."""
+        endings = {}
         for name, control in list(self._controls.items()):
-            if name in running:
+            decision = self._running.get(name)
+            if decision and control.settings.keys() <= decision.control.settings.keys():
                 continue
-            if self._applied.get(name, control) == control:
+            if self._is_dirty(name):
+                endings[name] = control
+            elif not decision:
                 del self._controls[name]
                 self._applied.pop(name, None)
                 self._publish(dict(self._applied))
-            else:
-                wanted[name] = control
-        for name, decision in running.items():
-            self._controls[name] = decision.control
-            if self._applied.get(name) != decision.choice:
-                wanted[name] = decision.choice
-        order = sorted(wanted, key=lambda name: self._retries[name][1] if name in self._retries else 0)
-        return {name: wanted[name] for name in order}, until_us
+        return endings
+
+    def _is_taken_over(self, name: str) -> bool:
+        """A halted experiment is granted until its last block ends, and the next may begin before that."""
+        if not self._is_stopped(name) or self._is_dirty(name):
+            return False
+        names = list(self._running)
+        later = {
+            key for each in names[names.index(name) + 1 :] for key in self._running[each].control.settings
+        }
+        return bool(later) and later >= self._running[name].control.settings.keys() > set()
 
     async def _flip(self, name: str, choice: Choice) -> None:
+        stopped = self._is_stopped(name)
+        is_ending = name not in self._running or self._running[name].choice != choice
+        for other, decision in self._running.items() if stopped or is_ending else ():
+            undone = other != name and decision.control.settings.keys() & choice.settings.keys()
+            if undone and other in self._applied and not self._is_stopped(other):
+                self._set(other, Status.APPLYING)
         if name not in self._retries:
             self._set(name, Status.APPLYING)
-        notices = self._notices if self._ending or name in self._alone else None
-        began_us, alone = self._clock.monotonic_us(), name in self._stopped
+        # Where a lease has ended here, it may have nowhere else.
+        notices = self._notices if self._ending or self._status(name) is Status.EXPIRED else None
+        began_us = self._clock.monotonic_us()
         try:
             async with notices.announce() if notices else contextlib.nullcontext():
                 await self._apply(name, choice.arm.label, choice.settings)
-        except Exception:
+        except Exception as error:
             _, _, wait_us = self._retries.get(name, (None, 0, 0))
             if not wait_us:
                 _log.exception("on_flip failed for %s (%s), and will be retried", name, choice.arm.label)
             wait_us = min(max(2 * wait_us, FIRST_RETRY_US), MAX_RETRY_US)
             self._retries[name] = (choice, self._clock.monotonic_us() + wait_us, wait_us)
+            self.has_news |= not self.failure
+            self.failure = (
+                str(error).encode(errors="replace").decode()[:MAX_DETAIL_CHARACTERS] or "It failed."
+            )
             self._set(name, Status.APPLY_FAILED)
         else:
             self._retries.pop(name, None)
+            self._called[name] = choice.settings, began_us
+            self.failure = self.failure if self._retries else ""
             self._set(name, choice)
-        if alone:
+        if stopped:  # A machine that is cut off may not have heard of it.
             self.note_restore(began_us)
+            self.has_news |= name not in self._retries
 
     def _set(self, name: str, state: Choice | Status) -> None:
         self._applied[name] = state
+        self.review(self._clock.monotonic_us())
         self._publish(dict(self._applied))

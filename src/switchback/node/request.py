@@ -103,6 +103,10 @@ class StampSet(StampSetBase):
         stamp = stamp_for(experiment, request.stamps)
         return request if not stamp or stamp.status.is_stopped else None
 
+    def note_token(self) -> None:
+        if isinstance(self.source, RequestSource):
+            self.source.gives_tokens = True
+
     def note_non_number(self, metric: str) -> None:
         if len(self.recorder.non_numbers) < MAX_CACHED:
             self.recorder.non_numbers.add(metric)
@@ -162,6 +166,9 @@ def _read_token(token: object) -> tuple[Stamp, ...]:
 
 class RequestSource(RequestSourceBase):
     """Where requests begin."""
+
+    gives_tokens = False
+    """Whether the app has ever read a request's token."""
 
     def __init__(self, clock: Clock) -> None:
         is_system = getattr(type(clock), "monotonic_us", None) is SystemClock.monotonic_us

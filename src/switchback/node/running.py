@@ -14,6 +14,7 @@ from typing import Any, Literal, NamedTuple
 
 from switchback.clock import Clock
 from switchback.config import ClientConfig
+from switchback.node.driver import Reach
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Call, Connection
 from switchback.node.process import process
@@ -59,12 +60,12 @@ class RunningStream:
 
     def __init__(self, options: NodeOptions, source: RequestSource) -> None:
         cluster, config, name, role, self._spools, spool_bytes, float32, on_flip, clock, *_ = options
-        shared = bool(on_flip and options.shared)
+        shared, is_cache = bool(on_flip and options.shared), bool(on_flip and role == "cache")
         self.runtime: Runtime | None = None
         self.problem = ""
         """Why it has no thread."""
         self.open = True
-        stream, now_us = new_stream_id(first_shard=shared), clock.monotonic_us()
+        stream, now_us = new_stream_id(first_shard=shared or is_cache), clock.monotonic_us()
         name = name or f"{socket.gethostname()[:100]}:{os.getpid()}"
         origin = Origin(stream, name, role, boot_id(), now_us, clock.wall_us() - now_us, float32)
         opener = partial(self._open_connection, config)
@@ -75,8 +76,8 @@ class RunningStream:
         self._callbacks = CallbackThread(on_flip) if on_flip else None
         apply = self._callbacks.apply if self._callbacks else None
         notices = RestoreNotices(self._spools) if on_flip and isinstance(spool.folder, DiskFolder) else None
-        machine = _machine(self._spools if notices else None) if shared else None
-        self.stream = Stream(self._link_config, spool, source, self._call_soon, apply, notices, machine)
+        reach = Reach(_machine(self._spools if notices else None), shared, is_cache) if on_flip else None
+        self.stream = Stream(self._link_config, spool, source, self._call_soon, apply, notices, reach)
 
     def start(self) -> None:
         try:

@@ -9,6 +9,8 @@ expiry, so the answer comes with the monotonic instant until which it holds.
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from switchback.clock import Fix, Interval, drift_us
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -73,6 +75,17 @@ def decide(grant_state: GrantState, monotonic_us: int) -> tuple[dict[str, Decisi
     return decisions, until_us
 
 
+def halted_at(grant: ExperimentGrant, instant_us: int) -> ExperimentGrant:
+    """An edit that had not taken effect by the halt never does."""
+    runs = grant.runs
+    if runs:
+        last = _latest_run(grant, (instant_us - grant.start_us) // grant.block_us)
+        runs = tuple(
+            replace(run, settings=last.settings) if run.version > last.version else run for run in runs
+        )
+    return replace(grant, halted=True, runs=runs)
+
+
 def to_next_edge_us(grant: ExperimentGrant, instant_us: int) -> int:
     if instant_us < grant.start_us:
         return grant.start_us - instant_us
@@ -85,7 +98,10 @@ def _decide(grant: ExperimentGrant, now: Interval, expired: bool) -> Decision:
         for instant_us in (now.low_us, now.middle_us, now.high_us)
     )
     run = _latest_run(grant, block)
-    control = Choice(Arm.CONTROL, run.settings[Arm.CONTROL])
+    known_block = block
+    if expired and not (grant.halted or grant.suspended):  # A halt may have cancelled any edit since.
+        known_block = min(block, (grant.expires_us - grant.start_us) // grant.block_us)
+    control = Choice(Arm.CONTROL, _latest_run(grant, known_block).settings[Arm.CONTROL])
     choice = _choice(grant, block)
     end_us = grant.start_us + (run.first_block + len(run.arms)) * grant.block_us
     finished = grant.expires_us > end_us  # Or else the grant would stop where its runs do.

@@ -14,6 +14,7 @@ import msgspec
 
 from switchback.clock import SECOND_US, Fix
 from switchback.node.asks import Asks
+from switchback.node.driver import Driver, Reach
 from switchback.node.flipper import Apply, Flipper, without_treatments
 from switchback.node.grant_holder import GrantHolder
 from switchback.node.link.config import LinkConfig
@@ -30,12 +31,15 @@ from switchback.node.warnings import Warnings
 from switchback.wire.batch import Dropped
 from switchback.wire.node_report import NodeReport
 from switchback.wire.stamp import Status
+from switchback.wire.vouch import CacheReport
 
 PAGE_LASTS_US = 8 * SECOND_US
 PAGE_CUTS = 3.5
 NEXT_PAGE_BYTES = 512 << 10
 """A full page's successor lasts for that time and that many cuts, and is at least this large."""
 SHORTEST_SAMPLE_US = 50_000
+GOODBYE_SHARE = 0.3
+"""Of the time that closing may take, this much is kept from a callback that fails or hangs."""
 
 _log = logging.getLogger("switchback")
 
@@ -64,12 +68,9 @@ class Stream(GrantHolder):
         call_soon: Callable[[Callable[[], None]], object],
         apply: Apply | None = None,
         notices: RestoreNotices | None = None,
-        machine: int | None = None,
+        reach: Reach | None = None,
     ) -> None:
-        """Requests can begin at `source` from now on. `call_soon` reaches the loop from their threads.
-
-        Give `machine` if other machines may drive what `apply` does.
-        """
+        """Requests can begin at `source` from now on. `call_soon` reaches the loop from their threads."""
         clock = link_config.clock
         super().__init__(link_config, spool)
         self.recorder = Recorder(spool.new_page(0), lambda: call_soon(self.cut))
@@ -79,11 +80,11 @@ class Stream(GrantHolder):
         self._notices = notices
         self._pin = StampSet((), {}, self.recorder, source._clock, source)
         self._asks = Asks()
-        self._machine = machine
         self._pacer = Pacer(self.link, clock, self._tick)
         self._owes_heartbeat = False
         self._warnings = Warnings(self.link)
         self._flipper = apply and Flipper(apply, lambda: self.grant_state, self._on_applied, clock, notices)
+        self._driver = self._flipper and Driver(self._flipper, reach or Reach())
         self._changed = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
         self._closing: asyncio.Task[bool] | None = None
@@ -138,22 +139,24 @@ class Stream(GrantHolder):
 
     def _learn_grant(self) -> None:
         if not self._closing:
-            if self._flipper and self._machine is not None and self.link.grant:
-                self._flipper.hear_of_restore(self.link.grant.restored_us or 0)
+            if self._driver and self.link.grant:
+                self._driver.on_grant(self.link.grant, self.link.granted_us)
             super()._learn_grant()
             self._pacer.review()
 
     def on_ack(self, next_seq: int) -> None:
         if self.children:
             self.children.post_answers()
+        if self._driver:
+            self._driver.on_ack(next_seq)
         if self._owes_heartbeat and self.link.caught_up:
             self._tick()
         self._changed.set()
 
     def _on_applied(self, applied: Mapping[str, Choice | Status]) -> None:
         self._learn(self.grant_state._replace(applied=applied))
-        if self._flipper and self._flipper.has_news:  # Or the doubt would last until a later restore's end.
-            self.cut(heartbeat=True)
+        if self._flipper and self._flipper.has_news and self.grant_state.fix:  # Treatment, or a halt, waits.
+            self.cut(heartbeat=True, hurry=True)
 
     def _learn(self, grant_state: GrantState) -> None:
         super()._learn(grant_state)
@@ -180,18 +183,16 @@ class Stream(GrantHolder):
     def _note_asked(self) -> None:
         self._asks.names.update(self._pin.asked.copy().keys() & self._pin.settings.keys())
 
-    def _report(self, now_us: int) -> NodeReport | None:
-        if self._flipper:
+    def _report(self, now_us: int) -> CacheReport | None:
+        if self._driver:
             fix = self.grant_state.fix
-            if self._machine is None or fix is None:
-                return None
-            return NodeReport(flips=self._flipper.report(self._machine, fix, self.link.interval_us))
+            return fix and self._driver.report(fix, now_us, self.link.interval_us, self._source.gives_tokens)
         if self.children and self.children.board.asked:
             return None
         self._note_asked()
         granted = self.link.grant.experiments if self.link.grant else ()
         asked = self._asks.so_far((grant.name for grant in granted), now_us)
-        return None if asked is None else NodeReport(asked)
+        return None if asked is None else CacheReport(node=NodeReport(asked))
 
     def _tick(self) -> None:
         """While it cannot send, an idle node piles up no empty batches. It makes one when it can."""
@@ -227,7 +228,10 @@ class Stream(GrantHolder):
         progress.read_bytes, progress.ended = recorder.page.read_bytes, last
         if table or dropped or next_page or heartbeat or last:
             low_us = fix.at(now_us).low_us if fix else None
-            spool.cut(table, low_us, even_if_empty=heartbeat, node=self._report(now_us))
+            seq, report = progress.next_seq, self._report(now_us) if table or heartbeat or last else None
+            spool.cut(table, low_us, even_if_empty=heartbeat, report=report)
+            if self._driver and report and report.driver and progress.next_seq > seq:
+                self._driver.on_cut(report.driver, progress.next_seq)
         if self.children:
             self.children.logged()
         if next_page or last:
@@ -304,12 +308,12 @@ class Stream(GrantHolder):
         self._learn(self.grant_state._replace(experiments=()))
         if self._flipper:
             self._flipper.end()
-        if self._flipper and self._machine is not None and was_running:
-            # Other machines are told before control is back, in case this process is killed, and after.
-            self._flipper.note_restore(began_us)
-            self.cut(heartbeat=True)
-            await asyncio.wait(self._tasks[1:], timeout=timeout_s)
-            self._flipper.note_restore(began_us)
+            if was_running:  # Other machines are told before control is back, in case of a kill, and after.
+                self._flipper.note_restore(began_us)
+                self.cut(heartbeat=True, hurry=True)
+            await asyncio.wait(self._tasks[1:], timeout=timeout_s and timeout_s * (1 - GOODBYE_SHARE))
+            if was_running:
+                self._flipper.note_restore(began_us)
             timeout_s = timeout_s and max(0, timeout_s - (self._clock.monotonic_us() - began_us) / SECOND_US)
         self.cut(heartbeat=self.grant_state.fix is not None, last=True)
         self._pacer.stop()

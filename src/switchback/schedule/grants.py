@@ -13,13 +13,14 @@ place of an expired one, so every node obeys a suspension and its end.
 """
 
 from collections.abc import Iterable
+from typing import Any
 
 import msgspec
 
 from switchback.clock import SECOND_US
 from switchback.schedule.assignment import arms
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History
+from switchback.schedule.versions import History, Version
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.rounding import EXACT_BITS, Rounding, Use
 from switchback.wire.stamp import Arm
@@ -102,13 +103,22 @@ class Schedule:
                 version.number,
                 blocks.start,
                 arms(self._designs[version.number], cluster, blocks.start, len(blocks)),
-                (version.experiment.control, version.experiment.treatment),
+                self._settings(version),
                 rules := version.experiment.series_rules,
                 version.experiment.washout_us if rules else 0,
             )
             for version, blocks in self.history.spans(first_block, end_block)
             if cluster in version.experiment.weights
         )
+
+    def _settings(self, version: Version) -> tuple[dict[str, Any], dict[str, Any]]:
+        """An edit that had not taken effect by a halt never does, so the control of that moment stays."""
+        history = self.history
+        if history.halted_us is not None:
+            last = history.version_at(self._grid.block_at(history.stopped_us or history.halted_us))
+            if last.number < version.number:
+                return last.experiment.control, last.experiment.treatment
+        return version.experiment.control, version.experiment.treatment
 
     def grant(self, cluster: str, read_us: int) -> ExperimentGrant | None:
         """None once the cluster has no block left. The history was read no earlier than `read_us`."""

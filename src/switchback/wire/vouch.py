@@ -1,4 +1,4 @@
-"""What an agent says, in its batches, about a cache that cannot stamp its own replies."""
+"""What an agent, or a node with `on_flip`, says in its batches about settings that serve other nodes."""
 
 from typing import Annotated, Any, Literal
 
@@ -71,6 +71,34 @@ class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The servers of a deployment, so that its next agent can restore them before it hears from any."""
 
 
+class Duty(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Where a node with `on_flip` stands with one experiment."""
+
+    experiment: Label
+    settings: Names
+    owed: bool
+    """They may be on treatment, or the node may yet put them there."""
+    called_us: Instant = 0
+    """When its last successful call for them began."""
+
+
+class DriverReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """From a node with `on_flip`. In [from_us, to_us), its arms were applied only where it vouches so."""
+
+    machine: Count
+    shared: bool
+    """Other machines may drive the same thing."""
+    serves_others: bool
+    """Other nodes' requests may meet its settings, with no token to tell them of its stamps."""
+    from_us: Instant
+    to_us: Instant
+    vouches: Annotated[tuple[Vouch, ...], Meta(max_length=MAX_GROUPS)] = ()
+    duties: Annotated[tuple[Duty, ...], Meta(max_length=MAX_GROUPS)] = ()
+    failure: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
+    finished: bool = False
+    """Its last call is over."""
+
+
 class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The cache is the one with the stream's node name. The batch's watermark covers vouches too."""
 
@@ -90,3 +118,4 @@ class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """About the stream itself, which need not stand for a cache."""
     call: Count | None = None
     """A digest of the record call that the batch's rows came from. Only one stream's copy is stored."""
+    driver: DriverReport | None = None

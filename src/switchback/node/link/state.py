@@ -12,6 +12,7 @@ from switchback.clock import Fix
 from switchback.errors import FormatError
 from switchback.node.dating import FixKeeper
 from switchback.node.spool.spool import Spool
+from switchback.node.stamper import halted_at
 from switchback.timing import BATCH_INTERVAL_US, batch_interval_us
 from switchback.wire.limits import MAX_EXPERIMENTS
 from switchback.wire.messages import Grant
@@ -97,15 +98,24 @@ class LinkState:
         if self.grant and grant.revision < self.grant.revision:
             self.take_halts(_halted(grant), now_us)
             return False
-        self._hold(_with_halts(grant, _halted(self.grant)) if self.grant else grant, now_us)
+        self._hold(self._with_halts(grant, _halted(self.grant), now_us) if self.grant else grant, now_us)
         return True
 
     def take_halts(self, names: Collection[str], now_us: int) -> None:
         """The listener hears of them as a grant, whose leases end when the last one's did."""
-        if self.grant and (halted := _with_halts(self.grant, names)) != self.grant:
+        if self.grant and (halted := self._with_halts(self.grant, names, now_us)) != self.grant:
             age_us = now_us - self.granted_us
             aged = (replace(one, lease_us=max(0, one.lease_us - age_us)) for one in halted.experiments)
             self._hold(replace(halted, experiments=tuple(aged)), now_us)
+
+    def _with_halts(self, grant: Grant, names: Collection[str], now_us: int) -> Grant:
+        known = {one.name: one for one in self.grant.experiments if one.halted} if self.grant else {}
+        instant_us = self.fix.at(now_us).low_us if self.fix else 0
+        experiments = (
+            known.get(one.name) or halted_at(one, instant_us) if one.name in names and not one.halted else one
+            for one in grant.experiments
+        )
+        return replace(grant, experiments=tuple(experiments))
 
     def _hold(self, grant: Grant, now_us: int) -> None:
         self.grant, self.granted_us = grant, now_us
@@ -114,8 +124,3 @@ class LinkState:
 
 def _halted(grant: Grant) -> set[str]:
     return {experiment.name for experiment in grant.experiments if experiment.halted}
-
-
-def _with_halts(grant: Grant, names: Collection[str]) -> Grant:
-    experiments = (replace(one, halted=True) if one.name in names else one for one in grant.experiments)
-    return replace(grant, experiments=tuple(experiments))

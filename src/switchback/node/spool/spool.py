@@ -25,7 +25,6 @@ from switchback.node.spool.shares import Shares
 from switchback.node.stamper import FOREVER_US
 from switchback.wire.batch import Dropped, Rows, decode_batch, encode_batch
 from switchback.wire.messages import Ack, ExperimentGrant
-from switchback.wire.node_report import NodeReport
 from switchback.wire.vouch import CacheReport
 
 DEFAULT_SPOOL_BYTES = 512 << 20
@@ -100,7 +99,7 @@ class Spool:
         self.progress.dropped = dropped
 
     def cut(
-        self, table: Table, low_us: int | None, *, even_if_empty: bool, node: NodeReport | None = None
+        self, table: Table, low_us: int | None, *, even_if_empty: bool, report: CacheReport | None = None
     ) -> None:
         """Make batches of `table` and log them with `progress`, which the caller has brought up to date.
 
@@ -110,9 +109,7 @@ class Spool:
         if progress.shared_until_us and (shared := keep_between(table, progress.shared_until_us, FOREVER_US)):
             self.dropped += shared
             self.declare(Dropped(self.origin.born_us, progress.shared_until_us, shared))
-        self.cut_rows(
-            self.columns_of(table), low_us, even_if_empty, cache=CacheReport(node=node) if node else None
-        )
+        self.cut_rows(self.columns_of(table), low_us, even_if_empty, cache=report)
         self.shares.end_cut()
 
     def columns_of(self, table: Table) -> list[Rows]:
@@ -140,7 +137,7 @@ class Spool:
     ) -> list[SpooledBatch]:
         """They must be logged. The last moves the watermark, and has `lost` and all of `cache`."""
         progress, offset_us = self.progress, self._offset_us
-        in_each = cache and CacheReport(node=cache.node, call=cache.call)
+        in_each = cache and CacheReport(node=cache.node, call=cache.call, driver=cache.driver)
         parts, held_us, final_us = list(split(groups, self._batch_bytes)), None, None
         if progress.offset_us is not None:
             held_us = progress.watermark_us or 0

@@ -45,7 +45,11 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
         """What may still be on a halted experiment's treatment."""
         catalog, reports = core.catalog, await owners.reports()
         history, now_us = catalog.history(request.match_info["name"]), catalog.known_now().middle_us
-        running = [h for h in catalog.histories.values() if h is not history and h.state(now_us) == "running"]
+        running = [
+            other.version_at(other.experiment.block_at(now_us)).experiment
+            for other in catalog.histories.values()
+            if other is not history and other.state(now_us) == "running"
+        ]
         reaches = (reach for report in reports for reach in report.reaches)
         unserved = (history.clusters() & catalog.clusters()) - served_clusters(reports)
         return list(exposures(history, running, reaches, unserved))

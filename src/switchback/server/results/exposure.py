@@ -1,16 +1,23 @@
 """What may still be on an experiment's treatment. A halt reaches only what is alive and connected."""
 
 import shlex
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 
 import msgspec
 
 from switchback.api.checks import Exposure
+from switchback.ledger.debts import Debtor
+from switchback.ledger.state import State
+from switchback.schedule.experiment import Experiment
 from switchback.schedule.versions import History
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.results.by_cluster import NAMED_STREAMS
 from switchback.wire.vouch import CacheState
 from switchback.wording.format import count, listed
+
+MAX_UNCONFIRMED = 100
+"""Of one shard's nodes with `on_flip`, so many are named for each experiment."""
 
 
 class _Debt(msgspec.Struct):
@@ -26,16 +33,30 @@ class Owing(msgspec.Struct, frozen=True, array_like=True):
     failure: str
 
 
+class Unconfirmed(msgspec.Struct, frozen=True, array_like=True):
+    """A node with `on_flip` that has yet to say that an experiment is on control for good."""
+
+    node: str
+    experiment: str
+    ended_us: int
+    """0 while it is on the roster."""
+    connected: bool
+    failure: str
+
+
 class Reach(msgspec.Struct, frozen=True):
     """What a shard's owner knows to be beyond a halt's reach, or not yet reached."""
 
     cluster: str
     owing: list[Owing]
     flippers: list[str]
-    """The nodes with `on_flip` that are not connected."""
+    """The nodes with `on_flip` that are not connected, and whose release confirms nothing."""
     away: int
     named: list[str]
     """How many other nodes that hand out arms are not connected, and the first few."""
+    unconfirmed: list[Unconfirmed] = []
+    driver_troubles: list[str] = []
+    """For `status`."""
 
 
 def reach_of(shard: OwnedShard) -> Reach:
@@ -47,12 +68,40 @@ def reach_of(shard: OwnedShard) -> Reach:
     ]
     flippers, others = list[str](), list[str]()
     for key, entry in state.roster.streams.items():
-        if entry.ended_us is None and key not in shard.senders.by_stream:
+        if entry.ended_us is None and key not in shard.senders.by_stream and key not in state.debts.live:
             if entry.report and entry.report.flips:
                 flippers.append(entry.node)
             elif entry.role in ("app", "cache"):
                 others.append(entry.node)
-    return Reach(state.cluster, owing, flippers, len(others), others[:NAMED_STREAMS])
+    unconfirmed, troubles = list(_unconfirmed(state, shard.senders.by_stream)), list(_driver_troubles(state))
+    return Reach(state.cluster, owing, flippers, len(others), others[:NAMED_STREAMS], unconfirmed, troubles)
+
+
+def _unconfirmed(state: State, connected: Collection[str]) -> Iterator[Unconfirmed]:
+    named = Counter[str]()
+    for key, debtor in (*state.debts.live.items(), *reversed(state.debts.ended.items())):
+        for duty in debtor.owed:
+            named[duty.experiment] += 1
+            if named[duty.experiment] <= MAX_UNCONFIRMED:
+                yield Unconfirmed(
+                    debtor.node, duty.experiment, debtor.ended_us, key in connected, debtor.failure
+                )
+
+
+def _driver_troubles(state: State) -> Iterator[str]:
+    drivers = state.caches.drivers
+    failing: list[Debtor] = [each for each in state.debts.live.values() if each.failure]
+    if failing:
+        yield (
+            f"on_flip fails on {listed(each.node for each in failing)} of {state.cluster}, so the "
+            f"measurements that its settings serve are excluded: {failing[0].failure}"
+        )
+    running = {each.plan.experiment for each in state.tallies if each.plan.end_us > state.at_us}
+    if not state.debts.live and (undriven := sorted(running.intersection(drivers.driven))):
+        yield (
+            f"No node of {state.cluster} applies {listed(undriven)} with on_flip any more, so the cluster's "
+            "measurements are excluded. Start one again."
+        )
 
 
 def _why_unpaid(state: CacheState) -> str:
@@ -67,9 +116,9 @@ def _owed(debt: bytes) -> list[str]:
 
 
 def exposures(
-    history: History, running: Collection[History], reaches: Iterable[Reach], unserved: Collection[str]
+    history: History, running: Collection[Experiment], reaches: Iterable[Reach], unserved: Collection[str]
 ) -> Iterator[Exposure]:
-    """`running` are the other experiments that run now, which may have taken a setting over."""
+    """`running` are the versions of other experiments that are in force now, which may have taken a setting over."""
     clusters = history.clusters()
     for cluster in sorted(unserved):
         text = f"No working owner answered for {cluster}, so nothing is known of its nodes and agents."
@@ -77,15 +126,15 @@ def exposures(
     for reach in sorted(reaches, key=lambda each: each.cluster):
         if (cluster := reach.cluster) not in clusters:
             continue
-        taken = _settings(each for each in running if cluster in each.clusters())
-        ours = _settings([history]) - taken
+        taken = _settings(each for each in running if cluster in each.weights)
+        ours = _settings(version.experiment for version in history.versions) - taken
         yield from (_of_cache(cluster, each) for each in reach.owing if ours.intersection(each.settings))
-        for node in reach.flippers:
-            text = (
-                f"{node} of {cluster} applies settings with on_flip, and is not connected. If it was killed, "
-                "what it drove stays as it is. Start it again, or put that on control by hand."
-            )
-            yield Exposure("on_flip", cluster, node, text, pending=True)
+        for each in [
+            *reach.unconfirmed,
+            *(Unconfirmed(n, history.name, 0, False, "") for n in reach.flippers),
+        ]:
+            if each.experiment == history.name and not 0 < each.ended_us < history.experiment.start_us:
+                yield _of_node(cluster, each)
         if reach.away:
             text = (
                 f"{count(reach.away, 'node')} of {cluster} did not hear the halt ({listed(reach.named)}). "
@@ -94,8 +143,20 @@ def exposures(
             yield Exposure("nodes", cluster, reach.named[0], text)
 
 
-def _settings(histories: Iterable[History]) -> set[str]:
-    return {name for each in histories for one in each.versions for name in one.experiment.driven_settings}
+def _settings(experiments: Iterable[Experiment]) -> set[str]:
+    return {name for each in experiments for name in each.driven_settings}
+
+
+def _of_node(cluster: str, owing: Unconfirmed) -> Exposure:
+    advice = "Start it again, or put that on control by hand."
+    if owing.ended_us:
+        why = f"ended without restoring control. What it drove stays as it is. {advice}"
+    elif owing.connected:
+        why = "has not confirmed control."
+    else:
+        why = f"is not connected. If it was killed, what it drove stays as it is. {advice}"
+    text = f"{owing.node} of {cluster} applies settings with on_flip, and {why} {owing.failure}"
+    return Exposure("on_flip", cluster, owing.node, text.strip(), pending=True)
 
 
 def _of_cache(cluster: str, owing: Owing) -> Exposure:

@@ -119,6 +119,8 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
             yield Concern("install", text, "switchback retention DURATION", urgent=True)
     for report in of_working_servers(reports):
         yield from (Concern("install", fault, urgent=True) for fault in report.faults)
+        troubles = (text for reach in report.reaches for text in reach.driver_troubles)
+        yield from (Concern("cache", text, urgent=True) for text in troubles)
 
 
 def _of_cache(each: CacheTrouble) -> Concern:

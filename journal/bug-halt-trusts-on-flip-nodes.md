@@ -1,0 +1,27 @@
+# `halt` exited with 0 while an `on_flip` setting stayed on treatment
+
+## Found by
+
+Four model testers: of the clients, of control, of the clients' record, and the reviewer.
+
+## How it showed
+
+The node was killed and its spool adopted, or it had `shared=False`, or it was frozen or cut off, or its callback failed. In each case
+`halt` named nothing.
+
+## Cause
+
+An open connection, or a closed stream, was taken for control. No node ever said that it had restored it.
+
+## Fix
+
+A node reports the experiments for which it owes control, and applies no treatment until the servers have stored that. The debt ends
+when it reports a successful control call after a halt or an end. It outlives the stream, until a later call by a node that drives the
+same thing. `halt` waits for every debt, and names those that remain.
+
+A node of 0.4.0 reports no debt, so it is still named only while it is disconnected.
+
+## Test
+
+`test_halt_fails_until_control_is_confirmed` in `tests/agent/test_true_settings.py`, `tests/ledger/test_drivers.py` and
+`tests/node/test_flipper.py`.

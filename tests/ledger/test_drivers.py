@@ -1,0 +1,130 @@
+"""What the ledger makes of the reports of nodes with `on_flip`. Block 1 is treatment, from 60 s to 120 s."""
+
+import msgspec
+import pytest
+
+from switchback.ledger.ledger import Ledger
+from switchback.ledger.records import Deliver, Join, Leave, Mark, Upgrade
+from switchback.wire.batch import decode_batch, encode_batch
+from switchback.wire.node_report import Flips, NodeReport
+from switchback.wire.stamp import Arm
+from switchback.wire.vouch import CacheReport, DriverReport, Duty, Vouch
+from tests.ledger.driver import T0, Driver, S, plan
+
+
+def us(second):
+    return T0 + round(second * S)
+
+
+class Cluster(Driver):
+    def __init__(self, format=4):
+        super().__init__()
+        self.apply(Upgrade(format))
+        self.at(60).open(1)
+
+    def report(self, stream, lived, *sure, at=None, name=None, machine=1, owed=True, called=None, **said):
+        self.at(at or lived[1])
+        if stream not in self.seqs:
+            self.apply(Join(stream, name or stream, "cache", us(lived[0])))
+        seq = self.seqs[stream] = self.seqs.get(stream, -1) + 1
+        said = {"shared": True, "serves_others": True} | said
+        driver = DriverReport(
+            machine,
+            from_us=us(lived[0]),
+            to_us=us(lived[1]),
+            vouches=tuple(Vouch("e", 1, Arm.TREATMENT, us(a), us(b)) for a, b in sure),
+            duties=(Duty("e", ("pool",), owed, us(called) if called else 0),),
+            **said,
+        )
+        node = NodeReport(flips=Flips(machine)) if said["shared"] else None
+        batch = decode_batch(encode_batch(stream, seq, us(lived[1]), []))
+        batch = msgspec.structs.replace(batch, cache=CacheReport(node=node, driver=driver))
+        self.apply(Deliver(msgspec.msgpack.encode(batch), 0, False))
+
+    @property
+    def state(self):
+        return Ledger.restore(self.ledger.checkpoint()).state
+
+    def doubts(self):
+        return [((d.from_us - T0) / S, (d.to_us - T0) / S) for d in self.state.caches.doubts(plan(1))]
+
+    def debtors(self):
+        debts = self.state.debts
+        return [each.node for each in (*debts.live.values(), *debts.ended.values()) if each.owed]
+
+
+def test_a_healthy_driver_leaves_only_its_flip_in_doubt():
+    (cluster := Cluster()).report("a", (50, 90), (61, 90))
+    cluster.report("a", (90, 125), (61, 119.5))
+    assert cluster.doubts() == [(60, 61)]
+
+
+@pytest.mark.parametrize(("format", "doubts"), [(4, [(70, 80)]), (3, [])])
+def test_the_time_between_two_drivers_is_in_doubt_once_the_log_has_format_4(format, doubts):
+    (cluster := Cluster(format)).report("a", (50, 71), (60, 70), owed=False, finished=True)
+    cluster.apply(Leave("a", None))
+    cluster.report("b", (79, 125), (80, 125))
+    assert (cluster.doubts(), cluster.debtors()) == (doubts, ["b"] * len(doubts))
+
+
+def test_one_driver_that_fails_is_enough_and_a_cache_answers_for_its_restart():
+    (cluster := Cluster()).report("a", (50, 125), (60, 125))
+    cluster.report("b", (50, 80), (70, 80), at=125, name="cache-2", finished=True)
+    cluster.apply(Leave("b", None))
+    cluster.report("c", (90, 125), (91, 125), name="cache-2")
+    assert cluster.doubts() == [(60, 70), (80, 91)]
+
+
+def test_a_node_whose_settings_serve_no_other_leaves_no_doubt():
+    (cluster := Cluster()).report("a", (50, 125), shared=False, serves_others=False)
+    assert (cluster.doubts(), cluster.debtors()) == ([], ["a"])
+
+
+def test_a_silent_driver_may_have_restored_control_until_it_says_otherwise():
+    (cluster := Cluster()).report("cut off", (50, 70), (60, 70), machine=2)
+    cluster.report("staying", (50, 125), (60, 125))
+    assert cluster.doubts() == [(70, 120)]
+    cluster.report("cut off", (70, 125), (60, 125), machine=2)
+    assert cluster.doubts() == []
+
+
+@pytest.mark.parametrize("end", [Leave("killed", None), Mark("killed", True, "operator")])
+def test_after_a_driver_ends_with_no_word_the_others_must_apply_their_arm_again(end):
+    (cluster := Cluster()).report("killed", (50, 70), (60, 70))
+    cluster.report("staying", (50, 80), (60, 80))
+    cluster.apply(end)
+    cluster.report("staying", (80, 125), (60, 125))
+    assert cluster.state.caches.restores.latest_us == us(80) and cluster.doubts() == [(70, 120)]
+
+
+@pytest.mark.parametrize(
+    ("shared", "machine", "called", "debtors"),
+    [(True, 2, 75, []), (False, 1, 75, []), (False, 2, 75, ["killed"]), (True, 1, 65, ["killed"])],
+)
+@pytest.mark.parametrize("adopted_first", [True, False])
+def test_a_later_call_on_the_same_thing_pays_a_dead_node_s_debt(
+    shared, machine, called, debtors, adopted_first
+):
+    (cluster := Cluster()).report("killed", (50, 70), shared=shared)
+    steps = [
+        lambda: cluster.report("next", (60, 80), machine=machine, shared=shared, owed=False, called=called),
+        lambda: cluster.apply(Leave("killed", None)),
+    ]
+    for step in reversed(steps) if adopted_first else steps:
+        step()
+    assert cluster.debtors() == debtors
+
+
+@pytest.mark.parametrize(("by", "debtors"), [(None, ["a"]), ("operator", [])])
+def test_only_an_operator_forgives_a_node_that_has_gone(by, debtors):
+    (cluster := Cluster()).report("a", (50, 70))
+    cluster.apply(Mark("a", True, by))
+    assert cluster.debtors() == debtors
+
+
+def test_debts_are_bounded_and_none_is_forgotten():
+    cluster = Cluster()
+    for number in range(300):
+        cluster.report(f"n{number}", (50, 70), shared=False, machine=number)
+        cluster.apply(Leave(f"n{number}", None))
+    assert len(cluster.debtors()) <= 257 and "(other nodes)" in cluster.debtors()
