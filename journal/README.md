@@ -185,11 +185,14 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
+- [A setting that an edit dropped stayed on treatment](bug-dropped-setting-stays-on-treatment.md)
 - [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
+- [An `on_flip` that always failed got a verdict](bug-failing-on-flip-gets-a-verdict.md)
 - [A first start could strand an etcd member for good](bug-first-start-strands-a-member.md)
 - [Errors that flickered were never halted, and could be left to run](bug-flickering-harm.md)
 - [A good backup was replaced by a bad one](bug-good-backup-replaced.md)
+- [`halt` exited with 0 while an `on_flip` setting stayed on treatment](bug-halt-trusts-on-flip-nodes.md)
 - [The harm watch learned harm as the usual level](bug-harm-learned-as-usual.md)
 - [A cut link, a low disk or a dead node blinded the harm watch](bug-harm-watch-blind.md)
 - [A server that could not reach S3 stayed the harm watch](bug-harm-watch-without-s3.md)
@@ -202,12 +205,16 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
 - [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
+- [An ended experiment's control was applied over its successor's treatment](bug-old-control-over-next-treatment.md)
+- [A driver's restart left apps' requests included as treatment](bug-on-flip-restart-mislabels-apps.md)
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](bug-one-bad-bit-ends-backups.md)
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
+- [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)
 - [Pins piled up until nothing could expire](bug-pins-stop-expiry.md)
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
 - [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)
+- [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)

@@ -118,7 +118,7 @@ def _owed(debt: bytes) -> list[str]:
 def exposures(
     history: History, running: Collection[Experiment], reaches: Iterable[Reach], unserved: Collection[str]
 ) -> Iterator[Exposure]:
-    """`running` are the versions of other experiments that are in force now, which may have taken a setting over."""
+    """`running` are other experiments as they are in force now, which may have taken a setting over."""
     clusters = history.clusters()
     for cluster in sorted(unserved):
         text = f"No working owner answered for {cluster}, so nothing is known of its nodes and agents."
