@@ -15,6 +15,7 @@ from operator import attrgetter
 import msgspec
 
 from switchback.ledger.drivers import Drivers
+from switchback.ledger.namesakes import ADVICE, Clash, Tenure, clash_in, namesake_of
 from switchback.ledger.restores import SHARED_SETTING, Restores
 from switchback.ledger.seal import Doubt
 from switchback.schedule.plan import BlockPlan
@@ -34,6 +35,9 @@ class _Cache(msgspec.Struct, array_like=True):
     retired_us: int | None = None
     unaffected: list[tuple[str, int]] = []
     state: CacheState | None = None
+    driven: list[tuple[str, int]] = []
+    """Those that any of its agents has driven. They are never `unaffected` again."""
+    tenures: list[Tenure] = []
 
     @property
     def heard_us(self) -> int:
@@ -41,7 +45,7 @@ class _Cache(msgspec.Struct, array_like=True):
 
     @property
     def left_on_treatment(self) -> bool:
-        return self.state is not None and self.state.trouble == "left_on_treatment"
+        return self.state is not None and (self.state.trouble == "left_on_treatment" or self.state.may_return)
 
 
 class CacheTrouble(msgspec.Struct, frozen=True):
@@ -93,6 +97,12 @@ class Caches(msgspec.Struct, array_like=True):
             cache.unaffected = [each for each in cache.unaffected if each in unsealed]
         if report.unaffected:
             cache.unaffected = list(dict.fromkeys([*cache.unaffected, *report.unaffected]))[-_MAX_UNAFFECTED:]
+        if state and (state.driven or cache.driven):
+            kept = (each for each in cache.driven if each in unsealed)
+            cache.driven = list(dict.fromkeys([*kept, *state.driven]))[-_MAX_UNAFFECTED:]
+            cache.unaffected = [each for each in cache.unaffected if each not in cache.driven]
+        if state and state.agent and (clash := clash_in(cache.tenures, state, at_us)):
+            self._doubt_namesake(namesake_of(name), clash)
         if cache.retired_us is not None and any(v.to_us > cache.retired_us for v in report.vouches):
             cache.retired_us = None
         for plan in plans:
@@ -116,17 +126,23 @@ class Caches(msgspec.Struct, array_like=True):
         """`agents` names the caches whose agents are connected, and `plans` are the open blocks."""
         running = [(plan.experiment, plan.version) for plan in plans if plan.end_us > at_us]
         found = []
+        trouble: Trouble | None
         for name, cache in sorted(self.known.items()):
             state, has_agent = cache.state or CacheState(0), name in agents
-            if cache.left_on_treatment or has_agent:
+            advice = ADVICE if state.detail == ADVICE else ""
+            if state.may_return and state.trouble == "down":
+                if any(each in running for each in state.driven):
+                    continue  # If it returns, it is driven again.
+                trouble, detail = "left_on_treatment", state.detail
+            elif cache.left_on_treatment or has_agent:
                 trouble, detail = state.trouble, state.detail
             elif cache.retired_us is not None:
                 continue
             elif state.debt:
-                trouble, detail = "left_on_treatment", ""
+                trouble, detail = "left_on_treatment", advice
             else:
                 needed = any(each not in cache.unaffected for each in running)
-                trouble, detail = "unconfirmed" if needed else "no_agent", ""
+                trouble, detail = "unconfirmed" if needed else "no_agent", advice
             if trouble:
                 found.append(CacheTrouble(cluster, name, trouble, has_agent, detail))
         return found
@@ -152,6 +168,18 @@ class Caches(msgspec.Struct, array_like=True):
         self.vouched.pop(_key(plan), None)
         self.drivers.forget(plan)
         self.longest_interval_us.pop(_key(plan), None)
+
+    def _doubt_namesake(self, name: str, clash: Clash) -> None:
+        if (known := self.known.get(name)) and clash.to_us <= (known.retired_us or 0):
+            return
+        stands = known is not None and known.retired_us is None
+        self.enrol(name, clash.from_us)
+        cache = self.known[name]
+        if clash.lasts or stands:
+            debt = clash.debt or (cache.state.debt if cache.state else b"")
+            cache.retired_us, cache.state = None, CacheState(clash.to_us, "unconfirmed", ADVICE, debt)
+        else:
+            cache.retired_us, cache.state = clash.to_us, CacheState(clash.to_us)
 
     def _forget_retired(self, before_us: int) -> None:
         for name, cache in list(self.known.items()):

@@ -69,6 +69,13 @@ class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Experiments whose treatment somebody undid by hand. No agent applies those again."""
     members: Names = ()
     """The servers of a deployment, so that its next agent can restore them before it hears from any."""
+    driven: Annotated[tuple[tuple[Label, Count], ...], Meta(max_length=MAX_GROUPS)] = ()
+    """Experiments and versions that need the cache's vouches, whatever another agent of its name has said."""
+    agent: Count = 0
+    instance: Count = 0
+    """These two are drawn by the agent, and made from the cache's run id. 0 if it is not known."""
+    may_return: bool = False
+    """It left its deployment unread while control was owed, so it may come back on treatment."""
 
 
 class Duty(msgspec.Struct, frozen=True, array_like=True, gc=False):

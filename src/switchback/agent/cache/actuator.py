@@ -33,6 +33,8 @@ class Reading(NamedTuple):
     saves: int | None = None
     """How often this instance has saved its live settings to its file. None if it has no file."""
     replica: bool = False
+    direct: bool = False
+    """It is on this machine, with no proxy between. Only then does a refusal show that it has stopped."""
 
     def same_settings_as(self, other: "Reading") -> bool:
         """No setting changed between the two, however briefly."""

@@ -79,6 +79,10 @@ class Debt(msgspec.Struct, frozen=True):
             or any(actuator.holds(reading, {name: ours}) for ours in self.applied[name])
         }
 
+    def still_unseen(self, actuator: Actuator, reading: Reading, unseen: frozenset[str]) -> frozenset[str]:
+        """Of the settings that were written, those that are owed and have not shown a value of ours."""
+        return unseen.intersection(self.control).difference(self.to_restore(actuator, reading))
+
     def after(self, actuator: Actuator, last: Reading | None, reading: Reading) -> "Debt":
         """With what `reading` shows about the cache's file. `last` is the reading before it."""
         if not self or (self.instance, self.saves) == (reading.instance, reading.saves):

@@ -66,12 +66,14 @@ class Follower:
         self._contacts = {each: Contact(deployment, each) for each in (None, *self._topology.contacts)}
         """The one that last answered comes first."""
         self._opinions = SecondOpinions(deployment) if deployment.sentinel else None
+        self._stranger: Topology | None = None
+        """What the seed said at this look, if that was of another deployment."""
         self._complete = True
         """No server can be serving but the topology's members."""
         self._drivers: dict[str, Membership] = {}
         self._recorded: tuple[str, ...] = ()
         """The servers that the ledger is sure to name to the next agent. No other may get treatment."""
-        self._inherited = False
+        self._inherited = self._has_looked = False
         self._known_since_us: int | None = None
         self._known_until_us = 0
         """An unbroken run of answers, since the last that lost a member."""
@@ -132,9 +134,16 @@ class Follower:
             observer.see(Look(SERVES_NOTHING, began.low_us, ended.high_us, {}))
 
     async def _look(self) -> None:
-        addresses = list(self._contacts)
+        addresses, self._stranger = list(self._contacts), None
         asks = [partial(asyncio.to_thread, self._ask, each, self._contacts[each]) for each in addresses]
-        winner, topology = await first_answer(asks, _NEXT_CONTACT_S, self._deployment.seed.timeout_s)
+        try:
+            winner, topology = await first_answer(asks, _NEXT_CONTACT_S, self._deployment.seed.timeout_s)
+        except UnavailableError:
+            if (topology_of_seed := self._stranger) is None:
+                raise
+            self._check_successor(topology_of_seed)
+            winner, topology = addresses.index(None), topology_of_seed
+        self._has_looked = True
         if self._opinions:
             members, self._complete = self._opinions.members(topology, self._topology.members)
             topology = topology._replace(members=members)
@@ -146,9 +155,24 @@ class Follower:
 
     def _ask(self, address: str | None, contact: Contact) -> Topology:
         topology = contact.ask()
-        if address and not topology.ids & self._topology.ids:
-            raise UnavailableError(f"{address} is now part of another deployment")
+        if self._topology.ids and not topology.ids & self._topology.ids:
+            if address is None:
+                self._stranger = topology
+            raise UnavailableError(f"{address or 'the seed'} is now part of another deployment")
         return topology
+
+    def _check_successor(self, topology: Topology) -> None:
+        """The seed's address may have gone to a stranger, while the old servers are only slow to answer."""
+        serving = (
+            address
+            for address, driver in self._drivers.items()
+            if address not in topology.members and not (driver.observer and driver.observer.down)
+        )
+        if self._has_looked and (old := next(serving, None)):
+            raise UnavailableError(
+                f"the seed is now part of another deployment, and {old} may still be serving. "
+                "To follow the new one, start the agent again."
+            )
 
     def _start_remembered(self, tasks: asyncio.TaskGroup) -> None:
         """They may be owed control, which must not wait until the deployment answers."""

@@ -5,10 +5,11 @@ same instance, with no write between them, and they are close together. It runs 
 can have been taken to the earliest that the second can.
 
 A span in which the cache served nothing needs no vouch. That is so for a replica that counted no lookup, and
-for a cache that has refused connections for longer than a crash lasts.
+for a cache on this machine that has refused connections for longer than a crash lasts.
 
 Each lookup that the cache counted becomes one measurement of 0 or 1. A block's mean is then its hits over its
-lookups. One measurement for each reading would give a quiet moment the weight of a busy one.
+lookups. One measurement for each reading would give a quiet moment the weight of a busy one. Lookups are
+known only while the cache is read, so one that gives them must be vouched for in every experiment.
 """
 
 from array import array
@@ -25,6 +26,7 @@ from switchback.wire.vouch import CacheReport, CacheState, Vouch
 MAX_WAITING_LOOKUPS = 4_000_000
 CRASH_US = 10_000_000
 """The first part of a serving cache's absence stays in doubt, which names the crash in the seal."""
+_UPTIME_ERROR_US = 2_000_000
 IN_FLIGHT_US = 100_000
 """A span starts this late: a request that finishes just after a change may have used the cache before it."""
 
@@ -71,6 +73,7 @@ class CacheObserver:
         self.settled_us = 0
         """It will say nothing more about the time before this."""
         self.unaffected: tuple[tuple[str, int], ...] = ()
+        self.counts_lookups = hit_metric is not None
         self.confirmed: dict[str, Vouch] = {}
         """By experiment: the unbroken span that the last reading began or continued."""
         self.state: CacheState | None = None
@@ -100,7 +103,7 @@ class CacheObserver:
     def miss(self, earliest_us: int, latest_us: int, *, down: bool) -> None:
         """A reading failed. With `down`, because nothing listens at the cache's address."""
         self.interrupt()
-        down = down and self._last is not None
+        down = down and self._last is not None and self._last.reading.direct
         close = earliest_us - self._tried_us <= self._max_gap_us
         if down and close and self._idle_from_us is not None:
             self._extend_idle(earliest_us)
@@ -194,6 +197,9 @@ class CacheObserver:
         if not (self._hit_metric and before and after):
             return
         reset = after.hits < before.hits or after.misses < before.misses
+        uptime_us, since_us = look.reading.uptime_us or 0, look.latest_us - last.earliest_us
+        if last.reading.instance != look.reading.instance and uptime_us > since_us + _UPTIME_ERROR_US:
+            return  # Another server answers at the address. Its counts are of its own past.
         if reset or not _counts_on(last.reading, look.reading):
             before = Lookups(0, 0)
         hits, misses = after.hits - before.hits, after.misses - before.misses
@@ -213,10 +219,6 @@ class CacheObserver:
 
     def _as_read_back(self, stamp: Stamp, unbroken: Mapping[str, Vouch]) -> Stamp:
         name = stamp.experiment
-        if (
-            stamp.status is not Status.CONFIRMED
-            or name in unbroken
-            or (name, stamp.version) in self.unaffected
-        ):
+        if stamp.status is not Status.CONFIRMED or name in unbroken:
             return stamp
         return Stamp(name, stamp.version, stamp.block, Arm.CONTROL, Status.APPLYING)

@@ -9,6 +9,8 @@ back to control once, and is the operator's again when it has been seen there.
 import asyncio
 import contextlib
 import logging
+import secrets
+import zlib
 from collections.abc import Mapping
 from itertools import chain
 from typing import get_args
@@ -32,6 +34,7 @@ from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Clock
 from switchback.node.stamper import Decision, Settings, due
+from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Arm, Status
 from switchback.wire.vouch import MAX_DEBT_BYTES, MAX_DETAIL_CHARACTERS, CacheAnswer, CacheState, Trouble
@@ -45,6 +48,7 @@ _ROOM_BYTES = MAX_DEBT_BYTES // 2
 """For a debt of this agent's own. It may also inherit one."""
 _LAST_STEPS = 4
 """To restore control, to save it and to read that back, with one to spare."""
+_LEFT_OWING = "It left its deployment before control was restored, and may come back on treatment."
 
 log = logging.getLogger("switchback")
 
@@ -77,6 +81,10 @@ class Reconciler:
         self._answer: CacheAnswer | None = None
         self._just_applied: tuple[str, Settings] | None = None
         self._held: dict[str, Settings] = {}
+        self._unseen = frozenset[str]()
+        """Settings whose last write was not of control, and was never read back. It may yet take effect."""
+        self._id = 1 + secrets.randbits(31)
+        self._driven: tuple[tuple[str, int], ...] = ()
         self._rolled_back = frozenset[str]()
         self._twin: Membership | None = None
         """The driver that has this server, under another of its addresses."""
@@ -108,8 +116,15 @@ class Reconciler:
             await self._step()
             if not self._debt or self._observer.unreadable:
                 break
-        if self._membership.left and self._observer.state:  # It serves nobody, whatever it is on.
-            self._observer.state = msgspec.structs.replace(self._observer.state, trouble="down", detail="")
+        if self._membership.left and (state := self._observer.state):
+            # It serves nobody now. But it may come back on treatment, unless it stopped with none saved.
+            may_return = bool(self._debt) and (self._debt.saved or not self._observer.down)
+            self._observer.state = msgspec.structs.replace(
+                state,
+                trouble="left_on_treatment" if self._debt.saved else "down",
+                detail=_LEFT_OWING if may_return else "",
+                may_return=may_return,
+            )
         if self._observer.down or self._membership.left:
             self._observer.retire()
         self._beat()
@@ -172,7 +187,8 @@ class Reconciler:
 
     def _beat(self) -> None:
         self._membership.debt = self._debt
-        self._watch.beat(Duty(self._debt, reached=self._inherited and self._last is not None))
+        reached = self._inherited and self._last is not None and self._last.direct
+        self._watch.beat(Duty(self._debt, reached, unseen=self._unseen))
 
     async def _answer_question(self) -> None:
         if not (question := self._stream.question):
@@ -207,12 +223,23 @@ class Reconciler:
             detail = (texts[worst] if worst else self._foreign)[:MAX_DETAIL_CHARACTERS]
             debt = self._debt.encode()
             last, rolled_back = self._observer.state or CacheState(0), tuple(sorted(self._rolled_back))
-            self._observer.state = CacheState(now.low_us, worst, detail, debt, self._answer, rolled_back)
+            instance = None if self._observer.unreadable or not self._last else self._last.instance
+            self._observer.state = CacheState(
+                *(now.low_us, worst, detail, debt, self._answer, rolled_back),
+                driven=self._driven,
+                agent=self._id,
+                instance=0 if instance is None else zlib.crc32(msgspec.json.encode(instance)),
+            )
             if debt != self._stream.debt or (worst, rolled_back) != (last.trouble, last.rolled_back):
                 self._stream.cut_wanted.set()
 
     def _note_unaffected(self) -> None:
-        self._observer.unaffected = unaffected = unaffected_by(self._actuator, self._stream.grant_state)
+        unaffected = unaffected_by(self._actuator, self._stream.grant_state)
+        excused = self._observer.unaffected = () if self._observer.counts_lookups else unaffected
+        granted = (
+            (one.name, run.version) for one in self._stream.grant_state.experiments for run in one.runs
+        )
+        self._driven = tuple(each for each in granted if each not in excused)[:MAX_GROUPS]
         known = ", ".join(self._actuator.settings)
         for name, _ in unaffected:
             text = f"{name} sets nothing that this agent drives ({known}). If it should, add --setting."
@@ -232,6 +259,7 @@ class Reconciler:
         last, self._last = self._last, reading
         applied, self._just_applied = self._just_applied, None
         self._debt = self._debt.after(self._actuator, last, reading)
+        self._unseen = self._debt.still_unseen(self._actuator, reading, self._unseen)
         if last and last.instance != reading.instance:
             log.warning("It has restarted.")
             return
@@ -258,8 +286,9 @@ class Reconciler:
         wanted = self._wanted(reading, decisions, treated)
         undriven = self._debt.control.keys() - self._actuator.settings
         unpaid = self._debt.unpaid(self._actuator, reading)
+        let_go = self._unseen.difference(*wanted.values(), unpaid)
         if not self._debt.saved:
-            self._debt = self._debt.keeping({*chain(*wanted.values()), *unpaid, *undriven})
+            self._debt = self._debt.keeping({*chain(*wanted.values()), *unpaid, *undriven, *let_go})
         foreign = {name: value for name, value in unpaid.items() if name not in treated}
         if found := differences(self._actuator, reading, foreign):
             self._foreign = f"Somebody else's value stays, unless it becomes treatment again: {found}."
@@ -268,9 +297,10 @@ class Reconciler:
             self._troubles[text] = "left_on_treatment"
         await self._write()
         taken = {setting for name, values in wanted.items() if self._may_try(name) for setting in values}
-        if spare := {name: value for name, value in treated.items() if name not in taken}:
-            wanted = {_RESTORING: spare, **wanted}
         self._held = {name: v for name, v in wanted.items() if self._actuator.holds(reading, v)}
+        spare = {name: value for name, value in treated.items() if name not in taken}
+        if spare := spare | {name: self._debt.control[name] for name in let_go}:
+            wanted = {_RESTORING: spare, **wanted}
         acted = await self._act(wanted, save=self._debt.saved and not treated)
         unfinished = {*wanted, *([_SAVING] if self._debt.saved else ())}
         self._failures = {name: text for name, text in self._failures.items() if name in unfinished}
@@ -290,11 +320,14 @@ class Reconciler:
             return True
         for name, values in wanted.items():
             if name not in self._held and self._may_try(name):
+                on_control = {each for each, value in values.items() if self._debt.control.get(each) == value}
+                self._unseen |= values.keys() - on_control
                 self._beat()
                 self._observer.interrupt()
                 self._just_applied = name, values
                 try:
                     await asyncio.to_thread(self._actuator.apply, values)
+                    self._unseen -= on_control
                 except ActuatorError as error:
                     self._fail(name, f"Cannot apply {values!r}", str(error))
                 return True

@@ -5,7 +5,11 @@ agree on the first two, nothing changed between them, however briefly, and the e
 throughout. That order makes a transaction needless, and Redis 7.0 refuses one while it is out of memory.
 """
 
+import contextlib
+import ipaddress
+import os
 import re
+import socket
 from collections.abc import Collection
 from itertools import chain
 from typing import Any
@@ -68,8 +72,9 @@ class Valkey:
         """`parameters` maps each setting's name to the server's parameter."""
         self._parameters = parameters
         self._gets, self._resets = -1, 0
-        self._last_reset: object = None
+        self._last_reset = 0, 0
         self._client = client_of(url, password, timeout_s)
+        self._direct: dict[str, bool] = {}
 
     @property
     def settings(self) -> Collection[str]:
@@ -106,6 +111,7 @@ class Valkey:
             lookups=Lookups(info["keyspace_hits"], info["keyspace_misses"]),
             saves=rewrites["calls"] - rewrites["failed_calls"] if info["config_file"] else None,
             replica=info["role"] != "master",
+            direct=self._is_direct(info),
         )
 
     def apply(self, values: Settings) -> None:
@@ -140,9 +146,38 @@ class Valkey:
     def holds(self, reading: Reading, values: Settings) -> bool:
         return all(reading.values[name] in (_text(v), _canonical(v)) for name, v in values.items())
 
+    def _is_direct(self, info: dict[str, Any]) -> bool:
+        """A proxy ends, or a firewall refuses, while the server goes on. Each instance is asked once."""
+        if info["run_id"] not in self._direct:
+            try:
+                self._direct = {info["run_id"]: self._reaches_own_socket(info["tcp_port"])}
+            except redis.RedisError as error:
+                raise ActuatorError(str(error)) from error
+        return self._direct[info["run_id"]]
+
+    def _reaches_own_socket(self, port: int) -> bool:
+        options = self._client.connection_pool.connection_kwargs
+        if path := options.get("path"):
+            own = self._client.config_get("unixsocket").get("unixsocket")
+            return bool(own) and os.path.basename(str(own)) == os.path.basename(path)
+        try:
+            hosts = socket.getaddrinfo(options.get("host", "localhost"), None, type=socket.SOCK_STREAM)
+        except OSError:
+            return False
+        if not all(ipaddress.ip_address(host[4][0]).is_loopback for host in hosts):
+            return False
+        with contextlib.suppress(redis.ResponseError):  # Its user need not have the right.
+            # A tunnel can have the same port at both ends.
+            host, _, own_port = str(self._client.client_info()["laddr"]).rpartition(":")
+            if not ipaddress.ip_address(host.strip("[]")).is_loopback:
+                return False
+            port = int(own_port)
+        return bool(port == options.get("port", 6379))
+
     def _count_resets(self, info: dict[str, Any]) -> int:
         """CONFIG RESETSTAT zeroes every count, its own too. Without one, each reading adds a CONFIG GET."""
-        gets, reset = info.get("cmdstat_config|get", {}).get("calls", 0), info.get("cmdstat_config|resetstat")
+        gets, resetstat = (info.get(f"cmdstat_config|{name}", {}) for name in ("get", "resetstat"))
+        gets, reset = gets.get("calls", 0), (resetstat.get("calls", 0), resetstat.get("usec", 0))
         self._resets += gets <= self._gets or reset != self._last_reset
         self._gets, self._last_reset = gets, reset
         return self._resets

@@ -48,9 +48,11 @@ class Orders(msgspec.Struct, frozen=True):
 class Duty(msgspec.Struct, frozen=True):
     debt: Debt
     reached: bool = False
-    """The agent has reached both the cache and a server, so the cache's address is no mistake."""
+    """The agent has reached a server, and the cache directly. So a refusal shows that it has stopped."""
     driven: bool = True
     """False once its driver has ended, so that no more beats are due."""
+    unseen: frozenset[str] = frozenset()
+    """Settings whose write has not been read back. They get control, though they still show it."""
 
 
 class _Beat(msgspec.Struct, array_like=True):
@@ -138,7 +140,7 @@ class _Restorer:
         self._state_dir = StateDir(Path(orders.state_dir))
         self._actuator = orders.target.open()
         self._debt = duty.debt
-        self._reached = duty.reached
+        self._reached, self._unseen = duty.reached, duty.unseen
         self._last: Reading | None = None
         self._down = False
         self._problem = ""
@@ -149,8 +151,13 @@ class _Restorer:
         try:
             reading = self._actuator.read()
             self._debt, self._last = self._debt.after(self._actuator, self._last, reading), reading
-            if control := self._debt.to_restore(self._actuator, reading):
+            unseen = self._unseen.intersection(self._debt.control).difference(
+                self._debt.unpaid(self._actuator, reading)
+            )
+            control = {name: self._debt.control[name] for name in unseen}
+            if control := control | self._debt.to_restore(self._actuator, reading):
                 self._actuator.apply(control)
+                self._unseen = frozenset()
                 log.warning("The agent is gone, so the watchdog has applied control: %r", control)
             elif self._debt.saved:
                 self._actuator.save()
