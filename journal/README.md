@@ -182,6 +182,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 Each says who found the bug, how it showed, its cause, its fix and its test.
 
+- [Two live agents with one name vouched for each other's caches](bug-agents-of-one-name.md)
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
@@ -192,11 +193,13 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A first start could strand an etcd member for good](bug-first-start-strands-a-member.md)
 - [Errors that flickered were never halted, and could be left to run](bug-flickering-harm.md)
 - [A good backup was replaced by a bad one](bug-good-backup-replaced.md)
+- [`halt` exited with 0 over a cache on treatment](bug-halt-over-a-cache-on-treatment.md)
 - [`halt` exited with 0 while an `on_flip` setting stayed on treatment](bug-halt-trusts-on-flip-nodes.md)
 - [The harm watch learned harm as the usual level](bug-harm-learned-as-usual.md)
 - [A cut link, a low disk or a dead node blinded the harm watch](bug-harm-watch-blind.md)
 - [A server that could not reach S3 stayed the harm watch](bug-harm-watch-without-s3.md)
 - [Harmless experiments were halted for good as harmful](bug-harmless-halted-as-harmful.md)
+- [`--hits` included another server's past, and named no gap](bug-hits-across-gaps.md)
 - [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
 - [A first retention deleted what young blocks needed](bug-idle-pins-expire-young-blocks.md)
 - [An interrupted `remove` could not be run again](bug-interrupted-remove.md)
@@ -205,6 +208,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
 - [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
+- [A long request across an agent's flip can be included under the other arm](bug-long-request-across-a-flip.md)
 - [An ended experiment's control was applied over its successor's treatment](bug-old-control-over-next-treatment.md)
 - [A driver's restart left apps' requests included as treatment](bug-on-flip-restart-mislabels-apps.md)
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](bug-one-bad-bit-ends-backups.md)
@@ -212,9 +216,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)
 - [Pins piled up until nothing could expire](bug-pins-stop-expiry.md)
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
+- [A refused connection was taken for a cache that serves nothing](bug-refusal-taken-for-a-stopped-cache.md)
+- [An agent that was restarted with a new `--setting` never excluded anything again](bug-restarted-agent-never-excludes.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
 - [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)
+- [A reused seed address made the agent drive another deployment](bug-reused-seed-address.md)
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)
