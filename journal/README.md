@@ -183,11 +183,13 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 Each says who found the bug, how it showed, its cause, its fix and its test.
 
 - [Two live agents with one name vouched for each other's caches](bug-agents-of-one-name.md)
+- [`audit` passed over damaged late rows](bug-audit-misses-damaged-late-rows.md)
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
 - [A setting that an edit dropped stayed on treatment](bug-dropped-setting-stays-on-treatment.md)
 - [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
+- [`export` failed for long names](bug-export-fails-on-long-names.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
 - [An `on_flip` that always failed got a verdict](bug-failing-on-flip-gets-a-verdict.md)
 - [A first start could strand an etcd member for good](bug-first-start-strands-a-member.md)
@@ -199,11 +201,13 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cut link, a low disk or a dead node blinded the harm watch](bug-harm-watch-blind.md)
 - [A server that could not reach S3 stayed the harm watch](bug-harm-watch-without-s3.md)
 - [Harmless experiments were halted for good as harmful](bug-harmless-halted-as-harmful.md)
+- [`mark` showed a scrape URL's token in the history](bug-history-shows-scrape-token.md)
 - [`--hits` included another server's past, and named no gap](bug-hits-across-gaps.md)
 - [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
 - [A first retention deleted what young blocks needed](bug-idle-pins-expire-young-blocks.md)
 - [An interrupted `remove` could not be run again](bug-interrupted-remove.md)
 - [An interrupted restore of a split cluster could not be run again](bug-interrupted-restore-of-split-cluster.md)
+- [An interrupted rotation skipped a step](bug-interrupted-rotate-skips-a-step.md)
 - [An edit of `keep_raw` hid the blocks that were kept](bug-keep-raw-edit-hides-blocks.md)
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
@@ -222,6 +226,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
 - [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)
 - [A reused seed address made the agent drive another deployment](bug-reused-seed-address.md)
+- [Rotating the certificates stranded every spool](bug-rotation-strands-spools.md)
+- [After a clock was set back, caches and sources stayed in the future](bug-set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
+- [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)
+- [A server with `--work-dir` forgot that it had had data](bug-work-dir-forgets-data.md)

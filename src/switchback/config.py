@@ -1,6 +1,8 @@
 """`client.toml`: how commands and the SDK find the servers and prove who they are."""
 
+import hashlib
 import os
+import re
 import ssl
 from collections.abc import Callable
 from functools import lru_cache
@@ -25,7 +27,7 @@ class ClientConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     api: tuple[str, ...]
     """`https://host:port` of each server's HTTP API."""
     authority: str
-    """The certificate, as PEM, that signed the servers' certificates."""
+    """The certificate, as PEM, that signed the servers' certificates. Also see `install_key`."""
     node_token: str = ""
     reader_token: str = ""
     admin_token: str = ""
@@ -37,6 +39,20 @@ class ClientConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         context = ssl.create_default_context(cadata=self.authority)
         context.set_ecdh_curve(TLS_CURVE)
         return context
+
+
+def install_key(authority: str) -> str:
+    """Names an install's folders on a client, for the install's whole life.
+
+    It is a hash of the authority until that first changes. From then on a line before the certificates says
+    what it was. Readers of PEM skip that line, so it goes wherever the authority is copied.
+    """
+    named = re.search(r"^\s*Install: ([0-9a-f]{16})\b", authority, re.MULTILINE)
+    return named[1] if named else hashlib.sha256("".join(authority.split()).encode()).hexdigest()[:16]
+
+
+def with_install_key(authority: str, key: str) -> str:
+    return authority if key in ("", install_key(authority)) else f"Install: {key}\n{authority}"
 
 
 @lru_cache(maxsize=8)

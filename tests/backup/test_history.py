@@ -85,3 +85,17 @@ async def test_a_storm_of_marks_is_bounded_and_pushes_out_nothing_else(tmp_path)
     assert await audit_trail.read_acts(meta) == [rare, *marks[-audit_trail.KEPT_KEYS :]]
     assert marks[0].detail == "gone: web, web, web and 4,997 more"
     await meta.close()
+
+
+async def test_a_mark_never_shows_the_token_in_a_sources_name(tmp_path):
+    meta, names = (
+        SqliteMeta(tmp_path / "meta"),
+        ["http://a/metrics?token=SECRET", "http://u:SECRET@b/?k=SECRET"],
+    )
+    new = audit_trail.marking(2, "me", "c", names, gone=False)
+    assert "SECRET" not in new.detail
+    old = replace(new, at_us=1, detail=f"missing: {', '.join(names)}")
+    await meta.transact(put=audit_trail.puts("marks", [old, new]))
+    shown = "missing: http://a/metrics?token=*, http://b/?k=*"
+    assert [act.detail for act in await audit_trail.read_acts(meta)] == [shown, shown]
+    await meta.close()

@@ -1,6 +1,9 @@
 """An install's folder that is copied, moved, or has lost its data."""
 
 import shutil
+import subprocess
+import sys
+from pathlib import Path
 
 import psutil
 import pytest
@@ -8,6 +11,7 @@ import pytest
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.launcher import MAX_LOG_BYTES, trim_log
+from switchback.deploy.ports import free_ports
 from switchback.errors import UnavailableError
 from switchback.segments.replicated.folder import FolderDisk
 from tests.waiting import until
@@ -90,6 +94,21 @@ def test_a_server_whose_metadata_was_emptied_does_not_start_afresh(one_server, c
     assert refused.returncode == 1 and "restore a backup" in refused.stderr
     (folder / "metadata.sqlite").write_bytes(good)
     one_server.up()
+
+
+def test_a_server_with_a_work_dir_knows_after_a_reboot_that_it_had_data(install, cli, tmp_path):
+    cli("bundle", install.folder, f"a=127.0.0.1:{free_ports([])}")
+    bundle, data, work = install.bundle("a"), tmp_path / "data", tmp_path / "run"
+    words = ["server", bundle.folder, "--data", data, "--work-dir", work]
+    with subprocess.Popen([Path(sys.executable).with_name("switchback"), *words]) as server:
+        try:
+            until(lambda: list(tmp_path.rglob("had-data")))
+        finally:
+            server.terminate()
+    for folder in data, work:
+        shutil.rmtree(folder)
+    assert bundle.had_data_file.exists()
+    assert "This server had its data in" in cli(*words, check=False).stderr
 
 
 def test_a_log_is_cut_even_if_its_end_cannot_be_saved(tmp_path):

@@ -194,3 +194,17 @@ async def test_a_block_that_sealed_before_a_late_halt_landed_passes(store, a):
     halted = replace(History.begin(brief), horizon=40, halted_us=brief.start_us)
     assert halted.blocks == 1
     assert await audited(store, replace(scan, history=halted)) == Audited("a", 3, 24, [])
+
+
+async def test_late_measurements_that_cannot_be_read_fail_the_audit(store, a):
+    await a.run(2)
+    await a.step(50, checkpoint=True)
+    await a.step(51, a.batch("s0", 50, ([a.stamp(1)], [27], {"x": [5]})))
+    late = a.log.head.tail
+    await a.step(52)
+    await a.step(53, checkpoint=True)
+    scan = a.scan("audit", blocks=range(2), late={1: 1})
+    assert said(await audited(store, scan)) == []
+    store.hidden = {late}
+    ((block, problem),) = said(await audited(store, scan))
+    assert block == 1 and "late measurements" in problem

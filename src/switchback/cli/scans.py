@@ -1,5 +1,6 @@
 """`audit` and `export`: the servers read each cluster's log, and stream back what they find."""
 
+import hashlib
 import secrets
 import sys
 from collections.abc import Iterator
@@ -17,6 +18,7 @@ from switchback.cli.scanner import Scanner
 from switchback.durable import replacing
 from switchback.errors import InputError
 
+_MAX_STEM = 255 - len(".parquet")
 _block_option = click.option("--block", type=BLOCK, help="Only this block.")
 
 
@@ -93,7 +95,7 @@ def export(name: str, folder: Path, clusters: tuple[str, ...], block: int | None
         try:
             with ExitStack() as stack:
                 files = {
-                    table: stack.enter_context(_whole_file(folder / table / f"{name}@{cluster}.parquet"))
+                    table: stack.enter_context(_whole_file(folder / table / _file_name(name, cluster)))
                     for table in ("sealed", "raw")
                 }
                 while isinstance(event := next(events), Chunk):
@@ -128,6 +130,14 @@ def _print_expired(expired: list[Expired], consequence: str) -> None:
         count = sum(each.blocks for each in expired)
         say(f"\nThe raw measurements of {count:,} sealed blocks have expired, so these {consequence}:")
         print_table(("CLUSTER", "FIRST BLOCK", "LAST BLOCK", "BLOCKS"), map(msgspec.structs.astuple, expired))
+
+
+def _file_name(name: str, cluster: str) -> str:
+    """The longest names together are more than a file's may be, so they end in a digest."""
+    stem = f"{name}@{cluster}"
+    if len(stem) > _MAX_STEM:
+        stem = f"{stem[: _MAX_STEM - 17]}~{hashlib.sha256(stem.encode()).hexdigest()[:16]}"
+    return f"{stem}.parquet"
 
 
 def _whole_file(path: Path) -> AbstractContextManager[BinaryIO]:

@@ -1,6 +1,7 @@
 """A bundle: the folder of settings and certificates that one server starts from. It stores no data."""
 
 import hashlib
+import os
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
@@ -94,7 +95,9 @@ class Bundle:
 
     @property
     def had_data_file(self) -> Path:
-        return self.folder / HAD_DATA
+        """A folder of links may not outlast a reboot. So it is in the bundle itself, if it can be."""
+        source = self.machine_file.readlink().parent if self.machine_file.is_symlink() else self.folder
+        return (source if os.access(source, os.W_OK) else self.folder) / HAD_DATA
 
     @property
     def log_file(self) -> Path:

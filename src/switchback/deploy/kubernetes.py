@@ -3,7 +3,10 @@
 import base64
 import hashlib
 import re
+import socket
+import ssl
 from typing import Any
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec.structs import replace
@@ -12,9 +15,12 @@ from switchback.deploy.bundle import Server
 from switchback.deploy.install import Install
 from switchback.deploy.machines import DEFAULT_PORT
 from switchback.errors import InputError
+from switchback.segments.bucket import Bucket
 
 FORWARDED_CONFIG = "forwarded.toml"
 """Beside `client.toml`. It reaches a server's API through `kubectl port-forward`."""
+_MOST_AUTHORITY_BYTES = 16 << 10
+_CERTIFICATES = re.compile(r"-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----")
 
 
 def servers_of(release: str, namespace: str, count: int) -> list[Server]:
@@ -23,6 +29,36 @@ def servers_of(release: str, namespace: str, count: int) -> list[Server]:
             raise InputError(f"{option} takes up to {most} lower-case letters, digits and hyphens.")
     names = [f"{release}-{index}" for index in range(count)]
     return [Server(name=name, host=f"{name}.{release}.{namespace}.svc", port=DEFAULT_PORT) for name in names]
+
+
+def fitted(bucket: Bucket) -> Bucket:
+    """Of a long list of authorities, such as a system's, it keeps those that vouch for the store.
+
+    Every server's bundle has the list, and `kubectl apply` takes only 256 KiB for them all.
+    """
+    if len(bucket.authority) <= _MOST_AUTHORITY_BYTES:
+        return bucket
+    kept = _CERTIFICATES.findall(bucket.authority)
+    if bucket.endpoint.startswith("http:") or not _vouch(kept, bucket):
+        return replace(bucket, authority="")
+    for size in 64, 8, 1:
+        for at in reversed(range(0, len(kept), size)):
+            if (fewer := kept[:at] + kept[at + size :]) and _vouch(fewer, bucket):
+                kept = fewer
+    return replace(bucket, authority="".join(each + "\n" for each in kept))
+
+
+def _vouch(certificates: list[str], bucket: Bucket) -> bool:
+    url, context = urlsplit(bucket.endpoint), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(cadata="\n".join(certificates))
+        with socket.create_connection((url.hostname, url.port or 443), 10) as connection:
+            context.wrap_socket(connection, server_hostname=url.hostname).close()
+    except ssl.SSLCertVerificationError:
+        return False
+    except (OSError, ValueError) as error:
+        raise InputError(f"Cannot try AWS_CA_BUNDLE on {bucket.endpoint}: {error}") from error
+    return True
 
 
 def secrets_of(install: Install, release: str, namespace: str) -> dict[str, Any]:

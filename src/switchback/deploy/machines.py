@@ -52,7 +52,9 @@ def make_bundles(
             if not any(_is_known(new, old) for old in servers):
                 servers.append(new)
         manifest = manifest.with_bucket(s3).with_servers(servers)
-        manifest = replace(manifest, own_authority=own_authority or manifest.own_authority)
+        if own_authority:
+            manifest = manifest.with_key_fixed() if install.manifest_file.exists() else manifest
+            manifest = replace(manifest, own_authority=own_authority)
         manifest.save(install.folder)
         return manifest
 

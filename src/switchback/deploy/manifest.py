@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from switchback.api.credentials import new_token, token_hash
-from switchback.config import ClientConfig, load_config
+from switchback.config import ClientConfig, install_key, load_config, with_install_key
 from switchback.deploy.bundle import Bundle, Machine, Server
 from switchback.deploy.certificates import Identity, issue, new_authority
 from switchback.durable import make_folder, write_secret
@@ -31,8 +31,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     next_authority: Identity | None = None
     old_authority: str | None = None
     """These two are trusted as well, before and after the middle step of a rotation."""
+    unfinished_step: int = 0
+    """Of a rotation, from when it is saved until the servers here have followed it."""
     own_authority: str = ""
     """The operator's, which signs the certificates that they give to servers."""
+    install_key: str = ""
+    """What clients call the install, once its trusted authorities have changed."""
     removed: tuple[str, ...] = ()
     """Names that may not be used again."""
     servers: tuple[Server, ...] = ()
@@ -58,6 +62,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def trusted(self) -> str:
         upcoming = self.next_authority.certificate if self.next_authority else ""
         return self.authority.certificate + upcoming + (self.old_authority or "") + self.own_authority
+
+    def with_key_fixed(self) -> Self:
+        """Call it before any change to what is trusted, so that clients still find their spools."""
+        return replace(self, install_key=self.install_key or install_key(self.trusted))
 
     def server(self, name: str) -> Server:
         for server in self.servers:
@@ -125,7 +133,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         config = ClientConfig(
             ingest=tuple(address_of(server.host, server.port) for server in self.servers),
             api=tuple(server.api_url for server in self.servers),
-            authority=self.trusted,
+            authority=with_install_key(self.trusted, self.install_key),
             **{f"{role}_token": token for role, token in self.first_tokens.items()},  # type: ignore[arg-type]
         )
         if path.exists():

@@ -16,23 +16,31 @@ from switchback.errors import InputError
 
 
 def rotate_certificates(install: Install) -> int:
-    """Take the next step, and return its number."""
+    """Take the next step, or finish one that was interrupted, and return its number."""
     with install.locked():
-        manifest = _settled(install)
-        if manifest.old_authority:
-            step, manifest = 3, replace(manifest, old_authority=None)
-        elif new := manifest.next_authority:
-            identities = {server.name: issue(new, server.host) for server in manifest.servers}
-            step, old = 2, manifest.authority.certificate
-            manifest = replace(
-                manifest, authority=new, next_authority=None, old_authority=old, identities=identities
-            )
-        else:
-            step, manifest = 1, replace(manifest, next_authority=new_authority())
+        manifest = install.manifest()
+        if not manifest.unfinished_step:
+            manifest = _next_step(_settled(install).with_key_fixed())
         manifest.save(install.folder)
         if manifest.local:
             install.apply(manifest)
-        return step
+        replace(manifest, unfinished_step=0).save(install.folder)
+        return manifest.unfinished_step
+
+
+def _next_step(manifest: Manifest) -> Manifest:
+    if manifest.old_authority:
+        return replace(manifest, unfinished_step=3, old_authority=None)
+    if not (new := manifest.next_authority):
+        return replace(manifest, unfinished_step=1, next_authority=new_authority())
+    return replace(
+        manifest,
+        unfinished_step=2,
+        authority=new,
+        next_authority=None,
+        old_authority=manifest.authority.certificate,
+        identities={server.name: issue(new, server.host) for server in manifest.servers},
+    )
 
 
 def rotate_server_token(install: Install) -> None:

@@ -1,7 +1,7 @@
 """Running a server from a bundle that it may not write, or with the operator's own certificate.
 
-The server runs from a folder of links to those files, and keeps its own notes there. Links, and not copies,
-since a certificate is renewed in place.
+The server runs from a folder of links to those files, and keeps its own notes there, but for the one that
+must outlast a reboot. Links, and not copies, since a certificate is renewed in place.
 """
 
 from pathlib import Path

@@ -35,6 +35,14 @@ class SealedTime(msgspec.Struct, array_like=True):
             spans.append(_Span(first_block, block_us, start_us, end_us))
         self.until_us = max(self.until_us, end_us)
 
+    def forget_after(self, time_us: int) -> None:
+        """Every block that ends later."""
+        for spans in self.spans.values():
+            spans[:] = [span for span in spans if span.start_us + span.block_us <= time_us]
+            for span in spans:
+                span.end_us = min(span.end_us, time_us - (time_us - span.start_us) % span.block_us)
+        self.until_us = max((span.end_us for spans in self.spans.values() for span in spans), default=0)
+
     def late_in(self, run: Run, lost: Collection[Stamp] = ()) -> tuple[int, Counter[tuple[str, int]]]:
         """How many measurements are late for any experiment, and how many for each experiment and block.
 

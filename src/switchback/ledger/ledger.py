@@ -50,6 +50,7 @@ from switchback.ledger.records import (
     Withdraw,
 )
 from switchback.ledger.refold import withdraw
+from switchback.ledger.rewind import rewind
 from switchback.ledger.roster import RosterEntry
 from switchback.ledger.seal import LateNote, Missing, Report, Seal
 from switchback.ledger.state import State
@@ -133,7 +134,7 @@ class Ledger:
             case Unlist():
                 self._unlist()
             case Rewind():
-                self._rewind()
+                rewind(self.state)
             case MarksArchived():
                 self._drop_marks(record)
             case AnswersArchived():
@@ -387,13 +388,6 @@ class Ledger:
             for tally in state.tallies:
                 tally.unlisted += stream.lived_in(tally.plan)
 
-    def _rewind(self) -> None:
-        state = self.state
-        _clamp(state, state.at_us, "latest_us", "heard_us")
-        for stream in state.roster.streams.values():
-            _clamp(stream, state.at_us, "born_us", "watermark_us", "heard_us", "latest_us", "ended_us")
-            stream.gaps = tuple(gap for gap in stream.gaps if gap.from_us < state.at_us)
-
     def _drop_marks(self, archived: MarksArchived) -> None:
         state = self.state
         state.archived_marks = archived.root
@@ -446,9 +440,3 @@ class Ledger:
         state.late.setdefault(batch.stream, []).append(answer)
         self.late_bytes += answer_bytes(answer)
         return notes
-
-
-def _clamp(holder: State | RosterEntry, at_us: int, *fields: str) -> None:
-    for field in fields:
-        if (getattr(holder, field) or 0) > at_us:
-            setattr(holder, field, at_us)

@@ -87,7 +87,9 @@ def all_applied(of_shards: Sequence[Sequence[str] | None]) -> tuple[str, ...] | 
 
 def _joined(parts: Sequence[SealPart]) -> SealPart:
     first, by_stream = parts[0], attrgetter("stream")
-    tally, left_out = Tally(first.plan, 0, format=first.tally.format), Counter[str]()
+    # A part that was opened after an upgrade may have more companions of its metrics.
+    plan = max((part.plan for part in parts), key=lambda plan: len(plan.metrics))
+    tally, left_out = Tally(plan, 0, format=first.tally.format), Counter[str]()
     for part in parts:
         tally.absorb(part.tally)
         left_out.update(part.left_out)

@@ -13,6 +13,7 @@ from blake3 import blake3
 
 from switchback.metadata.store import MAX_OPERATIONS, MetaStore
 from switchback.wire.frames import decode
+from switchback.wire.source_names import without_secrets
 
 ACTS = "acts/"
 KEPT_KEYS = 1000
@@ -60,7 +61,7 @@ _pages = msgspec.msgpack.Decoder(_Page)
 def marking(at_us: int, by: str, cluster: str, nodes: Sequence[str], gone: bool) -> Act:
     """The shard's log has every stream that was marked. This names only a few."""
     more = f" and {len(nodes) - _NAMED_NODES:,} more" if len(nodes) > _NAMED_NODES else ""
-    detail = f"{'gone' if gone else 'missing'}: {', '.join(nodes[:_NAMED_NODES])}{more}"
+    detail = f"{'gone' if gone else 'missing'}: {', '.join(map(without_secrets, nodes[:_NAMED_NODES]))}{more}"
     return Act(at_us, by, "mark", cluster, detail)
 
 
@@ -74,7 +75,13 @@ def puts(book: Book, acts: Sequence[Act]) -> dict[str, bytes]:
 
 async def read_acts(meta: MetaStore) -> list[Act]:
     entries = (await meta.transact(read=[ACTS])).entries
-    return [act for key in sorted(entries) for act in decode(_pages, entries[key].value, "acts").acts]
+    acts = (act for key in sorted(entries) for act in decode(_pages, entries[key].value, "acts").acts)
+    return [_without_secrets(act) if act.action == "mark" else act for act in acts]
+
+
+def _without_secrets(mark: Act) -> Act:
+    """Earlier releases stored the names as they were."""
+    return msgspec.structs.replace(mark, detail=", ".join(map(without_secrets, mark.detail.split(", "))))
 
 
 async def trim(meta: MetaStore) -> None:

@@ -45,6 +45,11 @@ class BlockPlan(msgspec.Struct, frozen=True, array_like=True):
     """Each with its listed values. No part of a seal's digest when empty."""
 
     @property
+    def place(self) -> tuple[str, int]:
+        """Shards know a block by this. Releases may plan it with other companions of its metrics."""
+        return self.experiment, self.block
+
+    @property
     def summaries(self) -> int:
         """The most that its seal can hold."""
         return len(self.metrics) * (1 + sum(1 + len(values) for _, values in self.labels))

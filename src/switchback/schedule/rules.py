@@ -101,6 +101,22 @@ def check(experiment: Experiment) -> None:
     _ = experiment.design.hold_blocks  # Raises for a `hold` that does not fit.
 
 
+def check_stored(experiment: Experiment) -> None:
+    """Only what no release has admitted. A limit is for `create` and `edit`, and may change."""
+    if not (
+        re.match(NAME_PATTERN, experiment.name)
+        and experiment.weights
+        and all(0 < weight < math.inf for weight in experiment.weights.values())
+        and min(experiment.block_us, experiment.blocks, experiment.lease_us) > 0
+        and experiment.blocks % 2 == 0
+        and 0 <= experiment.washout_us < experiment.block_us
+        and 0 <= experiment.seed < _INT64.stop
+        and experiment.primary_metric in experiment.metrics
+    ):
+        check(experiment)
+    _ = experiment.design.hold_blocks
+
+
 def with_like_arms(experiment: Experiment) -> Experiment:
     """With each setting of one type in both arms, since a typed flag can be read in only one way.
 

@@ -117,7 +117,10 @@ def parse_matchers(text: str) -> tuple[Matcher, ...]:
 
 
 def _unquoted(text: str) -> str:
-    """PromQL has Go's escapes, which are Python's too."""
+    """PromQL has Go's escapes, which are Python's too. Stored selectors may have JSON's `\\/` as well."""
+    text = (
+        re.sub(r"\\.", lambda found: "/" if found[0] == r"\/" else found[0], text) if text[0] == '"' else text
+    )
     return str(ast.literal_eval(text)) if text[0] in "\"'" else text.strip("`")
 
 

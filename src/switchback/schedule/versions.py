@@ -155,6 +155,8 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     """In the order in which they were made. None is ever removed."""
     suspensions: tuple[Suspension, ...] = ()
     """In the order in which they began."""
+    repeated_from_us: int | None = None
+    """Set if fleet time went back to then, after blocks had run that end later."""
 
     @classmethod
     def begin(cls, experiment: Experiment, now_us: int = 0, author: str = "", request: str = "") -> "History":
@@ -205,9 +207,16 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     def end_us(self) -> int:
         return self.experiment.start_of(self.blocks)
 
+    @property
+    def stays_finished(self) -> bool:
+        """Though fleet time has gone back to before its end. Nodes get no grant for it."""
+        return self.repeated_from_us is not None and self.halted_us is None
+
     def state(self, now_us: int) -> State:
         if self.halted_us is not None:
             return "halted"
+        if self.stays_finished:
+            return "finished"
         if now_us < self.experiment.start_us:
             return "waiting"
         return "running" if now_us < self.end_us else "finished"

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 import os
 import re
@@ -13,6 +12,7 @@ from itertools import count
 from pathlib import Path
 
 from switchback.clock import boot_id
+from switchback.config import install_key
 from switchback.node.link.config import LinkConfig
 from switchback.node.spool.adoption import Orphan
 from switchback.node.spool.folder import DiskFolder, Folder, MemoryFolder, bytes_under, make_private
@@ -53,8 +53,7 @@ def spool_root(spool_dir: str | os.PathLike[str] | None) -> Path:
 
 def cluster_spools_path(spool_dir: str | os.PathLike[str] | None, authority: str, cluster: str) -> Path:
     """Installs and users are kept apart, so that nobody sends a spool to the wrong servers."""
-    install = hashlib.sha256("".join(authority.split()).encode()).hexdigest()[:16]
-    return spool_root(spool_dir) / f"switchback-{os.geteuid()}-{install}" / cluster
+    return spool_root(spool_dir) / f"switchback-{os.geteuid()}-{install_key(authority)}" / cluster
 
 
 def new_folder(spools: Path, stream: str) -> Folder:

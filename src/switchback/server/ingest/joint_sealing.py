@@ -33,7 +33,7 @@ def closable(
     """The blocks whose parts the shard may close now, in order, each with the cluster's doubts."""
     if state.start != FIRST:
         closed = siblings.parts.get(FIRST, {})
-        return {plan: closed[plan].doubts for plan in due if plan in closed}
+        return {plan: closed[plan.place].doubts for plan in due if plan.place in closed}
     waiting, found = Counter(part.plan.experiment for part in state.parts), {}
     for plan in due:
         if siblings.all_ready(plan) and waiting[plan.experiment] < limits.PARTS_AHEAD:
@@ -47,7 +47,7 @@ def merged_seals(state: State, siblings: Siblings) -> Iterator[Seal]:
     stuck: set[str] = set()
     for own in list(state.parts) if state.start == FIRST else ():
         plan = own.plan
-        others = {start: parts[plan] for start, parts in siblings.parts.items() if plan in parts}
+        others = {start: parts[plan.place] for start, parts in siblings.parts.items() if plan.place in parts}
         if plan.experiment not in stuck and (parts := whole({FIRST: own} | others)):
             yield merge(state.cluster, state.at_us, parts)
         else:
@@ -58,4 +58,4 @@ def parts_to_drop(state: State, siblings: Siblings) -> list[PartMerged]:
     """The first shard closed its part before any other, and keeps it until it seals."""
     if state.start == FIRST or (unsealed := siblings.parts.get(FIRST)) is None:
         return []
-    return [PartMerged(p.plan.experiment, p.plan.block) for p in state.parts if p.plan not in unsealed]
+    return [PartMerged(p.plan.experiment, p.plan.block) for p in state.parts if p.plan.place not in unsealed]

@@ -26,7 +26,7 @@ class _News:
     ready: dict[str, int] = field(default_factory=dict)
     """By experiment, the last block that all the others could close."""
     refs: dict[str, Ref | None] = field(default_factory=dict)
-    parts: dict[str, dict[BlockPlan, SealPart]] = field(default_factory=dict)
+    parts: dict[str, dict[tuple[str, int], SealPart]] = field(default_factory=dict)
 
 
 class Siblings:
@@ -37,8 +37,8 @@ class Siblings:
         self._looking: Errand[_News] | None = None
 
     @property
-    def parts(self) -> dict[str, dict[BlockPlan, SealPart]]:
-        """By shard. The first shard reads all the others', and they read only the first's."""
+    def parts(self) -> dict[str, dict[tuple[str, int], SealPart]]:
+        """By shard and place. The first shard reads all the others', and they read only the first's."""
         return self._known.parts
 
     def all_ready(self, plan: BlockPlan) -> bool:
@@ -86,5 +86,5 @@ class _Lookout:
         for start, ref in refs.items():
             if start not in parts or ref != known.refs[start]:
                 read = await read_seal_parts(stores.segments, ref) if ref else []
-                parts[start] = {part.plan: part for part in read}
+                parts[start] = {part.plan.place: part for part in read}
         return _News(revision, ready, refs, parts)

@@ -21,12 +21,13 @@ from switchback.ledger.refold import Refold
 from switchback.ledger.seal import Doubt, Seal
 from switchback.ledger.shards import END, FIRST, shard_name
 from switchback.log.chain import Head, read_ledger, read_since
+from switchback.log.expiry import Stretch
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
-from switchback.server.scans.scan import Scan, published_seals, unexpired
+from switchback.server.scans.scan import Scan, late_notes, published_seals, unexpired
 
-_Doubts = dict[BlockPlan, tuple[Doubt, ...]]
+_Doubts = dict[tuple[str, int], tuple[Doubt, ...]]
 
 
 class _Closed(NamedTuple):
@@ -47,13 +48,13 @@ async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
     for block in plans.keys() - left:
         found(block, "it is scheduled and a later block is sealed, but it has no seal")
     try:
-        parts, _, expired = await unexpired(store, scan)
+        parts, stretches, expired = await unexpired(store, scan)
         left = {block for part in parts for block in part.digests}
         for part in parts:
             published, doubts = {}, {}
             async for seal in published_seals(store, part):
                 published[seal.plan.block] = seal.digest()
-                doubts[seal.plan] = seal.doubts
+                doubts[seal.plan.place] = seal.doubts
             last = max(part.digests)
             async for seal, logged in _recomputed(store, part, doubts):
                 if (block := seal.plan.block) in left:
@@ -64,7 +65,7 @@ async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
                         "the published seal has": published.get(block),
                         "this server shows": scan.digests[block],
                     }
-                    for problem in _disagreements(seal, claims, plans.get(block)):
+                    for problem in _disagreements(seal, claims, _as_planned(scan, seal, plans.get(block))):
                         found(block, problem)
                     measurements += sum(seal.counts.values())
                     yield Progress(measurements)
@@ -72,10 +73,34 @@ async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
                     break
         for block in left:
             found(block, "it is published, but the log has no record of its sealing")
+        for start, some in stretches.items() if any(scan.late.values()) else ():
+            problems += [each async for each in _unreadable_late(store, scan, scan.heads[start], some, parts)]
     except (UnavailableError, FormatError) as error:
         found(min(left, default=None), f"the log cannot be read, so {len(left)} seals are unchecked: {error}")
     problems.sort(key=lambda problem: problem.block or 0)
     yield Audited(scan.cluster, checked, measurements, problems, expired)
+
+
+async def _unreadable_late(
+    store: SegmentStore, scan: Scan, head: Head, stretches: list[Stretch], parts: list[Scan]
+) -> AsyncIterator[Problem]:
+    """Late measurements are in no digest, but an export reads on as far as the last of them."""
+    whole = {block for part in parts for block in part.digests}
+    notes = [
+        (at_us, note.block) async for note, at_us in late_notes(store, scan, head) if note.block in whole
+    ]
+    if not notes:
+        return
+    last_us, block = max(notes)
+    since_us = min(min(notes)[0], scan.history.experiment.start_of(max(whole) + 1))
+    try:
+        for stretch in (each for each in stretches if since_us <= each.until_us and each.since_us <= last_us):
+            _, steps = await read_since(store, stretch.head, max(since_us, stretch.since_us))
+            async for step in steps:
+                if step.at_us >= last_us:
+                    return
+    except (UnavailableError, FormatError) as error:
+        yield Problem(scan.cluster, block, f"the log cannot be read as far as its late measurements: {error}")
 
 
 def _scheduled_plans(scan: Scan) -> dict[int, BlockPlan]:
@@ -89,6 +114,14 @@ def _scheduled_plans(scan: Scan) -> dict[int, BlockPlan]:
     return {plan.block: plan for plan in plans or ()}
 
 
+def _as_planned(scan: Scan, seal: Seal, plan: BlockPlan | None) -> BlockPlan | None:
+    """The releases before format 3 gave a ratio of series no marker."""
+    if plan is None or seal.format > 2 or plan.metrics == seal.plan.metrics:
+        return plan
+    markers = {rule.unmatched for rule in scan.history.version_at(plan.block).experiment.series_rules}
+    return msgspec.structs.replace(plan, metrics=tuple(name for name in plan.metrics if name not in markers))
+
+
 async def _recomputed(store: SegmentStore, scan: Scan, doubts: _Doubts) -> AsyncIterator[tuple[Seal, str]]:
     """The scan's seals, each with the digest that its owner logged. The shards are replayed side by side."""
     replays = {start: _replay(store, scan, head, doubts) for start, head in scan.heads.items()}
@@ -96,7 +129,7 @@ async def _recomputed(store: SegmentStore, scan: Scan, doubts: _Doubts) -> Async
         parts = [first]
         while (start := parts[-1].end) != END:
             closed = await anext(replays[start], None) if start in replays else None
-            if closed is None or closed.part.plan != first.plan:
+            if closed is None or closed.part.plan.place != first.plan.place:
                 name = shard_name(scan.cluster, start)
                 raise FormatError(f"the shard {name} has no part of block {first.plan.block}")
             parts.append(closed.part)
@@ -116,7 +149,7 @@ async def _replay(store: SegmentStore, scan: Scan, head: Head, doubts: _Doubts) 
         ledger.advance(step.at_us, step.worked_us)
         for record in step.records:
             try:
-                if isinstance(record, Open) and (spans := doubts.get(record.plan)):
+                if isinstance(record, Open) and (spans := doubts.get(record.plan.place)):
                     refolds[record.plan.experiment, record.plan.block] = Refold(record.plan, spans)
                 elif isinstance(record, Deliver):
                     for each in refolds.values():

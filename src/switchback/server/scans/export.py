@@ -19,8 +19,9 @@ import pyarrow.parquet as pq
 from switchback.api.scans import Chunk, Event, Exported, Progress
 from switchback.errors import FormatError
 from switchback.ledger.lost import first_open
-from switchback.ledger.records import Deliver, Join, Open, PartClosed, Sealed
+from switchback.ledger.records import Deliver, Join, Open, PartClosed, Rewind, Sealed, Upgrade
 from switchback.ledger.refold import doubt_edges_us
+from switchback.ledger.rewind import UNNOTICED_US
 from switchback.log.chain import open_plans, read_ledger, read_since, read_tail
 from switchback.log.expiry import Stretch
 from switchback.schedule.plan import BlockPlan
@@ -133,7 +134,11 @@ async def _gather(
         state = ledger.state
         joined = {key: (without_secrets(each.node), each.role) for key, each in state.roster.streams.items()}
         rows.opened = state.opened.get(name, -1)
-        rows.sealed = first_open(ledger, name) - 1
+        rows.sealed, log_format = first_open(ledger, name) - 1, state.format
+        known = state.sealed.spans.get(name)
+        rows.repeated = range(0)
+        if scan.history.repeated_from_us is not None:
+            rows.forget_sealed_after(known[-1].end_us if known else 0)
         async for step in steps:
             for record in step.records:
                 match record:
@@ -143,6 +148,10 @@ async def _gather(
                         rows.opened = record.plan.block
                     case Sealed() | PartClosed() if record.experiment == name:
                         rows.sealed = max(rows.sealed, record.block)
+                    case Upgrade():
+                        log_format = record.format
+                    case Rewind() if log_format > 3:
+                        rows.forget_sealed_after(step.at_us - UNNOTICED_US)
                     case Deliver():
                         rows.add(record, step.at_us, joined)
                         if rows.full:

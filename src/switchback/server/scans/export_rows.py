@@ -86,6 +86,8 @@ class RawRows:
     ) -> None:
         self.opened = self.sealed = -1
         """The last block that the log has opened, and sealed, at the point where it is being read."""
+        self.repeated = range(0)
+        """Sealed blocks whose time has come again there. A row in that time is none of theirs."""
         self.count = self.counted = self.late = self.held_back = 0
         self.late_by_block: Counter[int] = Counter()
         self._grid = history.experiment
@@ -156,6 +158,10 @@ class RawRows:
         if len(self._pieces) > had:
             self._cells += len(planes) // _CELL_BYTES
 
+    def forget_sealed_after(self, time_us: int) -> None:
+        first = min([self._grid.block_at(time_us), *self.repeated[:1]])
+        self.repeated = range(first, self.sealed + 1)
+
     def take(self) -> Any:
         """What has been collected, as a table."""
         pieces, labels = self._pieces, self._labels
@@ -186,7 +192,7 @@ class RawRows:
     def _window_at(self, time_us: int) -> _Window:
         block = self._grid.block_at(time_us)
         until_us, name = self._grid.start_of(block + 1), "washout"
-        if plan := self._plans.get(block):
+        if plan := None if block in self.repeated else self._plans.get(block):
             if time_us < plan.start_us + plan.washout_us:
                 until_us = plan.start_us + plan.washout_us
             elif time_us < plan.end_us - plan.guard_us:

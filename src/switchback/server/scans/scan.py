@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from switchback.api.scans import Expired
 from switchback.ledger.records import PartClosed, Sealed, Split
+from switchback.ledger.rewind import UNNOTICED_US
 from switchback.ledger.seal import LateNote, Seal
 from switchback.ledger.shards import END, FIRST
 from switchback.log.chain import Head, read_cluster_heads, read_ledger, read_reports, read_since
@@ -48,8 +49,9 @@ class Scan(msgspec.Struct, frozen=True):
         return self.since_us_of(self.first_block)
 
     def since_us_of(self, block: int) -> int:
-        """From when a log must be read for that block."""
-        return self.history.experiment.start_of(block)
+        """From when a log must be read for that block. The log's dates go back when fleet time does."""
+        start_us, repeated_from_us = self.history.experiment.start_of(block), self.history.repeated_from_us
+        return start_us if repeated_from_us is None else min(start_us, repeated_from_us - UNNOTICED_US)
 
 
 async def with_other_shards(meta: MetaStore, scan: Scan) -> Scan:
@@ -152,12 +154,23 @@ async def late_by_shard(store: SegmentStore, scan: Scan) -> dict[str, Counter[in
 
 
 async def _noted_late(store: SegmentStore, scan: Scan, head: Head) -> Counter[int]:
-    late, ref = Counter[int](), head.reports
+    late = Counter[int]()
+    async for note, _ in late_notes(store, scan, head):
+        late[note.block] += note.count
+    return late
+
+
+async def late_notes(store: SegmentStore, scan: Scan, head: Head) -> AsyncIterator[tuple[LateNote, int]]:
+    """One shard's, for the scan's blocks, newest first. Each comes with the time of its step."""
+    ref = head.reports
     while ref is not None:
         link = await read_reports(store, ref)
         for note in link.reports:
-            if isinstance(note, LateNote) and note.experiment == scan.history.name:
-                late[note.block] += note.count
+            if (
+                isinstance(note, LateNote)
+                and note.experiment == scan.history.name
+                and note.block in scan.digests
+            ):
+                yield note, link.at_us
         older = any(isinstance(seal, Seal) and seal.sealed_us < scan.since_us for seal in link.reports)
         ref = None if older else link.previous
-    return Counter({block: count for block, count in late.items() if block in scan.digests})
