@@ -123,3 +123,17 @@ def test_whole_pairs_limits_and_retries():
             aside(*stretches)
     with pytest.raises(InputError, match="say what happened"):
         changes.set_aside(history, replace(new, reason=" "))
+
+
+def test_edits_of_the_duration_do_not_get_round_the_limit():
+    def edit(history, pairs, at_block):
+        plan = replace(PLAN, blocks=2 * pairs)
+        return changes.edit({PLAN.name: history}, plan, PLAN.start_of(at_block), "me", "")[0]
+
+    eight = SetAside(from_us=0, to_us=16 * HOUR_US, reason="INC-1", created_us=20 * HOUR_US, author="me")
+    with pytest.raises(InputError, match="The limit is 4"):
+        changes.set_aside(edit(History.begin(PLAN), 400, at_block=18), eight)
+    planned_long, _ = changes.set_aside(edit(History.begin(PLAN), 400, at_block=2), eight)
+    with pytest.raises(InputError, match="8 pairs of blocks are set aside"):
+        edit(planned_long, 40, at_block=20)
+    assert edit(planned_long, 80, at_block=20).experiment.blocks == 160

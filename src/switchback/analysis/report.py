@@ -4,8 +4,7 @@ from typing import Literal
 
 import msgspec
 
-MIN_PAIRS = 6
-"""Fewer pairs of blocks give no numbers."""
+from switchback.schedule.experiment import MIN_PAIRS as MIN_PAIRS
 
 KEEP_RUNNING = "Keep it running."
 HALT = "Halt it, and do not ship."

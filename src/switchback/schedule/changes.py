@@ -14,7 +14,7 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.schedule.durations import format_duration, format_instant
-from switchback.schedule.experiment import MINUTE_US, Experiment
+from switchback.schedule.experiment import MIN_PAIRS, MINUTE_US, Experiment
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.grants import frozen, lease_us
 from switchback.schedule.rules import check_sealing_rate, refuse, with_like_arms
@@ -110,6 +110,7 @@ def edit(
     else:
         _check_frozen_part(history, experiment, now_us)
     before = stored.experiment
+    _check_set_asides(stored, experiment)
     same = _arms(before) == _arms(experiment) and before.coin == experiment.coin
     experiment = _with_ramp_at(experiment, before.ramp_block if same else history.horizon)
     return _admitted(histories, history.extended(experiment, now_us, author, request), now_us)
@@ -165,13 +166,30 @@ def set_aside(history: History, new: SetAside) -> tuple[History, SetAsideChange]
             f"{history.name} already has {MAX_SET_ASIDES} incidents set aside, the limit. "
             "If there were more, they are part of how the fleet runs."
         )
-    most = math.ceil(MAX_SET_ASIDE_SHARE * (grid.blocks // 2))
+    most = _most_set_aside(history, grid)
     if (total := len(before.union(pairs))) > most:
         raise InputError(
             f"That would set aside {total:,} pairs of blocks in all. The limit is {most:,}, which is "
             f"{MAX_SET_ASIDE_SHARE:.0%} of {history.name}. Give a shorter time, or run a new experiment."
         )
     return msgspec.structs.replace(history, set_asides=(*earlier, new)), change
+
+
+def _most_set_aside(history: History, experiment: Experiment) -> int:
+    """In pairs. A run that is extended after its numbers can be seen keeps its planned end, and its limit."""
+    numbers_us = experiment.start_of(2 * MIN_PAIRS)
+    blind = [each for each in history.versions if each.number == 1 or each.created_us < numbers_us]
+    return math.ceil(MAX_SET_ASIDE_SHARE * (min(blind[-1].experiment.blocks, experiment.blocks) // 2))
+
+
+def _check_set_asides(history: History, new: Experiment) -> None:
+    pairs = {pair for each in history.set_asides for pair in each.pairs(new) if 2 * pair < new.blocks}
+    if new.blocks < history.experiment.blocks and len(pairs) > _most_set_aside(history, new):
+        raise refuse(
+            "duration",
+            f"{len(pairs):,} pairs of blocks are set aside, which would be over {MAX_SET_ASIDE_SHARE:.0%} of "
+            f"so short a run. Keep it longer, or run `switchback halt {history.name}` to stop now.",
+        )
 
 
 def end_by_restore(history: History, first_unsealed: Mapping[str, int], now_us: int) -> History:

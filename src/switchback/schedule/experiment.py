@@ -20,6 +20,8 @@ from switchback.wire.rounding import EXACT_BITS
 from switchback.wire.series import SeriesRule
 
 MINUTE_US = 60 * SECOND_US
+MIN_PAIRS = 6
+"""Fewer pairs of blocks give no numbers."""
 DEFAULT_LEASE_US = 15 * MINUTE_US
 DEFAULT_MISSING_AFTER_US = 30 * MINUTE_US
 DEFAULT_COIN: Coin = "staged"
