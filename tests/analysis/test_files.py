@@ -129,7 +129,8 @@ VARIANTS = {
 
 @pytest.mark.parametrize("name", VARIANTS)
 def test_spreadsheet_exports_give_the_clean_files_answer(answer: Callable[..., Any], name: str) -> None:
-    assert answer(VARIANTS[name]) == answer(CLEAN)
+    hourly = *ANALYZE, "--block", "1h"
+    assert answer(VARIANTS[name], *hourly) == answer(CLEAN, *hourly)
 
 
 def test_counts_may_be_fractions_and_a_block_needs_no_slices(answer: Callable[..., Any]) -> None:

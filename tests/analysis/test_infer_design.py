@@ -122,3 +122,26 @@ def test_no_way_for_a_fair_coin_to_fall_in_eight_pairs_is_refused() -> None:
     every_way = [np.eye(2)[list(orders)].reshape(1, -1) for orders in product((0, 1), repeat=8)]
     assert sum(bool(infer_design(arms.astype(np.int8))[0].pattern) for arms in every_way) == 2
     assert with_a_gain(every_way[0b01101001]).verdict == "better"
+
+
+@pytest.mark.parametrize(
+    "letters",
+    [
+        "CCCCTCCCCCCCTTTTTTTTTTTT",
+        "CCTCCCTTTTTT",
+        "TTTTTTTTTCTTCCCCCCCTCC",
+        "CCCCCTT" * 2,
+        "CCCCCTT" * 4,
+        "CCT" * 6,
+        "CTTC" * 6,
+    ],
+)
+def test_a_short_rollout_or_calendar_gets_no_verdict(letters: str) -> None:
+    found = with_a_gain(np.tile([each == "T" for each in letters], (4, 1)))
+    assert found.verdict == "withheld" or found.effect is None
+
+
+@pytest.mark.parametrize(("blocks", "most"), [(24, 0.06), (60, 0.01)])
+def test_a_fair_coin_for_every_block_is_seldom_doubted(blocks: int, most: float) -> None:
+    tosses = np.random.default_rng(1).integers(2, size=(500, 1, blocks), dtype=np.int8)
+    assert np.mean([bool(infer_design(arms)[0].pattern) for arms in tosses]) <= most

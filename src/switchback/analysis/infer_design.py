@@ -6,16 +6,28 @@ tosses that a schedule implies are tested for balance and for patterns. A fair c
 then, so only a pattern beyond all luck is refused. One that is merely unlikely withholds the verdict.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
 from scipy.special import bdtr
 
 from switchback.analysis.intervals import MIN_PAIRS
-from switchback.analysis.table import NO_ARM, Arms, Flags, Floats, Integers, Round, Schedule, on_one_arm
+from switchback.analysis.table import (
+    NO_ARM,
+    Arms,
+    Flags,
+    Floats,
+    Integers,
+    Round,
+    Schedule,
+    on_one_arm,
+    ratio,
+)
 from switchback.errors import InputError
 
 MIN_HOLD = 4
@@ -24,8 +36,11 @@ NEAR_LAGS = 3
 NEAR_CHANCE = 1e-6
 FAR_CHANCE = 1e-8
 """A long schedule from a fair coin has such a pattern about once in 200,000."""
-UNBROKEN_CHANCE = 1e-4
+UNBROKEN_CHANCE = 0.005
 """For a near pattern with no exception, which is all that a short schedule can show."""
+FEW_TOSSES_CHANCE, TOSSES_A_HALVING = 0.02, 6
+"""Blocks that are not in pairs have only their coin against a trend or a cycle, and a few of them can show
+nothing very unlikely. So their patterns count at this chance, which falls once there are more tosses."""
 REFUSAL_CHANCE = 1e-12
 """With every lag tested, a fair coin is refused less than once in a billion schedules."""
 
@@ -72,7 +87,11 @@ def infer_design(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, 
     schedule = Schedule(part, np.broadcast_to(matches[:, None], part.shape), paired=False)
     if enough:
         problem = "the blocks are not in pairs, and seem not to be tossed one by one either"
-        patterns = _patterns(tosses, problem, "block", "ran treatment", int((tosses == 0).sum()))
+        chance = min(FEW_TOSSES_CHANCE, 0.5 ** (np.count_nonzero(tosses) / TOSSES_A_HALVING))
+        patterns = chain(
+            _patterns(tosses, problem, "block", "ran treatment", int((tosses == 0).sum()), chance),
+            _trend(tosses, problem, max(chance, NEAR_CHANCE)),
+        )
         schedule = replace(schedule, pattern=_unless_refused(patterns))
     return schedule, blocks
 
@@ -112,8 +131,13 @@ def _patterns_in_pairs(arms: Arms, short: Flags, matches: Integers, together: Fl
     )
 
 
-def _patterns(tosses: Floats, problem: str, unit: str, heads: str, lost: int = 0) -> Iterator[_Pattern]:
-    """What is unlikely in these rows of 1, -1 and 0 (unknown). Loss may explain an imbalance."""
+def _patterns(
+    tosses: Floats, problem: str, unit: str, heads: str, lost: int = 0, lax: float = 0.0
+) -> Iterator[_Pattern]:
+    """What is unlikely in these rows of 1, -1 and 0 (unknown). Loss may explain an imbalance.
+
+    The chance `lax` is enough for long runs of one arm and for an exact cycle, and all other lags share it.
+    """
     known = np.abs(tosses)
     for lag in range(min(MAX_LAG, tosses.shape[1] - 1) + 1):
         if lag:
@@ -125,9 +149,21 @@ def _patterns(tosses: Floats, problem: str, unit: str, heads: str, lost: int = 0
             unexplained, what = max(abs(excess) - lost, 0), heads
         chance = 2 * float(bdtr((count - unexplained) // 2, count, 0.5)) if count else 1.0
         near = UNBROKEN_CHANCE if unexplained == count else NEAR_CHANCE
-        if chance < (near if lag <= NEAR_LAGS else FAR_CHANCE):
+        as_planned = (lag == 1 and excess > 0) or excess == count >= lag > 0
+        own_lax = lax if as_planned else lax / tosses.shape[1]
+        if chance < max(near if lag <= NEAR_LAGS else FAR_CHANCE, own_lax):
             share = f"{(count + excess) / 2 / count:.0%} of the {unit}s {what}"
             yield _Pattern(chance, f"{problem}: {share}, where a fair coin gives half")
+
+
+def _trend(tosses: Floats, problem: str, least_chance: float) -> Iterator[_Pattern]:
+    """One arm came mostly after the other, as in a rollout."""
+    known = np.abs(tosses)
+    blocks = np.arange(tosses.shape[1])
+    times = (blocks - ratio(known @ blocks, known.sum(axis=1))[:, None]) * known
+    lean = float((times * tosses).sum() / (np.linalg.norm(times) or 1))
+    if (chance := math.erfc(abs(lean) / math.sqrt(2))) < least_chance:
+        yield _Pattern(chance, f"{problem}: treatment came mostly {'late' if lean > 0 else 'early'}")
 
 
 def _signs(arms: Arms) -> Floats:

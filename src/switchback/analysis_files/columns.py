@@ -72,19 +72,15 @@ class Columns:
     def numbers(self, whole: str, *others: str) -> list[Floats]:
         """Columns that are written in one style, of which the first is likely whole. Blanks are NaN."""
         names = whole, *others
-        if self._delimiter == ",":
+        # A point in a column of whole numbers may be a mark between thousands.
+        pointed = _has_a_point(self._columns[whole])
+        if self._delimiter == "," and not (pointed and self._fit(names, ",")):
             try:
                 return [_floats(self._columns[name]) for name in names]
             except pa.ArrowInvalid:
                 pass
         texts = [self._columns[name].cast(pa.string()) for name in names]
-        misfits = {
-            mark: [
-                ~_flags(pc.match_substring_regex(text, pattern)) & ~_blank(text) | _digitless(text)
-                for text in texts
-            ]
-            for mark, (pattern, _) in _STYLES.items()
-        }
+        misfits = {mark: [_misfits(text, mark) for text in texts] for mark in _STYLES}
         readings = {
             mark: [_styled(text, mark) for text in texts] for mark in _STYLES if not np.any(misfits[mark])
         }
@@ -93,15 +89,22 @@ class Columns:
                 names, min(misfits.values(), key=lambda rows: int(np.sum(rows))), strict=True
             ):
                 self.refuse(rows, "is not a number, or not written like the others", name)
-        # 1,234 and 1.234 fit both styles. The whole numbers or the delimiter may say which is meant.
-        readings = {mark: each for mark, each in readings.items() if not (each[0] % 1 > 0).any()} or readings
-        if len(readings) > 1 and self._delimiter != ",":
+        # 1,234 and 1.234 fit both styles. The whole numbers may say which is meant, but between commas they
+        # may as well be plain fractions, as estimated counts are.
+        if not (pointed and self._delimiter == ","):
+            readings = {
+                mark: each for mark, each in readings.items() if not (each[0] % 1 > 0).any()
+            } or readings
+        if len(readings) > 1:
             for name, point, comma in zip(names, *readings.values(), strict=True):
                 problem = (
                     "could be a decimal or thousands. Export plain numbers such as 1234.5, between commas"
                 )
                 self.refuse(np.nan_to_num(point) != np.nan_to_num(comma), problem, name)
         return next(iter(readings.values()))
+
+    def _fit(self, names: tuple[str, ...], mark: str) -> bool:
+        return not any(_misfits(self._columns[name].cast(pa.string()), mark).any() for name in names)
 
 
 def _plain(column: Any) -> Any:
@@ -115,6 +118,14 @@ def _blank(column: Any) -> Flags:
     if pa.types.is_string(column.type):
         return ~_flags(pc.binary_length(column).cast(pa.bool_()))
     return _flags(column.is_null())
+
+
+def _has_a_point(column: Any) -> bool:
+    return bool(pa.types.is_string(column.type) and _flags(pc.match_substring(column, ".")).any())
+
+
+def _misfits(text: Any, mark: str) -> Flags:
+    return ~_flags(pc.match_substring_regex(text, _STYLES[mark][0])) & ~_blank(text) | _digitless(text)
 
 
 def _digitless(text: Any) -> Flags:

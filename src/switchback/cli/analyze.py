@@ -10,12 +10,13 @@ import click
 
 from switchback.analysis.by_label import breakdown
 from switchback.analysis.decision import analyze
+from switchback.analysis.table import ASSUMED_BLOCK_US
 from switchback.analysis_files.formats import COLUMNS
 from switchback.analysis_files.grid import read_grid
 from switchback.cli.output import json_option
 from switchback.cli.results import EXIT_CODES, detail_option, exit_code_option, show
 from switchback.errors import InputError
-from switchback.schedule.durations import parse_duration_us
+from switchback.schedule.durations import format_duration, parse_duration_us
 from switchback.schedule.experiment import Metric
 
 
@@ -44,7 +45,7 @@ from switchback.schedule.experiment import Metric
     metavar="TIME",
     help="You know that a flip has had all its effect after this long, such as 2m. The data still checks it.",
 )
-@click.option("--block", metavar="TIME", help="How long a block was, such as 20m.")
+@click.option("--block", metavar="TIME", help="How long a numbered block was.  [default: 20m]")
 @click.option(
     "--by", metavar="COLUMN", help="Each slice has a row for each value of this column. Show their effects."
 )
@@ -77,11 +78,16 @@ def analyze_command(
     if by is not None and (by := by.strip().lower()) in ("", *COLUMNS):
         raise InputError(f"--by needs a column of labels, other than {', '.join(COLUMNS)}.")
     grid = read_grid(file, by=by)
+    if grid.block_us and block_us not in (None, grid.block_us):
+        raise InputError(
+            f"The times in {file.name} are {format_duration(grid.block_us)} apart. Leave out --block."
+        )
+    block_us = block_us or grid.block_us or ASSUMED_BLOCK_US
     table = replace(
         grid.table(washout_slices, "metric", metric),
         settles_within_us=settles_within_us,
         block_us=block_us,
-        washout_us=block_us and block_us * washout_slices // grid.counts.shape[2],
+        washout_us=block_us * washout_slices // grid.counts.shape[2],
     )
     results = analyze(table)
     found = breakdown(table, by, grid.series_by_value(table), len(grid.by_value)) if by else None
