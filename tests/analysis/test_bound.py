@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 from scipy.special import ndtr
 
+from switchback.analysis.answer import Answer
+from switchback.analysis.checks.biases import Biases
 from switchback.analysis.decision import analyze
 from switchback.analysis.intervals import Estimate, Look
 from switchback.analysis.launch import Launch
@@ -64,3 +66,11 @@ def test_an_early_look_allows_a_guardrail_about_as_much_harm_as_a_full_run():
     table = with_errors(1, noise=0.12)
     *early, full = (analyze(table.first(pairs)).metrics[1] for pairs in DAYS[3:])
     assert max(row.tolerated for row in early) < 1.3 * full.tolerated
+
+
+def test_early_looks_with_holds_share_one_percent():
+    measure = Measure(World().table(plan(4)).first(300), "latency_ms")
+    biases, look = Biases(measure), Look(final=False, of_primary=True)
+    answer = Answer(biases, measure.effect, biases.settled, measure.control, look)
+    assert biases.settled and not answer.from_holds
+    assert answer.likeliest == look.interval(measure.effect.pooled_with(biases.settled.held))

@@ -4,8 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.schedule.experiment import Metric
+from switchback.schedule.plan import SLICES
+from switchback.schedule.versions import History, SetAside
 from tests.analysis.test_results import answer, edited
-from tests.analysis.worlds import experiment
+from tests.analysis.worlds import experiment, recorded, seals
 
 LATENCY = {"latency_ms": Metric("lower")}
 PLAN = experiment(metrics=LATENCY | {"hit": Metric("higher")}, settles_within_us=0)
@@ -41,3 +43,81 @@ def test_a_misspelt_guardrail_may_be_removed():
     sealed, history = edited(24, replace(PLAN, metrics=LATENCY), PLAN)
     found = answer((replace(s, metrics={"latency_ms": s.metrics["latency_ms"]}) for s in sealed), history)
     assert found.verdict == "better" and "removed the guardrail hit" in found.notes[0]
+
+
+CPU = LATENCY | {"cpu_ms": Metric("lower", margin_percent=4)}
+
+
+def costly(first, second, at_block, end, cost=2.0, **changes):
+    """Treatment is faster everywhere, and before the edit it costs more CPU in the second cluster."""
+
+    def draw(random, seal):
+        extra = cost * seal.plan.arm * (seal.cluster == "cache-01" and seal.plan.block < at_block)
+        means = {"latency_ms": 19 - 3 * seal.plan.arm, "cpu_ms": 10 + extra}
+        return {name: random.normal(means[name], 0.2, (SLICES, 50)) for name in seal.plan.metrics}
+
+    history = replace(History.begin(first), horizon=at_block).extended(second, first.start_of(at_block - 1))
+    sealed = recorded(first, draw, range(at_block)) + recorded(second, draw, range(at_block, 150))
+    return answer((seal for seal in sealed if seal.plan.block < end), replace(history, **changes))
+
+
+FIRST = experiment(2, 75, metrics=CPU, coin="staged")
+CUTS = {
+    "guardrail": ({"metrics": LATENCY}, 24),
+    "cluster": ({"weights": {"cache-00": 1}}, 150),
+    "more clusters": ({"weights": experiment(9).weights}, 150),
+    "source": ({"metrics": CPU | {"cpu_ms": replace(CPU["cpu_ms"], scale=1.0)}}, 150),
+    "washout": ({"washout_us": FIRST.washout_us + 1}, 150),
+    "coin and guardrail": ({"coin": "fleet", "metrics": LATENCY}, 150),
+}
+
+
+@pytest.mark.parametrize("cut", CUTS)
+def test_harm_that_stood_at_an_edit_is_not_cleared_by_cutting_off_its_data(cut):
+    changes, end = CUTS[cut]
+    assert costly(FIRST, FIRST, 14, 12).verdict == "harmful"
+    found = costly(FIRST, replace(FIRST, **changes), 14, end)
+    assert found.verdict == "withheld" and "an edit turned it from harmful to better" in found.headline
+
+
+@pytest.mark.parametrize("cut", CUTS)
+def test_the_same_edits_cost_a_harmless_change_nothing(cut):
+    changes, end = CUTS[cut]
+    assert costly(FIRST, replace(FIRST, **changes), 14, end, cost=0).verdict == "better"
+
+
+def test_a_set_aside_does_not_clear_the_harm_that_stood_at_an_edit():
+    aside = SetAside(from_us=0, to_us=FIRST.start_of(14), reason="", created_us=0, author="")
+    assert (
+        costly(FIRST, replace(FIRST, **CUTS["cluster"][0]), 14, 150, set_asides=(aside,)).verdict
+        == "withheld"
+    )
+
+
+def test_a_new_treatment_is_judged_afresh():
+    assert costly(FIRST, replace(FIRST, treatment={"depth": 2}), 14, 150).verdict == "better"
+
+
+def test_an_edit_of_the_clusters_is_announced():
+    found = costly(FIRST, replace(FIRST, weights={"cache-00": 1, "new": 1}), 14, 40, cost=0)
+    assert "removed the cluster cache-01, and added the cluster new" in found.notes[0]
+
+
+def test_a_cluster_that_edits_took_out_for_a_while_lost_nothing():
+    whole = experiment(2, 30, coin="independent")
+    alone, history = replace(whole, weights={"cache-00": 1}), History.begin(whole)
+    for block, plan in ((10, alone), (40, whole)):
+        history = replace(history, horizon=block).extended(plan, whole.start_of(block - 1))
+    found = answer(
+        seals(whole, range(10)) + seals(alone, range(10, 40)) + seals(whole, range(40, 60)), history
+    )
+    checks = {check.name: check.finding for check in found.metrics[0].checks}
+    assert found.verdict == "better" and checks["hidden_effect"].startswith("Nothing was lost")
+
+
+def test_an_extended_run_is_still_running_at_its_first_end():
+    first = experiment(pairs=10)
+    longer = replace(first, blocks=28)
+    history = replace(History.begin(first), horizon=16).extended(longer, first.start_of(15))
+    found = answer(seals(longer, range(20), factor=1.3), history)
+    assert (found.look, found.running) == ("final", True) and found.headline.startswith("Halt it")

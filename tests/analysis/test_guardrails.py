@@ -7,13 +7,14 @@ import pytest
 from msgspec import structs
 
 from switchback.analysis.decision import analyze
+from switchback.analysis.guardrails import conclude
 from switchback.analysis.table import Series, Totals
 from switchback.ledger.seal import Doubt, ExcludedSummary
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import KEPT, SLICES
 from switchback.schedule.versions import History, Trip
 from tests.analysis.test_results import BEGUN, PLAN, SEALS, answer
-from tests.analysis.worlds import World, experiment, seals, summary
+from tests.analysis.worlds import World, experiment, recorded, seals, summary
 
 pytestmark = pytest.mark.filterwarnings("error")
 TABLE = World().table(experiment(8, 40, hold_us=0, metrics={"latency_ms": Metric("lower", unit="ms")}))
@@ -173,3 +174,48 @@ def test_the_relative_interval_is_the_same_interval(effect):
     assert (row.relative.low, row.relative.high) == pytest.approx(
         (row.low / row.control, row.high / row.control)
     )
+
+
+def with_a_tail(slow_ms, requests_in):
+    """The primary metric is the median, which treatment lowers by 15%. One request in fifty is slow."""
+    metrics = {"latency_ms": Metric("lower", (0.5, 0.99), margin_percent=5)}
+    plan = experiment(1, 10, primary="latency_ms.p50", metrics=metrics)
+
+    def draw(random, seal):
+        usual, slow = (17, slow_ms) if seal.plan.arm else (20, 100)
+        requests = requests_in(seal)
+        means = np.where(np.arange(requests) % 50, usual, slow)
+        return {"latency_ms": means * random.normal(1, 0.05, (SLICES, requests))}
+
+    return answer(recorded(plan, draw), History.begin(plan))
+
+
+@pytest.mark.parametrize(("slow_ms", "verdict"), [(203, "harmful"), (100, "better")])
+def test_a_quantile_of_the_primary_metric_is_a_guardrail_after_a_restart_too(slow_ms, verdict):
+    first = seals(experiment(1, 10))
+    lost = next((b, b + 1) for b in range(7, 19, 2) if first[b].plan.arm != first[b + 1].plan.arm)
+    assert with_a_tail(slow_ms, lambda seal: 500 * (seal.plan.block not in lost)).verdict == verdict
+
+
+@pytest.mark.parametrize(
+    ("guard", "verdict", "expected"),
+    [("blind", "withheld", "withheld"), ("blind", "undecided", "undecided"), ("safe", "undecided", "better")],
+)
+def test_no_standing_but_safe_or_bounded_lets_a_change_ship(guard, verdict, expected):
+    primary, tail, _ = answer(SEALS).metrics
+    assert conclude(primary, [structs.replace(tail, guard=guard, verdict=verdict)], False).verdict == expected
+
+
+def test_a_guardrails_suspect_check_leaves_the_verdict_undecided():
+    broken = np.random.default_rng(0).uniform(0, 0.6, 40).repeat(2)[:, None] * TREATED
+    invalid, counts = (COUNTS * broken)[..., 6:].sum(axis=2), COUNTS * (1 - broken)
+    error = Series(counts, counts * 0.5, Metric("lower", margin=0.1), invalid=invalid)
+    table = replace(TABLE, confirmed=COUNTS[..., 6:].sum(axis=2), series=TABLE.series | {"error": error})
+    looks = [analyze(table.first(pairs)) for pairs in range(6, 40)]
+    doubted = [
+        look
+        for look in looks
+        if look.metrics[0].verdict == "better" and any(c.status == "suspect" for c in look.metrics[1].checks)
+    ]
+    assert doubted and {look.verdict for look in doubted} == {"undecided"}
+    assert "the guardrail error is in doubt: one arm records more invalid values" in doubted[0].headline

@@ -148,3 +148,12 @@ def test_quiet_blocks_are_not_lost(coin):
     missing = 1 - (counts[..., 6:] > 0).mean(axis=2)
     found = analyze(with_fields(table, series={"latency_ms": sparse}, missing=missing, settles_within_us=0))
     assert found.verdict == "better" and found.effect == pytest.approx(-3, abs=0.15)
+
+
+@pytest.mark.parametrize("primary", ["rate", "rate.p99"])
+def test_the_smallest_numbers_get_an_answer(primary):
+    def draw(random, arm):
+        return {"rate": random.normal(20 - 4 * arm, 2, SHAPE) * 1e-310}
+
+    found = drawn(draw, primary=primary, metrics={"rate": Metric("lower", (0.99,))})
+    assert all(-1e-308 < row.low < -4e-310 < row.high for row in found.metrics) and "nan" not in found.headline

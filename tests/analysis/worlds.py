@@ -3,6 +3,7 @@
 from dataclasses import dataclass, replace
 
 import numpy as np
+from msgspec import structs
 
 from switchback.analysis.table import Floats, Schedule, Series, Table
 from switchback.ledger.seal import Member, MetricSummary, Seal
@@ -105,6 +106,16 @@ def summary(values: Floats) -> MetricSummary:
         slice_sums=tuple(values.sum(axis=1).tolist()),
         slice_invalid=(0,) * SLICES,
     )
+
+
+def recorded(plan: Experiment, draw, blocks: range | None = None) -> list[Seal]:
+    """`draw` takes a generator and a seal, and gives each metric's values by slice and request."""
+    random, found = np.random.default_rng([plan.seed, 7, blocks.start if blocks else 0]), []
+    for seal in seals(plan, blocks, requests=1):
+        metrics = {name: summary(1.0 * values) for name, values in draw(random, seal).items()}
+        confirmed = max(each.slice_counts for each in metrics.values())
+        found.append(structs.replace(seal, metrics=metrics, confirmed=confirmed))
+    return found
 
 
 def seals(

@@ -8,7 +8,17 @@ import pytest
 
 from verification.calibration.harness import Case
 from verification.calibration.library import Library
-from verification.calibration.suites import caches, coverage, launch, looks, loss, peak, pool, power
+from verification.calibration.suites import (
+    caches,
+    coverage,
+    launch,
+    looks,
+    loss,
+    peak,
+    pool,
+    power,
+    statistics,
+)
 
 STANDARD_ERRORS = 2.5
 
@@ -30,6 +40,9 @@ QUICK = [
     (launch.misleading("slight-shared-autoscaler", clusters=4, lengths=(60, 30), days=7), 40),
     (launch.leak("steady", clusters=4), 40),
     (peak.case(40), 40),
+    *((statistics.nothing(world, declared=True), 30) for world in ("ratio-with-a-scan", "ratio-of-batches")),
+    (statistics.nothing("p90-cluster-removed"), 20),
+    (statistics.few_checkouts(500, declared=True), 40),
     *((loss.case(clusters, 0.05, 1.0), 40) for clusters in (1, 4, 40)),
     *((loss.case(clusters, 0.01, 1.0), 100) for clusters in (1, 4)),
     (pool.case((20, 5), 60, days=4), 40),

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from switchback.analysis.halting.verdicts import touched
 from switchback.ledger.seal import ExcludedSummary
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import Suspension, Trip
+from switchback.schedule.versions import SetAside, Suspension, Trip
 from switchback.server.halting.announcements import Announced
 from switchback.wire.stamp import Arm
 from tests.analysis.test_results import BEGUN, PLAN, SEALS, answer
@@ -37,9 +37,10 @@ def suspended(seal):
     )
 
 
-def test_suspended_requests_count_under_their_scheduled_arm():
+def test_a_short_suspension_costs_its_pairs_and_not_the_verdict():
     sealed = [suspended(s) if s.plan.arm == Arm.TREATMENT and s.plan.block < 4 else s for s in SEALS]
-    found, plain = answer(sealed), answer(SEALS)
+    aside = SetAside(from_us=0, to_us=PLAN.start_of(4), reason="", created_us=0, author="")
+    found, plain = answer(sealed), answer(SEALS, replace(BEGUN, set_asides=(aside,)))
     assert found.verdict == plain.verdict == "better"
     assert (found.effect, found.low, found.high) == pytest.approx((plain.effect, plain.low, plain.high))
 

@@ -12,11 +12,12 @@ from switchback.analysis.decision import analyze
 from switchback.analysis.infer_design import infer_design
 from switchback.analysis.panel import Panel
 from switchback.analysis.quantiles import merge_blocks
+from switchback.analysis.ratios import ratio_series
 from switchback.analysis.report import Breakdown, Results
 from switchback.analysis.results import results
 from switchback.analysis.table import NO_ARM, Schedule, Series, Table
 from switchback.ledger.seal import Seal
-from switchback.schedule.experiment import Experiment
+from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
 from switchback.schedule.versions import History, SetAside
 from verification.calibration import latency
@@ -47,6 +48,22 @@ def in_buckets(run: Run, edges: Floats, counts: Ints, step: int) -> Iterator[Res
     )
     series = replace(table.series["latency_ms"], histograms=middle, edges=(low, high))
     table = replace(table, series={"latency_ms": series})
+    return (analyze(table.first(pairs)) for pairs in range(step, table.pairs + 1, step))
+
+
+def as_ratio(
+    run: Run, above: Floats, below: Floats, step: int, guardrail: Metric | None = None
+) -> Iterator[Results]:
+    """Every `step` pairs. The ratio of these sums is the primary metric, unless it is this `guardrail`."""
+    table, metric = _table(run), guardrail or Metric("lower", ratio=("above", "below"))
+    counts = 1.0 * run.counts
+    top, bottom = (Series(counts, sums, metric) for sums in (above, below))
+    series = {"ratio": ratio_series(metric, top, bottom, counts, run.arms, KEPT)}
+    table = (
+        replace(table, series=table.series | series)
+        if guardrail
+        else replace(table, primary="ratio", series=series)
+    )
     return (analyze(table.first(pairs)) for pairs in range(step, table.pairs + 1, step))
 
 
@@ -134,7 +151,8 @@ def _table(run: Run) -> Table:
         clusters=tuple(experiment.weights),
         schedule=schedule,
         washout_slices=WASHOUT_SLICES,
-        primary=experiment.primary,
+        primary=experiment.primary_metric,
+        primary_quantile=experiment.primary_quantile,
         series=series,
         excluded=run.excluded[..., KEPT].sum(axis=2, dtype=np.float64),
         missing=run.missing,

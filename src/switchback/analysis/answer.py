@@ -19,8 +19,8 @@ from switchback.analysis.settling import Settled
 
 CHOSEN_SHARE = 0.1
 """Of the error, for an answer that a test chose. A test that fails by chance picks one that is far off."""
-HELD_FINAL_SHARE, HELD_INTERIM_SHARE = 0.75, 10
-"""Of the primary metric's error, once holds bound a launch. Few false verdicts then pass an early bound."""
+HELD_FINAL_SHARE = 0.75
+"""Of the primary metric's error at the planned end, once holds join the answer with their rougher error."""
 BEYOND_CHANCE = 2e-4
 """A bias that is clear even at this level was not picked by chance."""
 OBJECTION_ERROR = 0.05
@@ -57,8 +57,8 @@ class Answer:
             effect = effect.pooled_with(settled.held)
         chosen = any(abs(each.value) < each.half_width(BEYOND_CHANCE) for each in found)
         look = self.look.with_share(CHOSEN_SHARE) if chosen else self.look
-        if settled and look.of_primary and not chosen:
-            look = look.with_share(HELD_FINAL_SHARE if look.final else HELD_INTERIM_SHARE)
+        if settled and look.of_primary and look.final and not chosen:
+            look = look.with_share(HELD_FINAL_SHARE)
         return look.interval(self._plus(effect, [biases.minutes]))
 
     @property
@@ -108,7 +108,8 @@ class Answer:
         return hull(*(self.look.bound(each, 0, self._length) for each in self.allowed))
 
     def _bound(self, estimate: Estimate) -> Interval:
-        return self.look.bound(estimate, self.control, self._length)
+        """A guardrail's is not narrowed: its margin already says how much harm is slight."""
+        return self.look.bound(estimate, self.control * self.look.of_primary, self._length)
 
     @property
     def _length(self) -> float | None:

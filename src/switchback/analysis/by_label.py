@@ -95,12 +95,11 @@ def _one_event(measure: Measure) -> float:
 
     A rare value may have had none in the pairs that count, and its scatter is then zero.
     """
-    sizes = np.abs(measure.series.sums[:, :, 0][measure.contrast.seen])
+    top = measure.series.parts[0] if measure.series.parts else measure.series
+    sizes = np.abs(top.sums[:, :, 0][measure.contrast.seen])
     if sizes.all():
         return 0.0
-    compared = float(
-        measure.counts[measure.contrast.used.repeat(2 if measure.table.schedule.paired else 1, axis=1)].sum()
-    )
+    compared = float(measure.events.trials[measure.contrast.block_weights > 0].sum())
     return 2 * (float(sizes[sizes > 0].min()) if sizes.any() else 1.0) / compared
 
 

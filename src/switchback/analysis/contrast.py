@@ -32,6 +32,8 @@ MAX_SCALE = 4.0
 """A few surviving cells may not speak for a whole cluster."""
 UNEVENNESS = 1.5
 """Weights may be this uneven over time, as under a daily cycle, at no cost in degrees of freedom."""
+LEVERAGE = 0.25
+"""A unit with more of the weight pulls the mean so close to itself that its scatter hides its noise."""
 RESOLUTION = 1e-12
 """Differences below this share of the values are rounding."""
 
@@ -48,8 +50,13 @@ class Edges(NamedTuple):
 class Contrast:
     """Compares any values by cluster and block, over the blocks that have requests."""
 
-    def __init__(self, schedule: Schedule, counts: Floats, idle: Flags | None = None) -> None:
-        """An empty block is taken to be lost, unless it is `idle`."""
+    def __init__(
+        self, schedule: Schedule, counts: Floats, idle: Flags | None = None, sizes: Floats | None = None
+    ) -> None:
+        """An empty block is taken to be lost, unless it is `idle`.
+
+        `sizes` are a ratio's denominators for each request. They say which cells the evidence is in.
+        """
         self.schedule = schedule
         self.seen: Flags = (counts > 0) & (schedule.arms != NO_ARM)
         self.treated: Floats = (schedule.arms == 1).astype(np.float64)
@@ -75,6 +82,17 @@ class Contrast:
         self.shares: Floats = self.weights.sum(axis=1)
         self.units = int(self.used.any(axis=0).sum())
         self.pairs = self.units if schedule.paired else self.units // 2
+        self._loads = self.weights[None]
+        """How much each cell counts in the effect, or for a ratio, in each arm."""
+        if sizes is not None:
+            loads = np.stack([self.block_weights * sizes * (schedule.arms == arm) for arm in (0, 1)])
+            self._loads = loads[..., 0::2] + loads[..., 1::2] if schedule.paired else loads
+            self.pairs = min(self.pairs, int(self._loads.any(axis=1).sum(axis=1).min()))
+
+    @cached_property
+    def block_weights(self) -> Floats:
+        """By cluster and block. An effect is the difference between the arms' means with these weights."""
+        return self.weights.repeat(2, axis=1) if self.schedule.paired else self.weights * np.abs(self.signs)
 
     def differences(self, values: Floats) -> Floats:
         if self.schedule.paired:
@@ -104,6 +122,18 @@ class Contrast:
         se = norm(self.scatter(cells).sum(axis=0)) * math.sqrt((self.units - 1) / (self.units - 1 - fitted))
         return Estimate(self.mean(cells), se, max(self._telling_units - 1 - fitted, 1))
 
+    def estimates_by_cluster(self, cells: Floats) -> list[Estimate | None]:
+        """None for a cluster with too few cells."""
+        effects, sizes = self.by_cluster(cells), (self._loads > 0).sum(axis=2).min(axis=0).tolist()
+        parts = ratio(self.weights, self.shares[:, None]) * (cells - effects) * _hidden_scatter(self._loads)
+        telling = _telling(self._loads, 2).tolist()
+        return [
+            Estimate(effect, norm(own) * math.sqrt(size / (size - 1)), max(min(size, most) - 1, 1))
+            if size >= MIN_PAIRS
+            else None
+            for effect, own, size, most in zip(effects[:, 0].tolist(), parts, sizes, telling, strict=True)
+        ]
+
     def compare(self, values: Floats) -> Estimate:
         return self.estimate(self.differences(values)).at_least(self.rounding(values))
 
@@ -115,7 +145,9 @@ class Contrast:
         parts = self.weights * (cells - self.mean(cells))
         size = self._cells
         centre = ratio(parts.sum(axis=1, keepdims=True), size) * (size > 1)
-        return np.asarray((parts - centre) * self.used * np.sqrt(size / np.maximum(size - 1, 1)))
+        return np.asarray(
+            (parts - centre) * self.used * np.sqrt(size / np.maximum(size - 1, 1)) * self._hidden
+        )
 
     def without_arms(self, values: Floats, differences: Floats) -> Floats:
         """By block: what is left of the values without each cluster's level and effect."""
@@ -135,7 +167,7 @@ class Contrast:
 
     def less(self, cells: Floats, predictions: Sequence[Floats]) -> tuple[Floats, int]:
         """Take out the best fit of predictions that are zero on average. Also gives its cost in freedom."""
-        if self.units < MIN_ADJUSTED_UNITS:
+        if self.pairs * (1 if self.schedule.paired else 2) < MIN_ADJUSTED_UNITS or self._hidden.max() > 1:
             return cells, 0
         inputs = np.stack([self.scatter(each).sum(axis=0) for each in predictions], axis=1)
         slopes, _, rank, _ = np.linalg.lstsq(inputs, self.scatter(cells).sum(axis=0), rcond=1e-6)
@@ -176,12 +208,30 @@ class Contrast:
     @cached_property
     def _telling_units(self) -> float:
         """Fewer than `units` when a few carry most of the weight, as when a big cluster leaves a hold."""
-        variances = (self.weights**2).sum(axis=0)
-        return min(self.units, UNEVENNESS * float(variances.sum() ** 2 / (variances**2).sum()))
+        loads = ratio(self._loads, self._loads.max(axis=(1, 2), keepdims=True))
+        return min(self.units, float(_telling((loads**2).sum(axis=1), 1)))
+
+    @cached_property
+    def _hidden(self) -> Floats:
+        return _hidden_scatter(self._loads.sum(axis=1))
 
     @cached_property
     def _cells(self) -> Floats:
         return np.asarray(self.used.sum(axis=1, keepdims=True), np.float64)
+
+
+def _telling(loads: Floats, power: int) -> Floats:
+    """How many equal units would know the error as well, where each has a variance of its load to `power`."""
+    variances = ratio(loads, loads.max(axis=-1, keepdims=True)) ** power
+    return np.asarray(
+        UNEVENNESS * ratio(variances.sum(axis=-1) ** 2, (variances**2).sum(axis=-1)).min(axis=0)
+    )
+
+
+def _hidden_scatter(loads: Floats) -> Floats:
+    """By unit, a multiple of its scatter. Past LEVERAGE, that measures it against the others alone."""
+    shares = ratio(loads, loads.sum(axis=-1, keepdims=True)).max(axis=0)
+    return np.asarray(np.maximum((1 - LEVERAGE) / np.maximum(1 - shares, RESOLUTION), 1))
 
 
 def mean_of_others(values: Floats, known: Flags, matches: Integers) -> Floats:

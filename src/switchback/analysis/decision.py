@@ -38,7 +38,7 @@ def analyze(table: Table) -> Results:
     primary = replace(primary, primary=True, tolerated=None)
     guardrails = [as_guardrail(row, primary, look.final) for row in rows]
 
-    running = table.stage == "running" and not table.halted
+    running = table.running
     conclusion = conclude(primary, guardrails, running)
     needed = _needed_pairs(measure, primary)
     if conclusion.verdict == "undecided" and _never_recorded(measure):
@@ -150,7 +150,7 @@ def _needed_pairs(measure: Measure, row: MetricResult) -> int | None:
 
 def _remedy(table: Table, row: MetricResult, needed: int | None) -> str:
     """What would settle the primary metric's verdict, if its interval is all that stands in the way."""
-    running = table.stage == "running" and not table.halted
+    running = table.running
     if row.effect is None or row.verdict != "undecided":
         return ""
     if row.launch.low is None and row.low is not None and not table.settles_in_washout:
@@ -177,7 +177,7 @@ def _waiting_steps(table: Table, row: MetricResult, needed: int | None) -> list[
 
     steps = []
     left = (table.planned_pairs or 0) - table.pairs
-    running = table.stage == "running" and not table.halted
+    running = table.running
     if running and left > 0:
         steps.append(f"Still to be sealed: {span(left)}.")
     if needed and row.effect is None:

@@ -1,10 +1,11 @@
 """Edits that could flatter a result, because they were made after its numbers could be seen.
 
 Each is announced. The run is also judged as it was defined before, and an edit cannot turn a verdict against
-shipping into one for it.
+shipping into one for it. Where an edit cuts off the data that showed harm, as by removing a guardrail or a
+cluster, the later blocks cannot be judged that way. The verdict that stood at the edit then counts too.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.versions import Version
 
 _WORST_FIRST: tuple[Verdict, ...] = ("harmful", "worse", "withheld", "undecided", "no_difference", "better")
+_NAMED = 3
 
 
 def edit_notes(seen: list[Version]) -> list[str]:
@@ -34,7 +36,7 @@ def despite_edits(
     earlier = {
         (tuple(before.metrics.items()), before.settles_within_us): before
         for before, after in pairwise(experiments)
-        if any(_changes(before, after))
+        if any(_changes_of_rule(before, after))
     }
     worst = min((results.verdict, *map(verdict_under, earlier.values())), key=_WORST_FIRST.index)
     if worst == results.verdict:
@@ -42,12 +44,47 @@ def despite_edits(
     reason = f"Without an edit that was made after numbers could be seen, the verdict would be `{worst}`."
     if results.verdict not in SHIPPABLE or worst in ("undecided", *SHIPPABLE):
         return replace(results, reasons=(*results.reasons, reason))
+    return _withheld(results, worst, reason)
+
+
+def despite_earlier_looks(results: Results, stood: Iterable[tuple[Version, Verdict]]) -> Results:
+    """`results` are for shipping, and `stood` has edits with the verdicts from just before them."""
+    against = [(edit, verdict) for edit, verdict in stood if verdict in _WORST_FIRST[:3]]
+    if not against:
+        return results
+    edit, worst = min(against, key=lambda each: _WORST_FIRST.index(each[1]))
+    reason = f"The same arms had the verdict `{worst}` before the edit from block {edit.first_block}."
+    return _withheld(results, worst, reason)
+
+
+def cuts_off(before: Experiment, after: Experiment) -> bool:
+    """Whether the blocks after this edit no longer measure all that those before it did, or measure more."""
+    made = [{name: _made_of(metric) for name, metric in each.metrics.items()} for each in (before, after)]
+    return before.weights.keys() != after.weights.keys() or not made[0].items() <= made[1].items()
+
+
+def _made_of(metric: Metric) -> tuple[object, ...]:
+    in_buckets = bool(metric.series and metric.quantiles)
+    return metric.ratio, metric.series, metric.per, metric.scale, metric.gauge, in_buckets
+
+
+def _withheld(results: Results, worst: Verdict, reason: str) -> Results:
     cause = f"an edit turned it from {worst} to {results.verdict} after numbers could be seen"
     step = "If the edit was right, run a new experiment that has it from the start."
     return announced(results, Conclusion("withheld", cause, (reason,), (step,)))
 
 
 def _changes(before: Experiment, after: Experiment) -> Iterator[str]:
+    yield from _changes_of_rule(before, after)
+    old, new = before.weights.keys(), after.weights.keys()
+    for verb, names in (("removed", sorted(old - new)), ("added", sorted(new - old))):
+        if len(names) > _NAMED:
+            yield f"{verb} {len(names):,} clusters"
+        elif names:
+            yield f"{verb} the cluster{'s' * (len(names) > 1)} {', '.join(names)}"
+
+
+def _changes_of_rule(before: Experiment, after: Experiment) -> Iterator[str]:
     for name, old in before.metrics.items():
         if (new := after.metrics.get(name)) is None:
             yield f"removed the guardrail {name}"
@@ -62,7 +99,7 @@ def _metric_changes(old: Metric, new: Metric) -> Iterator[str]:
         yield f"made {new.better} better for"
     if (old.margin, old.margin_percent) != (new.margin, new.margin_percent):
         yield "changed the margin of"
-    if old.ratio != new.ratio:
+    if _made_of(old)[:-1] != _made_of(new)[:-1]:
         yield "redefined"
     if set(old.quantiles) - set(new.quantiles):
         yield "removed a quantile of"

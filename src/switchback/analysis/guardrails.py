@@ -4,10 +4,12 @@ from msgspec.structs import replace
 
 from switchback.analysis.checks.data_loss import FLEET_CHECKS
 from switchback.analysis.headline import amount, cause_of, change_of, worst_case_of
-from switchback.analysis.report import Conclusion, MetricResult, Verdict
+from switchback.analysis.report import Check, Conclusion, MetricResult, Verdict
 from switchback.analysis.rule import guard_of, harm, harm_margin_of, tail_harm
 
 SHIPPABLE = ("better", "no_difference")
+CLEARED = ("safe", "bounded")
+"""Every other standing is in the way of shipping."""
 
 
 def as_guardrail(row: MetricResult, primary: MetricResult, final: bool) -> MetricResult:
@@ -25,7 +27,7 @@ def as_guardrail(row: MetricResult, primary: MetricResult, final: bool) -> Metri
     failed = [check for check in primary.checks if check.name in FLEET_CHECKS and check.status == "failed"]
     if failed and row.verdict != "withheld":
         row = replace(row, verdict="withheld", reasons=tuple(check.finding for check in failed))
-    if row.verdict == "withheld":
+    if row.verdict == "withheld" or (guard in CLEARED and _suspicions(row)):
         return replace(row, guard="blind")
     return replace(row, guard="unproven") if guard == "harmed" else row
 
@@ -51,6 +53,11 @@ def conclude(primary: MetricResult, guardrails: list[MetricResult], running: boo
     return replace(first, reasons=tuple(reasons), next_steps=tuple(steps))
 
 
+def _suspicions(row: MetricResult) -> list[Check]:
+    """`launch` is left out: it asks whether the row's own gain is proved, and a guardrail needs none."""
+    return [check for check in row.checks if check.status == "suspect" and check.name != "launch"]
+
+
 def _harm_of(row: MetricResult) -> str:
     return tail_harm(row).removeprefix("It ").removesuffix(".") or change_of(row)
 
@@ -65,7 +72,7 @@ def _doubt(row: MetricResult, primary: MetricResult, running: bool) -> Conclusio
         return Conclusion("withheld", f"{name} has no valid data", reasons, row.next_steps)
     if row.low is None and primary.low is not None:
         verdict: Verdict = "undecided" if running else "withheld"
-        lack = "too little valid data" if row.name == row.metric else "no histograms to be read from"
+        lack = "too little valid data" if row.name == row.metric else "no histograms with enough values"
         return Conclusion(verdict, f"{name} has {lack}", reasons, row.next_steps)
     if row.guard == "coarse":
         reason = (
@@ -74,8 +81,13 @@ def _doubt(row: MetricResult, primary: MetricResult, running: bool) -> Conclusio
         )
         remedy = f"Give {row.metric} finer buckets or a wider `margin`, or leave out that quantile."
         return Conclusion("undecided", f"{name} is too coarse to tell", (reason,), (remedy,), remedy)
-    if row.guard != "unproven" or primary.verdict not in SHIPPABLE:
+    if row.guard in CLEARED or primary.verdict not in SHIPPABLE:
         return None
+    if row.verdict == "withheld":
+        cause = cause_of(row) or "a check of its mean failed"
+        return Conclusion("withheld", f"{name} cannot be trusted: {cause}", reasons, row.next_steps)
+    if row.guard == "blind":
+        return Conclusion("undecided", f"{name} is in doubt: {cause_of(row)}", reasons, row.next_steps)
     if row.launch.low is None:
         return Conclusion("undecided", f"{name} is known only for the short run", reasons, row.next_steps)
     reason = f"A launch could {worst_case_of(row)}, and a verdict must rule out {limit}."

@@ -61,7 +61,7 @@ class Estimate:
 
         The weights favour whichever error happens to be understated, and Meier's correction allows for that.
         """
-        weight = 1 / (1 + (self.se / other.se) ** 2)
+        weight = (other.se / math.hypot(self.se, other.se)) ** 2
         mean = self.times(weight).plus(other.times(1 - weight))
         luck = 4 * weight * (1 - weight) * (1 / self.df + 1 / other.df)
         return replace(mean, se=mean.se * math.sqrt(1 + luck))

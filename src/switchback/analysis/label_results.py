@@ -9,7 +9,7 @@ from switchback.analysis.by_label import ByValue, breakdown
 from switchback.analysis.panel import Panel
 from switchback.analysis.ratios import ratio_series
 from switchback.analysis.report import Breakdown
-from switchback.analysis.results import kept_blocks, read_run
+from switchback.analysis.results import kept_blocks, read_run, set_aside_pairs
 from switchback.analysis.table import Flags, Series, Table
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import OTHER_VALUES, label_key
@@ -20,13 +20,13 @@ def breakdowns(panel: Panel, history: History) -> list[Breakdown]:
     """Over the run that the results use, less the pairs that are set aside."""
     if not any(version.experiment.labels for version in history.versions):
         return []
-    aside = {pair for each in history.set_asides for pair in each.pairs(history.experiment)}
+    aside = set_aside_pairs(history)
     table = read_run(panel, history, aside)[0]
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
     labels = history.version_at(blocks.stop - 1).experiment.labels
     kept, found = kept_blocks(blocks, aside), []
     for label, values in labels.items():
-        used = kept & _listed(history, blocks, label, values)
+        used = kept & kept_blocks(blocks, table.suspended_pairs) & _listed(history, blocks, label, values)
         by_value: ByValue = {
             value or None: {
                 name: _series(panel, history, table, name, label, value, used) for name in table.series

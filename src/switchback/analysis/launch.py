@@ -43,11 +43,7 @@ class Launch:
     @cached_property
     def horizon(self) -> float:
         """The time to settle, in blocks."""
-        blocks = (self._declared_us or DEFAULT_HOLD_US) / self.block_us
-        if self._table.block_us:
-            return blocks
-        # Holds are no shorter than the time to settle, so a hold of few blocks means long blocks.
-        return min([blocks, *(each.hold for each in self._schedule.ended_rounds)])
+        return (self._declared_us or DEFAULT_HOLD_US) / self.block_us
 
     @cached_property
     def shared(self) -> Estimate | None:
@@ -99,18 +95,25 @@ class Launch:
         usual = ratio(requests.sum(axis=1), self._seen.sum(axis=1))
         load = ratio(requests.sum(axis=0), usual @ self._seen)
         short, declared = self._schedule.short.repeat(2, axis=1), self._declared_us is not None
-        return Settling(applied, short, measure.counts * self._seen, load, self.horizon, self._day, declared)
+        counts = measure.counts * self._seen * (measure.ratio.has_data if measure.ratio else 1)
+        return Settling(applied, short, counts, load, self.horizon, self._day, declared)
 
     @cached_property
     def mean_by_block(self) -> Floats:
         """Of the fleet. Each cluster's own level is left out, so that losing one moves nothing."""
-        return self.settling.of_fleet(self._measure.values - self._levels[:, None])
+        measure = self._measure
+        if not measure.ratio:
+            return self.settling.of_fleet(measure.values - self._levels[:, None])
+        values, counts = measure.ratio.over_the_holds(), measure.counts * measure.ratio.has_data
+        return self.settling.of_fleet(
+            values - ratio((values * counts).sum(axis=1), counts.sum(axis=1))[:, None]
+        )
 
-    def settled(self, by_block: Floats) -> Settled | None:
-        """None until the whole fleet has been on treatment for the time to settle."""
+    def settled(self, by_block: Floats, q: float | None = None) -> Settled | None:
+        """Of the mean, or of the quantile `q`. None until the whole fleet has had the time to settle."""
         if self._table.settles_in_washout or self.settling.longest_stay < self.horizon:
             return None
-        return self.settling.settled(by_block, 1 if self._measure.series.metric.better == "lower" else -1)
+        return self.settling.settled(by_block, 1 if self._measure.series.metric.better == "lower" else -1, q)
 
     @cached_property
     def sign_of_carry_over(self) -> Estimate | None:

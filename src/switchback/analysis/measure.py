@@ -5,8 +5,10 @@ from functools import cached_property
 import numpy as np
 
 from switchback.analysis.contrast import Contrast, Edges
+from switchback.analysis.events import Events
 from switchback.analysis.intervals import MIN_PAIRS, Estimate
 from switchback.analysis.quantiles import spread
+from switchback.analysis.ratios import Ratio
 from switchback.analysis.report import Check
 from switchback.analysis.table import Flags, Floats, Table, harm_margin, over_slices, ran_its_arm, ratio
 
@@ -31,13 +33,18 @@ class Measure:
         self.confirmed = self.recorded if table.confirmed is None else table.confirmed
         self.excluded = np.zeros_like(self.recorded) if table.excluded is None else table.excluded
         self.counts: Floats = self.recorded * ran_its_arm(self.confirmed, self.excluded)
-        self.values = ratio(over_slices(self.series.sums, self.kept), self.counts)
         self.invalid = np.zeros_like(self.recorded) if self.series.invalid is None else self.series.invalid
         self.idle = self._idle_pairs().repeat(2, axis=1)
         if sparse:
             self.idle = self.idle | (self.recorded == 0) & (self.confirmed > 0)
-        self.contrast = Contrast(table.schedule, self.counts, self.idle)
-        self.enough = self.contrast.pairs >= MIN_PAIRS
+        parts = self.series.parts
+        sizes = ratio(np.abs(over_slices(parts[1].sums, self.kept)), self.counts) if parts else None
+        self.contrast = Contrast(table.schedule, self.counts, self.idle, sizes)
+        self.ratio = Ratio(parts, self.contrast, self.counts, self.kept) if parts else None
+        if self.ratio:
+            self.series = self.ratio.with_values(self.series)
+        self.values = ratio(over_slices(self.series.sums, self.kept), self.counts)
+        self.enough = self.contrast.pairs >= MIN_PAIRS and (not self.ratio or self.ratio.exists)
 
     def _idle_pairs(self) -> Flags:
         """Every node reported nothing in both blocks. A single empty block may be the arm's doing."""
@@ -65,20 +72,22 @@ class Measure:
 
     @cached_property
     def effect(self) -> Estimate:
-        return self.contrast.estimate(*self._adjusted).at_least(self.least_error)
+        least = float(self.events.least_error(self.contrast.block_weights > 0))
+        return self.contrast.estimate(*self._adjusted).at_least(max(least, self.least_error))
+
+    @cached_property
+    def events(self) -> Events:
+        return Events(self.series, self.counts, self.kept, self.table.schedule.arms)
 
     @cached_property
     def least_error(self) -> float:
-        """What one measurement allows, even if every block gave the same value."""
-        one_measurement = (self.spread or float(not self.values.any())) * 2 / float(self.counts.sum())
-        return max(self.contrast.rounding(self.values), one_measurement)
+        """What all its measurements allow, held ones too, even if every block gave the same value."""
+        return max(self.contrast.rounding(self.values), float(self.events.least_error(self.contrast.seen)))
 
     @cached_property
     def counts_events(self) -> bool:
         """Its values are whole numbers from zero, as for errors, and less is better."""
-        sums = self.values * self.counts
-        whole = np.allclose(sums, np.rint(sums), rtol=1e-9, atol=1e-6)
-        return self.series.metric.better == "lower" and self.never_negative and whole
+        return self.series.metric.better == "lower" and self.events.never_negative and self.events.are_whole
 
     @cached_property
     def never_negative(self) -> bool:
@@ -101,7 +110,9 @@ class Measure:
         share = self.effect.value / self.control
         error = self.contrast.estimate(self.cells - share * self._control_cells, self._adjusted[1])
         floor = self.effect.se if self.effect.value == 0 else self.contrast.rounding(self.values)
-        return Estimate(self.effect.value, max(error.se, floor), error.df).times(1 / abs(self.control))
+        return Estimate(
+            self.effect.value / abs(self.control), max(error.se, floor) / abs(self.control), error.df
+        )
 
     @cached_property
     def spread(self) -> float:

@@ -20,7 +20,7 @@ from switchback.ledger.seal import CACHE_UNCONFIRMED, ExcludedSummary, MetricSum
 from switchback.schedule.plan import KEPT
 from switchback.wire.stamp import Arm, Status
 
-FORMAT = 3
+FORMAT = 4
 """Servers store parts, so a release that derives anything else from a seal must raise this."""
 
 SLICES_USED = KEPT.stop
@@ -59,6 +59,10 @@ class Tallies(NamedTuple):
     """Numbers the main cause of exclusion."""
     applied: Floats
     """Numbers the seal's `applied`, as JSON, among the same texts."""
+    suspended: Floats
+    """With the washout. Every other number takes them to be confirmed."""
+    mixed: Floats
+    """Of the excluded."""
 
 
 SEAL_FIELDS = len(Tallies._fields) + len(Absences._fields)
@@ -197,7 +201,7 @@ class PartBuilder:
         self._unpaired: dict[tuple[str, int], tuple[Arm, dict[str, _Buckets]]] = {}
 
     def add(self, seal: Seal, digest: str) -> None:
-        seal = as_scheduled(seal)
+        suspended, seal = sum(seal.excluded.get(Status.SUSPENDED.label, ())), as_scheduled(seal)
         place = self._clusters.setdefault(seal.cluster, len(self._clusters)), seal.plan.block
         confirmed = sum(seal.confirmed[KEPT])
         by_reason = {reason: sum(counts[KEPT]) for reason, counts in seal.excluded.items()}
@@ -205,7 +209,8 @@ class PartBuilder:
         off_arm = excluded if seal.plan.arm == Arm.TREATMENT else sum(by_reason.get(why, 0) for why in _STUCK)
         cause = self._causes.setdefault(_exclusion_cause(seal), len(self._causes))
         applied = self._causes.setdefault(msgspec.json.encode(seal.applied).decode(), len(self._causes))
-        tallies = confirmed, excluded, off_arm, sum(seal.counts.values()), cause, applied
+        mixed = by_reason.get(Status.MIXED.label, 0)
+        tallies = confirmed, excluded, off_arm, sum(seal.counts.values()), cause, applied, suspended, mixed
         self._rows.append(place, (*tallies, *absences_of(seal, confirmed + excluded)))
         self._digests += bytes.fromhex(digest)
         for name, summary in seal.metrics.items():

@@ -44,6 +44,10 @@ class Question:
     coin: Coin = DEFAULT_COIN
     hold_us: int | None = None
     settles_within_us: int | None = None
+    measured_us: int | None = None
+    """How much of each row of the history its noise is from, if not all of it."""
+    resolution: float = 0.0
+    """So much of an effect is hidden, however long the run."""
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -103,10 +107,17 @@ class _Planner:
     def __init__(self, counts: Floats, sums: Floats, row_us: int, question: Question) -> None:
         if question.effect is None and question.duration_us is None:
             raise InputError("Give the smallest effect worth finding, or a duration, or both.")
+        if question.effect is not None and abs(question.effect) <= question.resolution:
+            raise InputError(
+                f"No experiment could find an effect of {question.effect:g}, since the buckets behind this "
+                f"quantile hide {question.resolution:.3g}. Give its source finer buckets."
+            )
         self._counts, self._sums, self._row_us, self._question = counts, sums, row_us, question
-        self._past = Past(counts, sums, row_us, question.block_us, question.washout_us)
+        self._past = Past(counts, sums, row_us, question.block_us, question.washout_us, question.measured_us)
         self._shares = ratio(counts.sum(axis=1), counts.sum())
-        self._rehearsed: Callable[[int], Rehearsal] = cache(lambda n: self._past.rehearse(self._design(n)))
+        self._rehearsed: Callable[[int], Rehearsal] = cache(
+            lambda pairs: self._past.rehearse(self._design(pairs)).hiding(question.resolution)
+        )
         self._fewest = max(MIN_PAIRS, ROTATION * (question.hold_us or 0) // question.block_us)
         self.most = min(MAX_BLOCKS, MAX_DURATION_US // question.block_us) // 2
 

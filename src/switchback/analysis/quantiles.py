@@ -17,6 +17,9 @@ from switchback.ledger.histogram import bucket_bounds
 from switchback.wire.rounding import EXACT_BITS
 
 _STEPS = (1.0, 0.1, 0.01, 0.001)
+_FEWEST_BEYOND, _MANY_BEYOND = 3, 30
+"""Values beyond a quantile. With fewer than the first, even the last value may well fall short of it. With
+more than the second, the scatter between the pairs shows the counting noise well enough."""
 _COUNTING_NOISE = 2.5
 """Two standard deviations of a count less the mean of two others, over the root of the count."""
 
@@ -50,16 +53,18 @@ class QuantileEffect(NamedTuple):
 def quantile_effect(
     keys: Integers, units: Floats, q: float, look: Look, step: float, kept_bits: int = EXACT_BITS
 ) -> QuantileEffect | None:
-    """None with too few units. Every value is a multiple of `step`, unless that is 0.
+    """None with too few units, or too few values to reach beyond the quantile.
 
-    Nodes may have rounded values to `kept_bits`. A bucket's edges are among the rounded values, so that can
-    carry a value over the edge away from zero, and never the other way.
+    Every value is a multiple of `step`, unless that is 0. Nodes may have rounded values to `kept_bits`. A
+    bucket's edges are among the rounded values, so that can carry a value over the edge away from zero, and
+    never the other way.
     """
     units = units[units.sum(axis=2).all(axis=1)]
     size = len(units)
-    if size < MIN_PAIRS:
-        return None
     total = units.sum(axis=0)
+    values = float(total.sum(axis=1).min())
+    if size < MIN_PAIRS or values < fewest_values(q):
+        return None
     whole, without = _quantiles(keys, total, q), _quantiles(keys, total - units, q)
 
     def jackknife(value: float, values: Floats) -> Estimate:
@@ -71,12 +76,13 @@ def quantile_effect(
     if interval.low is not None and interval.high is not None:
         # The jackknife cannot see a gap between buckets that no single unit moves the quantile across.
         low, high = _bounds(keys)
-        inside = np.where(high > low, ratio(whole[:, None] - low, high - low), whole[:, None] >= low).clip(
-            0, 1
-        )
+        into = (whole[:, None] - low).clip(0, high - low)
+        inside = np.where(high > low, ratio(into, high - low), whole[:, None] >= low)
         ranks = (units * inside).sum(axis=2)
         ranks = (ranks - units.sum(axis=2) * ranks.sum(axis=0) / total.sum(axis=1)) / total.sum(axis=1)
-        reach = look.interval(Estimate(0.0, norm(ranks[:, 1] - ranks[:, 0]), size - 1)).high or 0.0
+        counting = math.sqrt(min(2 * values * q * (1 - q), _MANY_BEYOND)) / values
+        error = max(norm(ranks[:, 1] - ranks[:, 0]), counting)
+        reach = look.interval(Estimate(0.0, error, size - 1)).high or 0.0
         down = whole - _quantiles(keys, total, max(q - reach, 1e-12))
         up = _quantiles(keys, total, min(q + reach, 1.0)) - whole
         under, over = np.transpose([_hidden(keys, total[arm], whole[arm], step) for arm in (0, 1)])
@@ -88,6 +94,11 @@ def quantile_effect(
             float(max(interval.high, effect.value + max(up[1], down[0])) + over[1] + under[0]),
         )
     return QuantileEffect(control.value, abs(control.value) > 10 * control.se, effect, interval)
+
+
+def fewest_values(q: float) -> int:
+    """For each arm."""
+    return round(_FEWEST_BEYOND / min(q, 1 - q))
 
 
 def across_buckets(
@@ -143,9 +154,9 @@ def _hidden(keys: Integers, counts: Floats, value: float, step: float) -> tuple[
     low, high = _bounds(near)
     if not (width := float(high[1] - low[1])):
         return 0.0, 0.0
-    before, own, after = width * ratio((counts * (keys == near[:, None])).sum(axis=1), high - low)
+    before, own, after = ratio((counts * (keys == near[:, None])).sum(axis=1), (high - low) / width)
     bend = max(abs(own - (before + after) / 2) - _COUNTING_NOISE * math.sqrt(own), 0)
-    doubt = width * (2 * bend + abs(after - before) / 16) / own + step
+    doubt = width * ((2 * bend + abs(after - before) / 16) / own) + step
     return min(doubt, value - low[1]), min(doubt, high[1] - value)
 
 
@@ -156,6 +167,11 @@ def spread(histograms: Histograms) -> float:
         return 0.0
     low, high = (float(_quantiles(histograms.keys, total, q)[0, 0]) for q in (0.001, 0.999))
     return high - low
+
+
+def span(histograms: Histograms) -> float:
+    """From the lowest bucket to the highest."""
+    return float(np.ptp(_bounds(histograms.keys)[0])) if len(histograms.keys) else 0.0
 
 
 def highest_value(histograms: Histograms) -> float:

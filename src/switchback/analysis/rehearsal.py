@@ -14,7 +14,7 @@ from scipy.special import chdtri
 
 from switchback.analysis.decision import analyze
 from switchback.analysis.intervals import MIN_PAIRS
-from switchback.analysis.table import Floats, Integers, Schedule, Series, Table
+from switchback.analysis.table import Floats, Integers, Schedule, Series, Table, ratio
 from switchback.errors import InputError
 from switchback.schedule.assignment import Design
 from switchback.schedule.durations import UNITS_US, format_duration
@@ -43,6 +43,9 @@ class Rehearsal:
     short_run_only: bool
     no_mishap: float
 
+    def hiding(self, size: float) -> "Rehearsal":
+        return Rehearsal(self.least_effects + size, self.short_run_only, self.no_mishap)
+
     def power(self, effect: float) -> float:
         return self.no_mishap * float((self.least_effects < abs(effect)).mean())
 
@@ -57,8 +60,16 @@ class Rehearsal:
 class Past:
     """History, cut into the planned blocks."""
 
-    def __init__(self, counts: Floats, sums: Floats, row_us: int, block_us: int, washout_us: int) -> None:
-        """`counts` and `sums` are by cluster and time, and each column covers `row_us`."""
+    def __init__(
+        self,
+        counts: Floats,
+        sums: Floats,
+        row_us: int,
+        block_us: int,
+        washout_us: int,
+        measured_us: int | None,
+    ) -> None:
+        """`counts` and `sums` are by cluster and time. A column covers `row_us`, or stands for it."""
         columns, rest_us = divmod(block_us, row_us)
         if rest_us or not columns:
             raise InputError(
@@ -70,6 +81,11 @@ class Past:
         self.pairs = counts.shape[1] // (2 * columns)
         # Part of a column cannot be had. Dropping it makes the plan cautious; keeping it would flatter it.
         washout = min(-(-washout_us // row_us), columns - 1)
+        if washout_us > washout * row_us and self.pairs:  # The last column has to stay, so it is cut in two.
+            kept, measured = (block_us - washout_us) / row_us, (measured_us or row_us) / row_us
+            counts, sums = (each[:, : 2 * self.pairs * columns] for each in (counts, sums))
+            counts, sums = _with_the_last_cut(counts, sums, columns, kept, measured)
+            columns, washout = columns + 1, washout + 1
         third = max((columns - washout) // 3, 1)
         edges = sorted({0, washout, min(washout + third, columns - 1), max(columns - third, washout)})
         self._washout_slices = int(washout > 0)
@@ -140,6 +156,32 @@ class Past:
         whole = round(self.pairs // step * step)
         taken = (starts.astype(np.int64)[:, None] + np.arange(length)).ravel()[:pairs] % whole
         return np.asarray((2 * taken[:, None] + np.arange(2)).ravel())
+
+
+def _with_the_last_cut(
+    counts: Floats, sums: Floats, columns: int, kept: float, measured: float
+) -> tuple[Floats, Floats]:
+    """Each block's last column becomes two, the second with the share `kept`.
+
+    Each is as noisy as it is short. The history's own noise is from the share `measured` of a column.
+    """
+    lasts = np.arange(columns - 1, counts.shape[1], columns)
+    noise, size = _quick_noise(counts, sums)[:, lasts], counts[:, lasts]
+    late = ratio(sums[:, lasts], size) + noise * math.sqrt(max(measured / kept - 1, 0))
+    early = late - noise * math.sqrt(measured / (kept * (1 - kept)))
+    counts, sums = counts * 1.0, sums * 1.0
+    counts[:, lasts], sums[:, lasts] = kept * size, kept * size * late
+    size = (1 - kept) * size
+    return np.insert(counts, lasts, size, axis=1), np.insert(sums, lasts, size * early, axis=1)
+
+
+def _quick_noise(counts: Floats, sums: Floats) -> Floats:
+    """New noise in the means, as large as what their neighbours cannot predict, and as much shared."""
+    means, seen = (
+        np.pad(each, ((0, 0), (1, 1)), "reflect") for each in (ratio(sums, counts), np.sign(counts))
+    )
+    bends = np.diff(means, 2) * seen[:, :-2] * seen[:, 1:-1] * seen[:, 2:] / math.sqrt(6)
+    return np.asarray(bends * np.random.default_rng(0).choice((-1, 1), counts.shape[1]))
 
 
 def _as_one(counts: Floats, sums: Floats) -> tuple[Floats, Floats]:

@@ -10,16 +10,18 @@ be seen. Someone who moves it afterwards may be reacting to them, so every other
 A pair that is set aside keeps its arms, on which the blocks after it depend, and is read as an idle one.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
 from functools import partial
+from itertools import pairwise
 
 import msgspec
 import numpy as np
 
 from switchback.analysis.decision import analyze
-from switchback.analysis.edits import despite_edits, edit_notes
+from switchback.analysis.edits import cuts_off, despite_earlier_looks, despite_edits, edit_notes
 from switchback.analysis.from_series import as_made, from_series
+from switchback.analysis.guardrails import SHIPPABLE
 from switchback.analysis.halting.verdicts import despite_suspicion, touched
 from switchback.analysis.headline import announced
 from switchback.analysis.intervals import MIN_PAIRS
@@ -28,6 +30,7 @@ from switchback.analysis.pilot import Pilot, from_table
 from switchback.analysis.ratios import ratio_series
 from switchback.analysis.report import Conclusion, LateCounts, Results, SealsUsed, Verdict
 from switchback.analysis.set_aside import with_set_asides
+from switchback.analysis.suspended import despite_suspensions, suspended_pairs
 from switchback.analysis.table import NO_ARM, Flags, Round, Schedule, Series, Stage, Table, ratio
 from switchback.analysis.unapplied import despite_unapplied
 from switchback.schedule.durations import format_duration
@@ -39,7 +42,10 @@ from switchback.wire.stamp import Arm
 
 def results(panel: Panel, history: History, settles_within_us: int | None = None) -> Results:
     """With `settles_within_us`, the run is judged as if its file had said that."""
-    return with_set_asides(history, partial(_judged, panel, history, settles_within_us))
+    found = with_set_asides(history, partial(_judged, panel, history, settles_within_us))
+    if found.verdict in SHIPPABLE:
+        found = despite_earlier_looks(found, _before_edits(panel, history, settles_within_us))
+    return found
 
 
 def _judged(
@@ -53,12 +59,16 @@ def _judged(
 
     def verdict_under(experiment: Experiment) -> Verdict:
         series = as_made(_series(panel, history, experiment, table, aside), table, panel, experiment)
-        # A guardrail that was never recorded, as when it was misspelt, showed nobody any numbers.
-        series = {name: each for name, each in series.items() if name == table.primary or each.counts.any()}
         settles_us = experiment.settles_within_us if declared_us is None else declared_us
-        return analyze(replace(table, series=series, settles_within_us=settles_us)).verdict
+        return analyze(_as_recorded(replace(table, series=series, settles_within_us=settles_us))).verdict
 
-    found = despite_edits(analyze(table), seen, verdict_under)
+    def again(more: Collection[int] = (), as_scheduled: bool = False) -> Results:
+        other = read_run(panel, history, {*aside, *more}, as_scheduled=as_scheduled)[0]
+        return analyze(replace(other, settles_within_us=table.settles_within_us))
+
+    found, suspended = despite_suspensions(analyze(table), table, partial(again, as_scheduled=True), again)
+    found = despite_edits(found, seen, verdict_under)
+    notes += suspended
     first = history.version_at(table.first_block).experiment
     found, unapplied = despite_unapplied(found, panel, table, first)
     if history.trip:
@@ -80,6 +90,50 @@ def _judged(
     return found, table
 
 
+def _as_recorded(table: Table) -> Table:
+    """A guardrail that was never recorded, as when it was misspelt, showed nobody any numbers."""
+    series = {name: each for name, each in table.series.items() if name == table.primary or each.counts.any()}
+    return replace(table, series=series)
+
+
+def _before_edits(
+    panel: Panel, history: History, declared_us: int | None
+) -> Iterator[tuple[Version, Verdict]]:
+    """The verdicts that stood when an edit cut off the data behind them, each with that edit."""
+    grid, end = history.experiment, sealed_everywhere(history, panel.sealed_until)
+    start, arms = _restart(history, end), _arms(history.version_at(end - 1).experiment)
+    aside = set_aside_pairs(history)
+    for before, after in pairwise(history.versions):
+        restarts = _question(before) != _question(after)
+        if after.first_block >= end or not (restarts or cuts_off(before.experiment, after.experiment)):
+            continue
+        then = History(versions=history.versions[: before.number], suspensions=history.suspensions)
+        made = min(grid.block_at(after.created_us), after.first_block) // 2 * 2
+        if made - _restart(then, made) < 2 * MIN_PAIRS:
+            continue
+        # Seals lag, so whoever made the edit saw a look from a little earlier.
+        for until in {made - 4, made - 2, made, after.first_block}:
+            if _arms(then.version_at(until - 1).experiment) != arms:
+                continue
+            verdict = _verdict_until(panel, then, until, (), declared_us)
+            if verdict == "withheld" and aside:
+                verdict = _verdict_until(panel, then, until, aside, declared_us)
+            # A failed check is about the blocks that it saw, so it ends with them when the run starts again.
+            if verdict != "withheld" or until > start:
+                yield after, verdict
+
+
+def _verdict_until(
+    panel: Panel, history: History, until: int, aside: Collection[int], declared_us: int | None
+) -> Verdict:
+    table = _as_recorded(read_run(panel, history, aside, until)[0])
+    if table.pairs < MIN_PAIRS:
+        return "undecided"
+    table = table if declared_us is None else replace(table, settles_within_us=declared_us)
+    first = history.version_at(table.first_block).experiment
+    return despite_unapplied(analyze(table), panel, table, first)[0].verdict
+
+
 def _after_trip(found: Results, trip: Trip) -> Conclusion:
     reason = (
         f"The experiment halted itself: {trip}. Any numbers here are from the pairs that ended before that."
@@ -93,17 +147,24 @@ def _after_trip(found: Results, trip: Trip) -> Conclusion:
 
 
 def pilot(panel: Panel, history: History) -> Pilot:
-    table, seals, _ = read_run(panel, history)
+    table, seals, _ = read_run(panel, history, set_aside_pairs(history))
     last = history.version_at(seals.last_block if seals else 0).experiment
     return from_table(table, last.block_us, last.edges_us)
 
 
 def read_run(
-    panel: Panel, history: History, aside: Collection[int] = ()
+    panel: Panel,
+    history: History,
+    aside: Collection[int] = (),
+    until: int | None = None,
+    as_scheduled: bool = False,
 ) -> tuple[Table, SealsUsed | None, list[str]]:
-    """The run as a table, the seals in it, and notes on what was left out. `aside` numbers pairs."""
+    """The run as a table, the seals in it, and notes on what was left out.
+
+    `aside` numbers pairs, and `until` a block. Pairs with suspended requests count only `as_scheduled`.
+    """
     last_block = _last_block(history)
-    end = sealed_everywhere(history, panel.sealed_until)
+    end = sealed_everywhere(history, panel.sealed_until) if until is None else until
     start = _restart(history, end)
     blocks = range(start, end)
     current = history.version_at(end - 1).experiment
@@ -116,7 +177,10 @@ def read_run(
     clusters = clusters or tuple(sorted(current.weights))
     tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
     schedule, late = _schedule(history, clusters, blocks), panel.late(clusters, blocks)
-    kept = kept_blocks(blocks, aside)
+    treated = (schedule.arms == Arm.TREATMENT) * kept_blocks(blocks, aside)
+    suspended = suspended_pairs(tallies.suspended * treated, tallies.whole * treated, start)
+    suspended = frozenset() if as_scheduled else suspended
+    kept = kept_blocks(blocks, {*aside, *suspended})
     requests, late_share = tallies.confirmed + tallies.excluded, ratio(late, late + tallies.whole)
     table = Table(
         clusters=clusters,
@@ -139,7 +203,8 @@ def read_run(
         deaths=tuple(each * kept for each in absences.deaths()),
         late=late * kept,
         exclusion_causes=panel.exclusion_causes(clusters, blocks),
-        suspended=touched(history, clusters, blocks),
+        suspended=touched(history, clusters, blocks) | (tallies.suspended > 0),
+        suspended_pairs=suspended,
         first_block=start,
     )
     seals = SealsUsed(start, end - 1, *panel.seals(clusters, blocks)) if blocks else None
@@ -164,6 +229,10 @@ def read_run(
     return from_series(table, panel, current), seals, notes
 
 
+def set_aside_pairs(history: History) -> set[int]:
+    return {pair for each in history.set_asides for pair in each.pairs(history.experiment)}
+
+
 def kept_blocks(blocks: range, aside: Collection[int]) -> Flags:
     return np.isin(np.arange(blocks.start, blocks.stop) // 2, list(aside), invert=True)
 
@@ -172,7 +241,7 @@ def _series(
     panel: Panel, history: History, experiment: Experiment, table: Table, aside: Collection[int]
 ) -> dict[str, Series]:
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
-    series, kept = {}, kept_blocks(blocks, aside)
+    series, kept = {}, kept_blocks(blocks, {*aside, *table.suspended_pairs})
     for name, metric in experiment.metrics.items():
         if metric.ratio is None:
             earlier = (version.experiment.metrics.get(name, metric) for version, _ in history.spans())
@@ -230,6 +299,10 @@ def _question(version: Version) -> bytes:
     metric = experiment.metrics[experiment.primary_metric]
     made_of = metric.series, metric.per, metric.scale
     return msgspec.json.encode((*parts, experiment.coin, made_of), order="sorted")
+
+
+def _arms(experiment: Experiment) -> bytes:
+    return msgspec.json.encode((experiment.control, experiment.treatment), order="sorted")
 
 
 def _seen_versions(history: History, start: int, end: int) -> list[Version]:

@@ -12,6 +12,7 @@ from switchback.analysis.checks import biases
 from switchback.analysis.checks.biases import Biases
 from switchback.analysis.checks.data_loss import DataLoss
 from switchback.analysis.checks.evidence import explain
+from switchback.analysis.checks.outlasting import check_outlasting_tail
 from switchback.analysis.checks.tail import check_tail
 from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Look
@@ -19,6 +20,7 @@ from switchback.analysis.measure import Measure
 from switchback.analysis.quantiles import (
     QuantileEffect,
     across_buckets,
+    fewest_values,
     quantile_by_block,
     quantile_effect,
     value_step,
@@ -47,7 +49,10 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
         )
 
     margin, launch = measure.series.metric.margin_at(control), widened(answer.launch)
-    events_in = row.count if measure.counts_events and row.name == row.metric else 0
+    behind = measure.contrast.seen if answer.settled else measure.contrast.block_weights > 0
+    events_in = float(measure.events.trials[behind].sum()) * (
+        measure.counts_events and row.name == row.metric
+    )
     hidden = 0.0 if short.low is None else max(harm(short, row)[1] - harm(plain, row)[1], 0)
     row = replace(
         row,
@@ -112,14 +117,17 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     row = replace(row, statistic=f"p{100 * q:.10g}")
     found = short_quantile(measure, q, look) if trust.biases else None
     if not (found and trust.biases and measure.series.histograms):
-        reason = f"A quantile needs histograms from {MIN_PAIRS} pairs of blocks."
+        reason = (
+            f"This quantile needs histograms from {MIN_PAIRS} pairs of blocks, with {fewest_values(q):,} "
+            "values under each arm."
+        )
         if trust.biases and measure.series.metric.series and not measure.series.histograms:
             reason = f"A quantile needs buckets, and a source of {row.metric} has none, as a summary has not."
             row = replace(row, next_steps=(f"Export {row.metric} as a histogram, or drop its `quantiles`.",))
         return concluded(replace(row, reasons=(reason,), margin=measure.series.metric.margin), trust.checks)
     scale = abs(found.control / measure.control) if found.clear_of_zero and measure.relative else 1.0
     by_block = quantile_by_block(measure.series.histograms, q)
-    settled = None if by_block is None else trust.biases.launch.settled(by_block)
+    settled = None if by_block is None else trust.biases.launch.settled(by_block, q)
     answer = Answer(trust.biases, found.estimate, settled, found.control * found.clear_of_zero, look, scale)
     row = replace(row, control=found.control, relative=found.interval if found.clear_of_zero else Interval())
     row = answered(measure, row, answer, found.interval)
@@ -128,5 +136,6 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
         row = replace(row, resolution=found.hidden[row.better == "lower"])
         compared = measure.table.schedule.compared.any(axis=0)
         tail = check_tail(edges[0].keys, edges[0].short[compared], q, row, look)
-    row = replace(row, checks=tuple(filter(None, [explain(answer, row), tail])))
+    checks = explain(answer, row), tail, check_outlasting_tail(measure, row, q)
+    row = replace(row, checks=tuple(filter(None, checks)))
     return concluded(row, (*trust.checks, *row.checks))

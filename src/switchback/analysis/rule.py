@@ -47,7 +47,7 @@ def is_large_regression(row: MetricResult) -> bool:
     return row.relative.effect is not None and harm(row.short_blocks, row)[0] > large
 
 
-def tolerated(margin: float | None, control: float, events_in: int, noise: float) -> float:
+def tolerated(margin: float | None, control: float, events_in: float, noise: float) -> float:
     """The harm that a guardrail must rule out. `events_in` is its measurements if they count events, or 0."""
     if margin is not None:
         return margin
@@ -67,14 +67,14 @@ def guard_of(row: MetricResult, final: bool) -> Guard:
         return "harmed"
     if row.basis == "short_blocks" and (harm(row.short_blocks, row)[0] > margin or tail_harm(row)):
         return "harmed"
-    if row.low is None:
+    if row.low is None or math.isnan(row.low):
         return "blind"
     if (row.resolution or 0) > limit < harm(row.launch, row)[1]:
         return "coarse"
     # An early interval is too wide to prove harm, and waiting is cheap.
     least, most = harm(row.likeliest, row)
     leans = not final and (least + most) / 2 - LEANING * (most - least) > margin
-    if leans or (most := harm(row.launch, row)[1]) > limit:
+    if leans or not (most := harm(row.launch, row)[1]) <= limit:
         return "unproven"
     return "safe" if most <= margin else "bounded"
 

@@ -36,8 +36,8 @@ def with_set_asides(history: History, judge: Judge) -> Results:
         answers.append(without)
     found = without
     notes = [
-        f"With every pair, the verdict is {_described(whole)}.",
-        f"Without the {len(aside):,} set aside, of {table.pairs:,} pairs, it is {_described(without)}.",
+        f"With every pair, the verdict is {described(whole)}.",
+        f"Without the {len(aside):,} set aside, of {table.pairs:,} pairs, it is {described(without)}.",
     ]
     against = [each for verdict in ("harmful", "worse") for each in answers[::-1] if each.verdict == verdict]
     if against and against[0] is not without:
@@ -45,7 +45,7 @@ def with_set_asides(history: History, judge: Judge) -> Results:
         notes.append(f"Setting hours aside never clears `{found.verdict}`, so that verdict stands.")
     elif without.verdict in SHIPPABLE and whole.verdict != without.verdict:
         chosen = [pairs for each, pairs in spans if not each.is_blind(grid)]
-        if chosen and (mirrored := judge(aside | _best_pairs(table, without, chosen))[0]).verdict != (
+        if chosen and (mirrored := judge(aside | best_pairs(table, without, chosen))[0]).verdict != (
             without.verdict
         ):
             found = _unconfirmed(without, mirrored)
@@ -60,7 +60,7 @@ def with_set_asides(history: History, judge: Judge) -> Results:
 def _unconfirmed(without: Results, mirrored: Results) -> Results:
     reason = (
         "The hours were set aside after they could be seen. Without twice as many of treatment's best "
-        f"hours too, the verdict is {_described(mirrored)}."
+        f"hours too, the verdict is {described(mirrored)}."
     )
     step = "Let the experiment run." if without.running else "Run a new experiment."
     cause = "that rests on which hours were set aside"
@@ -69,7 +69,7 @@ def _unconfirmed(without: Results, mirrored: Results) -> Results:
     return announced(without, Conclusion("undecided", cause, (reason,), (step,)))
 
 
-def _best_pairs(table: Table, found: Results, chosen: list[set[int]]) -> set[int]:
+def best_pairs(table: Table, found: Results, chosen: list[set[int]]) -> set[int]:
     """For each choice, the two stretches of its length that do most for this verdict.
 
     Short pairs answer for short pairs, and held ones for held ones, since only those show what lasts.
@@ -106,7 +106,7 @@ def _answer(found: Results) -> Answer:
     return Answer(found.verdict, found.effect, found.low, found.high)
 
 
-def _described(found: Results) -> str:
+def described(found: Results) -> str:
     if found.effect is None:
         return f"`{found.verdict}`, with no numbers"
     size = "+" * (found.effect > 0) + amount(found.effect, found.metrics[0].unit)

@@ -19,6 +19,7 @@ from scipy.fft import rfft
 from scipy.linalg import solve_banded
 
 from switchback.analysis.intervals import Estimate
+from switchback.analysis.mix import mix_terms
 from switchback.analysis.spectrum import SeriesFit
 from switchback.analysis.table import Flags, Floats, ratio
 
@@ -89,7 +90,7 @@ class Settling:
         If the user `declared` the horizon, late shapes only test that, and do not enter the answer.
         """
         self.horizon, self._day, self._requests, self._declared = horizon, day, load, declared
-        self._totals = counts.sum(axis=0)
+        self._counts, self._totals = counts, counts.sum(axis=0)
         self._weights = ratio(counts, self._totals)
         self._treated, self._short = treated, short
         self._usual_shares = ratio(counts.sum(axis=1), self._totals.sum())
@@ -98,7 +99,7 @@ class Settling:
 
     @cached_property
     def longest_stay(self) -> int:
-        """The most blocks for which the whole fleet had been on treatment without a break."""
+        """The most blocks for which the whole fleet had been on treatment without a break, when measured."""
         return self._longest_stay(WHOLE_FLEET)
 
     @cached_property
@@ -110,7 +111,7 @@ class Settling:
         low, high = 0, int(self._stay.max(initial=0))
         while low < high:
             middle = (low + high + 1) // 2
-            reached = (self._usual_shares @ (self._stay >= middle)).max() >= share
+            reached = ((self._usual_shares @ (self._stay >= middle)) * (self._totals > 0)).max() >= share
             low, high = (middle, high) if reached else (low, middle - 1)
         return low
 
@@ -118,12 +119,17 @@ class Settling:
         """By block: the mean over its requests."""
         return np.asarray(np.einsum("cb,cb->b", self._weights, by_cluster))
 
-    def settled(self, values: Floats, worse: int) -> Settled | None:
-        """`values` are by block, and `worse` is the sign of harm. None if the schedule cannot tell."""
+    def settled(self, values: Floats, worse: int, q: float | None = None) -> Settled | None:
+        """`values` are means by block, or else the quantile `q`. `worse` is the sign of harm.
+
+        None if the schedule cannot tell.
+        """
         values, shapes = self._bridged(values), self._shapes
         if not np.ptp(shapes[_ARM].term):
             return None
         terms, nuisances = [shape.term for shape in shapes], self._nuisances(values)
+        if q is not None:
+            nuisances += map(self._bridged, mix_terms(self._counts, q, self.horizon, self._waves(values)))
         # Late harm that was left in the residuals would pass for slow noise, and so hide itself.
         growing = [each for each, shape in enumerate(shapes) if shape.late and not self._declared][:2]
         signal, steady = {_ARM, _SHORT, _SLOWEST, *growing}, growing[:1]

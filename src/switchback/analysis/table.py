@@ -1,5 +1,6 @@
 """What the analysis reads: arrays by cluster, block and slice. Seals and files both end up here."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any, Literal, NamedTuple
@@ -150,24 +151,35 @@ class Series:
     """Outside the kept window, confirmed or not."""
     edges: tuple[Histograms, Histograms] | None = None
     """If values came in a source's buckets: the histograms of their lower and of their upper edges."""
+    strays: Totals | None = None
+    """Those of `excluded` that are in a block with `mixed` requests, and so may be from an earlier block."""
+    parts: "tuple[Series, Series] | None" = None
+    """A ratio's numerator and denominator. It has no sums of its own until it is measured."""
+
+    def first(self, pairs: int) -> "Series":
+        return self._with(lambda array: array[:, : 2 * pairs], lambda merged: merged.first(pairs))
 
     def only_in(self, blocks: Flags) -> "Series":
         """With nothing in the other blocks, which must be whole pairs."""
         if blocks.all():
             return self
+        return self._with(
+            lambda array: array * (blocks if array.ndim == 2 else blocks[:, None]),
+            lambda merged: merged.only_in(blocks[0::2]),
+        )
 
-        def kept(merged: Histograms) -> Histograms:
-            return merged.only_in(blocks[0::2])
-
+    def _with(self, cut: Callable[[Floats], Floats], merged: Callable[[Histograms], Histograms]) -> "Series":
         return Series(
-            self.counts * blocks[:, None],
-            self.sums * blocks[:, None],
+            cut(self.counts),
+            cut(self.sums),
             self.metric,
-            self.histograms and kept(self.histograms),
-            None if self.invalid is None else self.invalid * blocks,
-            self.excluded and Totals(*(each * blocks for each in self.excluded)),
-            self.washout and Totals(*(each * blocks for each in self.washout)),
-            self.edges and (kept(self.edges[0]), kept(self.edges[1])),
+            self.histograms and merged(self.histograms),
+            None if self.invalid is None else cut(self.invalid),
+            self.excluded and Totals(*map(cut, self.excluded)),
+            self.washout and Totals(*map(cut, self.washout)),
+            self.edges and (merged(self.edges[0]), merged(self.edges[1])),
+            self.strays and Totals(*map(cut, self.strays)),
+            self.parts and (self.parts[0]._with(cut, merged), self.parts[1]._with(cut, merged)),
         )
 
 
@@ -199,6 +211,8 @@ class Table:
     """The main one, as a clause."""
     suspended: Flags | None = None
     """A suspension touched the block, and so ended a stay on treatment."""
+    suspended_pairs: frozenset[int] = frozenset()
+    """These are left out, as if they had been set aside. Pair g is the experiment's blocks 2g and 2g + 1."""
     first_block: int = 0
     block_us: int | None = None
     washout_us: int | None = None
@@ -211,20 +225,29 @@ class Table:
         return int(self.schedule.arms.shape[1]) // 2
 
     @property
+    def running(self) -> bool:
+        """A run that was extended goes on past its planned end."""
+        goes_on = self.stage == "running" or self.pairs < (self.planned_pairs or 0)
+        return goes_on and not self.halted
+
+    @property
     def doubt(self) -> Literal["suspect", "failed"]:
         """The status of a finding that rests on a few events, which later ones may balance."""
         return "suspect" if self.stage == "running" else "failed"
 
     @property
     def settles_in_washout(self) -> bool:
-        """By the user's word. Without a block length, any time up to a block is taken to mean that."""
-        washout_us = ASSUMED_BLOCK_US if self.washout_us is None else self.washout_us
+        """By the user's word."""
+        washout_us = self.washout_us
+        if washout_us is None:
+            slices = self.series[self.primary].counts.shape[2]
+            washout_us = (self.block_us or ASSUMED_BLOCK_US) * self.washout_slices // slices
         return self.settles_within_us is not None and self.settles_within_us <= washout_us
 
     @property
     def holds_to_come(self) -> bool:
         """A round may yet hold the whole fleet for the time to settle."""
-        if self.stage != "running" or self.halted or self.settles_in_washout:
+        if not self.running or self.settles_in_washout:
             return False
         schedule, horizon_us = self.schedule, self.settles_within_us or DEFAULT_HOLD_US
         holds = (each.hold for each in schedule.rounds if each not in schedule.ended_rounds)
@@ -239,28 +262,12 @@ class Table:
         def cut(array: NDArray[Any] | None) -> NDArray[Any] | None:
             return None if array is None else array[:, : 2 * pairs]
 
-        def cut_totals(totals: Totals | None) -> Totals | None:
-            return totals and Totals(totals.counts[blocks], totals.sums[blocks])
-
         blocks = np.s_[:, : 2 * pairs]
         schedule = self.schedule
-        series = {
-            name: Series(
-                each.counts[blocks],
-                each.sums[blocks],
-                each.metric,
-                each.histograms and each.histograms.first(pairs),
-                cut(each.invalid),
-                cut_totals(each.excluded),
-                cut_totals(each.washout),
-                each.edges and (each.edges[0].first(pairs), each.edges[1].first(pairs)),
-            )
-            for name, each in self.series.items()
-        }
         return replace(
             self,
             schedule=replace(schedule, arms=schedule.arms[blocks], matches=schedule.matches[blocks]),
-            series=series,
+            series={name: each.first(pairs) for name, each in self.series.items()},
             stage="running",
             halted=False,
             confirmed=cut(self.confirmed),

@@ -26,7 +26,10 @@ def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[Metric
     row = _with_earlier_regression(measure, row)
     # Loss comes before the biases, since it can look like one.
     checks = [*_check_tosses(measure), *loss.checks(), *biases.checks]
-    checks += bounds_on_loss(loss, row)
+    if measure.table.primary_quantile is None:
+        checks += bounds_on_loss(loss, row)
+    elif not measure.guardrails:
+        checks += loss.check_left_out()  # The primary quantile's mean is a guardrail like any other.
     trust = Trust(tuple(checks), biases)
     checks += filter(None, [explain(answer, row)])
     row = replace(row, checks=tuple(checks), clusters=by_cluster(measure, look), slices=by_slice(measure))

@@ -56,6 +56,9 @@ class _Past:
     advice: str
     coin: Coin = DEFAULT_COIN
     settles_within_us: int | None = None
+    measured_us: int | None = None
+    statistic: str = "mean"
+    resolution: float = 0.0
 
 
 @click.command("plan")
@@ -195,6 +198,8 @@ def plan_command(
         coin=coin or past.coin,
         hold_us=hold_us,
         settles_within_us=past.settles_within_us if settles_within_us is None else settles_within_us,
+        measured_us=past.measured_us,
+        resolution=past.resolution,
     )
     chosen, shortest = recommend(past.counts, past.sums, past.step_us, question)
     notes += _notes(chosen, shortest, len(past.clusters))
@@ -203,7 +208,7 @@ def plan_command(
         least = {"shortest_us": shortest and shortest.duration_us}
         print_json(msgspec.structs.asdict(chosen) | least | {"weights": weights, "notes": notes})
     else:
-        _show(chosen, weights, notes, hold_us)
+        _show(chosen, past.statistic, weights, notes, hold_us)
 
 
 def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> _Past:
@@ -223,7 +228,7 @@ def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> 
     if (grid.arms == 0).any() and (grid.arms == 1).any():
         if washout_slices is None:
             raise InputError(f"{file.name} has both arms, so it is a pilot. Give its --washout-slices too.")
-        table = grid.table(washout_slices, "metric", Metric("lower"))
+        table = replace(grid.table(washout_slices, "metric", Metric("lower")), block_us=block_us)
         return _from_pilot(
             pilot.from_table(table, block_us, [block_us * i // slices for i in range(slices + 1)])
         )
@@ -289,7 +294,8 @@ def _from_prometheus(
 def _from_pilot(found: pilot.Pilot) -> _Past:
     counts, sums = np.array(found.counts), np.array(found.sums)
     past = _Past(found.clusters, counts, sums, found.step_us, found.block_us, found.washout_us, found.advice)
-    past = replace(past, settles_within_us=found.settles_within_us)
+    past = replace(past, settles_within_us=found.settles_within_us, measured_us=found.measured_us)
+    past = replace(past, statistic=found.statistic, resolution=found.resolution)
     return replace(past, coin="fleet") if found.fleet_coin else past
 
 
@@ -327,9 +333,13 @@ def _notes(plan: Plan, shortest: Plan | None, clusters: int) -> list[str]:
     return [*notes, _SHARED_ADVICE] if plan.coin == "matched" and clusters > 1 else notes
 
 
-def _show(plan: Plan, weights: dict[str, float], notes: list[str], hold_us: int | None) -> None:
+def _show(
+    plan: Plan, statistic: str, weights: dict[str, float], notes: list[str], hold_us: int | None
+) -> None:
     relative = (
-        f" ({plan.detectable / abs(plan.level):.2%} of the mean, {plan.level:.4g})" if plan.level else ""
+        f" ({plan.detectable / abs(plan.level):.2%} of the {statistic}, {plan.level:.4g})"
+        if plan.level
+        else ""
     )
     rounded = size(plan.disk_bytes_with_precision)
     rows = [

@@ -18,10 +18,12 @@ from verification.calibration.suites import (
     recorded,
     set_aside,
     speed,
+    statistics,
 )
 
 SUITES = (
     launch,
+    statistics,
     halting,
     coverage,
     looks,

@@ -13,6 +13,7 @@ import numpy as np
 
 from switchback.analysis.checks.by_arm import Lean, gap_by_arm
 from switchback.analysis.checks.loss_under_load import LossUnderLoad, Outages
+from switchback.analysis.checks.outlasting import check_outlasting
 from switchback.analysis.checks.traffic import check_recorded, check_traffic, harmless_share
 from switchback.analysis.checks.uncounted import check_uncounted
 from switchback.analysis.headline import amount
@@ -33,7 +34,7 @@ REACH = 3
 """An unseen block may lie this many standard deviations from the seen ones."""
 FLEET_CHECKS = ("loss", "missing", "deaths", "exclusion", "contamination", "traffic")
 """What these find holds for every metric."""
-BOUND_CHECKS = ("hidden_effect", "silenced", "uncounted_harm")
+BOUND_CHECKS = ("hidden_effect", "silenced", "uncounted_harm", "outlasting")
 _FIX_LOSS = "Find what loses the data, fix it, and run the experiment again."
 
 
@@ -47,7 +48,7 @@ class DataLoss:
         self._traffic = ratio(requests.sum(axis=1), (requests > 0).sum(axis=1) * 1.0)
         self._scheduled = schedule.arms != NO_ARM
         self._unlabelled = np.zeros_like(self._scheduled)
-        if not schedule.paired:
+        if not schedule.paired and table.confirmed is None:
             # A file has no rows for a lost block, and an independent coin leaves no way to tell its arm.
             after_first = np.maximum.accumulate(self._scheduled, axis=1)
             before_last = np.maximum.accumulate(self._scheduled[:, ::-1], axis=1)[:, ::-1]
@@ -81,9 +82,16 @@ class DataLoss:
         checks = [check_recorded(measure)]
         if self._invalid.any():
             checks.append(self._part_of_blocks("invalid", "Invalid values", self._invalid, step))
-        if measure.enough:
-            checks.append(check_uncounted(measure, harm_margin(measure.series.metric, measure.control)))
-        return list(filter(None, checks))
+        return [*filter(None, checks), *(self.check_left_out() if measure.enough else ())]
+
+    def check_left_out(self) -> list[Check]:
+        """Whether the requests that no estimate counts could take a guardrail past its margin."""
+        measure = self._measure
+        margin = harm_margin(measure.series.metric, measure.control)
+        harm = measure.effect.value * (1 if measure.series.metric.better == "lower" else -1)
+        return list(
+            filter(None, [check_uncounted(measure, margin), check_outlasting(measure, margin - harm)])
+        )
 
     def check_bounds(self, interval: Interval, verdict: Verdict, control: float | None = None) -> list[Check]:
         """Whether what was not seen could take this verdict away. A quantile gives its own `control`."""
@@ -109,7 +117,7 @@ class DataLoss:
             hidden = self._one_sided_outages(outages, favoured, edge, reach) or hidden
         silenced = LossUnderLoad(measure, outages, self._unlabelled_lost).check(favoured, edge, reach)
         uncounted = check_uncounted(measure, edge) if Arm.TREATMENT in favoured else None
-        return list(filter(None, (hidden, silenced, uncounted)))
+        return list(filter(None, (hidden, silenced, uncounted, check_outlasting(measure, edge))))
 
     def _hidden_effect(self, unseen: Floats, effect: float, room: float, reach: float) -> Check:
         gap = gap_by_arm(self._schedule, unseen, self._traffic[:, None]) or Estimate(0.0, 0.0, 1)

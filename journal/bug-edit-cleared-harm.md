@@ -1,0 +1,17 @@
+# Removing a guardrail or a cluster turned harmful into Ship it
+
+A model tester of verdicts found it. Both edits did so on real servers, and the second left no note.
+
+## Cause
+
+An edit was tested by judging the whole run under the old definition. That cannot see harm whose data the edit cut off: the removed
+guardrail fell under six pairs, and the removed cluster was diluted. Edits of the clusters, or of a guardrail's source, were not listed.
+
+## Fix
+
+A verdict for shipping is withheld if the run, as it stood at such an edit, was `harmful`, `worse` or `withheld`. The same goes for
+`harmful` and `worse` before an edit that starts the analysis again with the same arms. Every edit of the clusters is noted.
+
+## Tests
+
+`tests/analysis/test_edits.py`, from `test_harm_that_stood_at_an_edit_is_not_cleared_by_cutting_off_its_data` on.

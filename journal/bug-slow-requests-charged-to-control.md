@@ -1,0 +1,23 @@
+# Requests that outlasted their block took their harm to the other arm
+
+A model tester of verdicts found it. One request in 250 timed out under treatment, after its block had ended. Treatment was 45% slower,
+and shipped as 16% faster.
+
+## Cause
+
+Such requests are excluded as `mixed` in the block where they end, and `uncounted_harm` charged them to that block's arm.
+
+## Fix
+
+The check `outlasting` takes the requests that were excluded after the washout in blocks with `mixed` ones, and asks whether the verdict
+stands if either arm served them all. It does so for the primary metric, each guardrail, and each quantile's tail. It works on old seals.
+
+## What was tried or weighed
+
+Charging them to the arm of an earlier block fails when their lengths are spread over several blocks, since pairs then even them out.
+Totals by stamped arm would be exact, and need a new format of seal. Without them, a run in which both arms have many such requests is
+withheld too, and needs a longer washout.
+
+## Tests
+
+The last three tests of `tests/analysis/test_untreated.py`.

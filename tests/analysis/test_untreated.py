@@ -1,0 +1,116 @@
+"""Requests that treatment did not serve are no evidence for it, and those that it did serve are not lost."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from switchback.ledger.seal import ExcludedSummary
+from switchback.schedule.experiment import Metric
+from switchback.schedule.plan import SLICES
+from switchback.schedule.versions import History
+from tests.analysis.test_results import answer
+from tests.analysis.worlds import experiment, recorded, summary
+
+pytestmark = pytest.mark.filterwarnings("error")
+SHAPE = SLICES, 200
+METRICS = {
+    "latency_ms": Metric("lower", (0.99,), margin_percent=5),
+    "cpu_ms": Metric("lower", margin_percent=5),
+}
+
+
+def with_suspensions(pairs, gain=3.0, cost=0.0, incidents=(), seed=1, **fields):
+    """Treatment's blocks in these pairs run control. Both metrics are three times as high in `incidents`."""
+    plan = experiment(1, 60, seed, **{"metrics": METRICS} | fields)
+
+    def is_suspended(seal):
+        return seal.plan.arm and seal.plan.block // 2 in pairs
+
+    def draw(random, seal):
+        treated, strain = seal.plan.arm * (not is_suspended(seal)), 3 if seal.plan.block in incidents else 1
+        return {
+            "latency_ms": strain * random.normal(19 - gain * treated, 2, SHAPE),
+            "cpu_ms": strain * random.normal(10 + cost * treated, 1, SHAPE),
+        }
+
+    def excluded(seal):
+        return replace(
+            seal,
+            confirmed=(0,) * SLICES,
+            excluded={"suspended": seal.confirmed},
+            metrics=dict.fromkeys(seal.metrics, summary(np.zeros((SLICES, 0)))),
+            excluded_metrics={
+                k: ExcludedSummary(m.slice_counts, m.slice_sums) for k, m in seal.metrics.items()
+            },
+        )
+
+    sealed = [excluded(seal) if is_suspended(seal) else seal for seal in recorded(plan, draw)]
+    return answer(sealed, History.begin(plan))
+
+
+def test_a_long_suspension_does_not_dilute_harm():
+    found = with_suspensions(range(8, 56), cost=1)
+    assert found.verdict == "harmful" and "suspended in 48 of 60 pairs" in found.notes[0]
+    for row, truth in zip(found.metrics, (-3, -3, 1), strict=True):
+        assert row.low < truth < row.high
+
+
+def test_a_sound_change_ships_after_a_suspension_with_its_whole_effect():
+    found = with_suspensions(range(8, 28))
+    assert found.verdict == "better" and found.low < -3 < found.high
+
+
+def test_a_run_that_was_nearly_all_suspended_has_no_numbers():
+    found = with_suspensions(range(4, 60))
+    assert (found.verdict, found.effect) == ("undecided", None)
+
+
+@pytest.mark.parametrize("primary", ["latency_ms", "latency_ms.p99"])
+def test_incidents_that_suspend_treatment_and_stay_in_control_fake_no_gain(primary):
+    incidents = range(4, 120, 4)
+    for seed in range(3):
+        arms = [seal.plan.arm for seal in recorded(experiment(1, 60, seed), lambda *_: {"x": np.ones(SHAPE)})]
+        pairs = [block // 2 for block in incidents if arms[block]]
+        metrics = {"latency_ms": Metric("lower", (0.99,)), "cpu_ms": Metric("lower", margin=50)}
+        found = with_suspensions(pairs, 0, 0, incidents, seed, primary=primary, metrics=metrics)
+        assert found.verdict == "undecided"
+
+
+def with_stragglers(latency_ms, error, metrics, requests=2000, arm=1):
+    """Treatment is 3 ms faster. Two requests a slice from each of an arm's blocks end in the next block."""
+    plan = experiment(1, 20, metrics={"latency_ms": Metric("lower")} | metrics)
+
+    def draw(random, seal):
+        shape = SLICES, requests
+        return {"latency_ms": random.normal(19 - 3 * seal.plan.arm, 2, shape), "error": np.zeros(shape)}
+
+    sealed, counts = recorded(plan, draw), (2,) * SLICES
+    values = {"latency_ms": latency_ms, "error": error}
+    totals = {name: ExcludedSummary(counts, (2.0 * value,) * SLICES) for name, value in values.items()}
+    for block in range(1, plan.blocks):
+        if sealed[block - 1].plan.arm == arm:
+            sealed[block] = replace(sealed[block], excluded={"mixed": counts}, excluded_metrics=totals)
+    return answer(sealed, History.begin(plan))
+
+
+@pytest.mark.parametrize(
+    ("latency_ms", "error", "metrics"),
+    [
+        (5000, 0, {}),
+        (19, 1, {"error": Metric("lower", margin=0.0005)}),
+        (500, 0, {"latency_ms": Metric("lower", (0.999,))}),
+    ],
+    ids=["primary", "guardrail", "quantile"],
+)
+def test_harm_in_requests_that_end_in_a_later_block_withholds_the_verdict(latency_ms, error, metrics):
+    found = with_stragglers(latency_ms, error, metrics)
+    assert found.verdict == "withheld" and "requests outlast the washout" in found.headline
+
+
+def test_treatment_is_not_worse_for_want_of_controls_slowest_requests():
+    assert with_stragglers(-5000, 0, {"latency_ms": Metric("higher")}, arm=0).verdict == "withheld"
+
+
+def test_stragglers_that_could_not_change_the_answer_are_borne():
+    metrics = {"latency_ms": Metric("lower", (0.9,)), "error": Metric("lower", margin=0.01)}
+    assert with_stragglers(500, 1, metrics).verdict == "better"
