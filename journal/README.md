@@ -183,18 +183,26 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 Each says who found the bug, how it showed, its cause, its fix and its test.
 
 - [Two live agents with one name vouched for each other's caches](bug-agents-of-one-name.md)
+- [analyze shipped a rollout, and runs without twelve hours on treatment](bug-analyze-shipped-a-rollout.md)
 - [`audit` passed over damaged late rows](bug-audit-misses-damaged-late-rows.md)
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
+- [A cluster that was drained during a hold gave a quantile a false effect](bug-drained-cluster-moved-a-quantile.md)
 - [A setting that an edit dropped stayed on treatment](bug-dropped-setting-stays-on-treatment.md)
+- [Early looks spent 10% of error where the manual said 1%](bug-early-looks-spent-ten-percent.md)
+- [Removing a guardrail or a cluster turned harmful into Ship it](bug-edit-cleared-harm.md)
 - [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
 - [`export` failed for long names](bug-export-fails-on-long-names.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
 - [An `on_flip` that always failed got a verdict](bug-failing-on-flip-gets-a-verdict.md)
+- [Too few events gave intervals of almost no width](bug-few-events-had-no-error.md)
 - [A first start could strand an etcd member for good](bug-first-start-strands-a-member.md)
 - [Errors that flickered were never halted, and could be left to run](bug-flickering-harm.md)
+- [Tiny values broke results, and three edits gave false statements](bug-four-small-faults-in-results.md)
+- [analyze read a German sheet a thousand times too large](bug-german-sheet-misread.md)
 - [A good backup was replaced by a bad one](bug-good-backup-replaced.md)
+- [A harmed or doubted guardrail did not stand in the way](bug-guardrail-skipped.md)
 - [`halt` exited with 0 over a cache on treatment](bug-halt-over-a-cache-on-treatment.md)
 - [`halt` exited with 0 while an `on_flip` setting stayed on treatment](bug-halt-trusts-on-flip-nodes.md)
 - [The harm watch learned harm as the usual level](bug-harm-learned-as-usual.md)
@@ -219,6 +227,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
 - [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)
 - [Pins piled up until nothing could expire](bug-pins-stop-expiry.md)
+- [plan promised 80% power for a quantile, or from hourly history, and gave far less](bug-plan-promised-too-much.md)
+- [A ratio's effect by cluster had the wrong sign](bug-ratio-by-cluster-wrong-sign.md)
+- [A ratio was centred on blocks that its estimate left out](bug-ratio-centred-on-other-blocks.md)
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
 - [A refused connection was taken for a cache that serves nothing](bug-refusal-taken-for-a-stopped-cache.md)
 - [An agent that was restarted with a new `--setting` never excluded anything again](bug-restarted-agent-never-excludes.md)
@@ -229,6 +240,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Rotating the certificates stranded every spool](bug-rotation-strands-spools.md)
 - [After a clock was set back, caches and sources stayed in the future](bug-set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
+- [Requests that outlasted their block took their harm to the other arm](bug-slow-requests-charged-to-control.md)
+- [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)

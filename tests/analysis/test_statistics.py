@@ -156,4 +156,6 @@ def test_the_smallest_numbers_get_an_answer(primary):
         return {"rate": random.normal(20 - 4 * arm, 2, SHAPE) * 1e-310}
 
     found = drawn(draw, primary=primary, metrics={"rate": Metric("lower", (0.99,))})
-    assert all(-1e-308 < row.low < -4e-310 < row.high for row in found.metrics) and "nan" not in found.headline
+    assert (
+        all(-1e-308 < row.low < -4e-310 < row.high for row in found.metrics) and "nan" not in found.headline
+    )
