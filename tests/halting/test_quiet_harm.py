@@ -149,3 +149,10 @@ def test_a_late_watch_dates_harm_from_the_start_only_if_what_it_missed_was_as_ba
     for second in range(35, 65, 5):
         suspensions, _ = suspender.look(history, reading(500, 250), T0 + second * S)
     assert (suspensions[0].harmed_us == T0) == from_the_start
+
+
+def test_half_a_hang_in_a_washout_is_suspended_though_it_began_with_silence():
+    def requests(second, age_s, _):
+        return 100 if age_s is None or second < 600 else 50 * (second >= 620)
+
+    assert live(PLAIN, steady, 900, requests, every_s=5, washout_us=1800 * S).spans_s[0][0] < 720

@@ -233,3 +233,15 @@ def test_turning_the_rule_off_lifts_its_suspension():
     edited = run.history.extended(replace(run.history.experiment, auto_halt=False), T0)
     (one,), _ = Suspender(edited.versions[1], T0).look(edited, np.zeros((3, 1, 0)), T0 + 700 * S)
     assert one.until_us == T0 + 700 * S
+
+
+@pytest.mark.xfail(strict=True, reason="each new watch counts the calm from nothing")
+def test_a_suspension_lifts_in_time_though_the_watch_keeps_starting_afresh():
+    run = live(LIMITED, incident(600, 630, 0.5), 630)
+    history, calm = run.history, np.array([5.0, 500, 500])[:, None, None]
+    for second in range(635, 900, 5):
+        if second % 10 == 5:
+            suspender = Suspender(history.versions[0], T0 + second * S)
+        reading = np.repeat(calm, len(suspender.signals), axis=2)
+        history = replace(history, suspensions=suspender.look(history, reading, T0 + second * S).suspensions)
+    assert history.suspensions[0].until_us

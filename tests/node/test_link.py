@@ -9,6 +9,7 @@ from switchback.clock import SECOND_US
 from switchback.node.link.session import QUICK_PINGS
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire import messages as wire
+from tests.goals import missed
 from tests.node.world import World
 from verification.simulation.clocks import SimulatedClock
 from verification.simulation.loop import simulated
@@ -25,15 +26,16 @@ async def test_an_idle_node_sends_a_watermark_each_second_in_short_blocks():
         assert len(pings_us) < 30 and len({*pings_us} - {*sends_us}) <= QUICK_PINGS
 
 
+@pytest.mark.parametrize("fewer_than", [12, missed(5, "it sends 8")])
 @simulated
-async def test_a_long_outage_piles_up_no_empty_batches():
+async def test_a_long_outage_piles_up_no_empty_batches(fewer_than):
     with World() as world:
         node = await world.ready_node()
         world.set("cut")
         await asyncio.sleep(600)
         world.set("up")
         await asyncio.sleep(4)
-        assert node.received.next_seq < 12
+        assert node.received.next_seq < fewer_than
         assert world.platform.now_us() - node.received.watermark_us < 1.1 * SECOND_US
 
 
@@ -252,15 +254,16 @@ async def test_a_crowd_that_reconnects_to_slow_servers_calls_once():
         assert world.calls == calls + len(nodes)
 
 
+@pytest.mark.parametrize(("early_s", "first_s", "then_s"), [(0.001, 4, 20), (0.4, 15, 30)])
 @simulated
-async def test_an_owner_that_has_been_slow_gets_longer_until_it_is_quick_again():
+async def test_an_owner_that_has_been_slow_gets_longer_until_it_is_quick_again(early_s, first_s, then_s):
     with World() as world:
         node = await world.ready_node()
         (world.owner,) = world.handshakes()
-        calls, world.platform.commit_s = world.calls, 1.5
-        await asyncio.sleep(4)
+        calls, world.platform.commit_s, world.delay_s = world.calls, 1.5, early_s
+        await asyncio.sleep(first_s)
         world.delay_s = 1.2
-        await asyncio.sleep(20)
+        await asyncio.sleep(then_s)
         assert world.calls == calls
         world.platform.commit_s, world.delay_s = 0.1, 0.001
         await asyncio.sleep(25)

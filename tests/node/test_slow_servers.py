@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from switchback.wire import messages as wire
+from tests.goals import missed
 from tests.node.world import ADDRESSES, World
 from verification.simulation.loop import simulated
 
@@ -29,8 +30,13 @@ def any_server_will_do(world):
     world.owner, world.platform.servers = None, ADDRESSES
 
 
-@pytest.mark.parametrize(("tells_behind", "most_pings"), [(True, 1.1), (False, 4)])
-@pytest.mark.parametrize("commit_s", [3, 10, 30])
+@pytest.mark.parametrize(
+    ("commit_s", "tells_behind", "most_pings"),
+    [
+        *((commit_s, *its) for commit_s in (3, 10, 30) for its in ((True, 1.1), (False, 4))),
+        *(missed(commit_s, True, 1.05, "it sends 1.09") for commit_s in (3, 10, 30)),
+    ],
+)
 @simulated
 async def test_a_server_that_answers_slowly_gets_no_more_calls_or_batches(commit_s, tells_behind, most_pings):
     with World() as world:
@@ -134,8 +140,9 @@ async def test_a_large_fleet_waits_for_a_new_owner_with_one_ping_and_still_leave
         assert all(node.stream.stats().acknowledged == 9 for node in nodes)
 
 
+@pytest.mark.parametrize("back_within_s", [6.2, missed(5.2, "some take a second longer")])
 @simulated
-async def test_a_large_fleet_calls_dead_servers_rarely_unless_somebody_is_waiting():
+async def test_a_large_fleet_calls_dead_servers_rarely_unless_somebody_is_waiting(back_within_s):
     with World() as world:
         world.platform.redial_us = 5_000_000
         nodes = await settled(world, 50)
@@ -148,7 +155,7 @@ async def test_a_large_fleet_calls_dead_servers_rarely_unless_somebody_is_waitin
         assert await nodes[0].stream.flush(1) and await newborn.stream.wait_ready(
             0.1 + world.platform.commit_s
         )
-        await asyncio.sleep(6.2)
+        await asyncio.sleep(back_within_s)
         assert all(node.stream.stats().connected for node in nodes)
 
 

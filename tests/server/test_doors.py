@@ -24,6 +24,7 @@ from switchback.wire.messages import (
     Send,
     Welcome,
 )
+from tests.goals import missed
 from tests.server.clients import CLUSTER, RawClient, started
 from verification.simulation import meta
 from verification.simulation.clocks import true_us
@@ -70,16 +71,19 @@ async def test_a_halt_reaches_a_node_whose_owner_is_stopped():
     assert await client.next(within_s=0.1) == Halted(("alpha",))
 
 
-@pytest.mark.parametrize("door_knows", [True, False])
+@pytest.mark.parametrize(
+    ("door_knows", "quiet_s"),
+    [(True, 1.5), (False, 0.3), missed(False, 1.5, "by then its server is found to be down")],
+)
 @simulated
-async def test_a_halt_costs_a_node_one_message_until_its_next_ack(door_knows):
+async def test_a_halt_costs_a_node_one_message_until_its_next_ack(door_knows, quiet_s):
     world, owner, door, client = await through_another_door(hears_halts=True)
     if not door_knows:
         world.network.cut((door.name,), (meta.PLACE,))
     await owner.server.core.catalog.halt("alpha")
     assert await client.next(within_s=0.5) == Halted(("alpha",))
     with pytest.raises(TimeoutError):
-        await client.next(within_s=1.5 if door_knows else 0.3)  # Later, its server is found to be down.
+        await client.next(within_s=quiet_s)
     client.say(client.batch(0))
     assert (await client.next(Grant)).experiments[0].halted
 
@@ -176,20 +180,25 @@ async def test_an_owner_takes_nothing_from_a_caller_that_is_no_server(first):
     assert await socket.read() == b""
 
 
+@pytest.mark.parametrize("peak", [4, missed(3, "one second has four")])
 @simulated
-async def test_joiners_that_never_stop_share_two_commits_a_second_and_a_lone_one_does_not_wait():
+async def test_joiners_that_never_stop_share_two_commits_a_second_and_a_lone_one_does_not_wait(
+    peak,
+):
     world = await started()
     await RawClient.join(world)
 
     def commits():
         return sum(write.key.startswith(HEADS) for write in world.install.metadata.writes)
 
-    for joiners in 100, 400:
+    by_second = []
+    for _ in range(25):
         before = commits()
-        for _ in range(joiners):
+        for _ in range(20):
             await RawClient.connect(world, hello=True)
             await asyncio.sleep(0.05)
-    assert commits() - before <= 46  # In 21 s.
+        by_second.append(commits() - before)
+    assert sum(by_second[5:]) <= 46 and max(by_second[5:]) <= peak
     await asyncio.sleep(10)
     for _ in range(5):
         began_us = true_us()
@@ -249,3 +258,5 @@ async def test_an_owner_does_not_undo_a_halt_whose_commit_it_has_yet_to_read():
     assert await client.next(within_s=0.5) == Halted(("alpha",))
     core.halts.obey({})
     assert core.catalog.grants(CLUSTER)[0].halted
+    with pytest.raises(TimeoutError):
+        await client.next(Grant, within_s=2)

@@ -34,3 +34,4 @@ def test_it_finds_the_storm_if_the_heartbeat_waits_behind_the_work(monkeypatch):
     monkeypatch.setattr(Process, "spend", spend_together)
     found = simulate(crowd(1, "swamped"))
     assert found.wrongly_down > 0 and found.handshakes_a_stream > LIMITS["swamped"][1]
+    assert found.wrongly_moved > 0

@@ -120,14 +120,12 @@ def _harmful(harm: Harm | None, outcomes: Sequence[Outcome]) -> list[Figure]:
     def slow(values: list[float]) -> float:
         return float(np.quantile(values, 0.95, method="higher"))
 
-    first_s = 120 if harm and harm.does == "hang" and not harm.ramp_s else None
-    # These take most of their hour to reach the bar, and all that time counts as harm.
-    in_all_s = None if harm and harm.ramp_s and harm.does != "fail" else HOUR_S
+    first_s = 120 if harm and harm.does == "hang" else None
     harm_s = [each.harm_minutes * MINUTE_S for each in outcomes]
     return [
         Figure("halted", share(each.halted for each in outcomes), least=0.95),
         Figure("harm in all, median", float(np.median(harm_s)), "s"),
-        Figure("harm in all, in 19 of 20 runs", slow(harm_s), "s", most=in_all_s),
+        Figure("harm in all, in 19 of 20 runs", slow(harm_s), "s", most=HOUR_S),
         Figure(
             "first spell, in 19 of 20 runs", slow([each.first_harm_s for each in outcomes]), "s", most=first_s
         ),
@@ -222,6 +220,7 @@ _EVERYWHERE = (
     "three-times-slower",
 )
 _ALSO_ON_40 = *_EVERYWHERE, "daily-incidents", "daily-incidents-limit", "meltdown-among-incidents"
+_ALSO_ON_1 = *_EVERYWHERE, "daily-incidents", "daily-incidents-limit", "blips-limit", "near-the-limit"
 
 
 def _only(names: Sequence[str], fleet: Fleet) -> list[Case]:
@@ -231,6 +230,7 @@ def _only(names: Sequence[str], fleet: Fleet) -> list[Case]:
 # A run with incidents in each of 40 clusters takes ten times as long as one with four.
 CASES = [
     *_cases(Fleet(4, (60, 30))),
+    *_only(_ALSO_ON_1, Fleet(1, (60, 30))),
     *_only(_EVERYWHERE, Fleet(4, (20, 5))),
     *_only(_ALSO_ON_40, Fleet(40, (60, 30))),
     *_only(_EVERYWHERE, Fleet(40, (20, 5))),
