@@ -17,6 +17,8 @@ PARTIAL_HALT_US = 5 * SECOND  # The docs say "a few seconds".
 GONE_US = 12 * SECOND  # The docs give no bound on how soon a stream is gone, once it may be.
 HANG_UP_US = 60 * SECOND  # A frozen node can renew its grant until its silent connection is closed.
 SUSPENDED = STATUSES.index("suspended")
+KILLED_US = 15 * SECOND
+"""A paused worker is killed by then."""
 SUSPEND_US = 32 * SECOND  # The docs give 20 s for a limit, and up to ten for the nodes to report.
 FAILOVER_US = 12 * SECOND  # The docs say "a few seconds". The longest pauses last 18.
 REDIAL_US = 5 * SECOND
@@ -149,7 +151,8 @@ def answers_go_on(r: Record) -> Findings:
         for flush in flushes:
             later = (f for f in flushes if f["at"] >= flush["at"])
             answered = min((f["at"] for f in later if f["acknowledged"] >= flush["before"]), default=np.inf)
-            since = max([flush["since"], *(stall["at"] for stall in stalls if stall["since"] < answered)])
+            ends = (min(s["at"], s["since"] + KILLED_US) for s in stalls if s["since"] < answered)
+            since = max([flush["since"], *ends])
             if (waited := answered - since) > FAILOVER_US:
                 yield f"node {number} waited {waited / SECOND:.1f} s from {flush['since']}"
                 break
@@ -181,7 +184,7 @@ def suspensions(r: Record) -> Findings:
     shown = [look for look in shown if look["suspended"][0]["from_us"] == began]
     since, until = shown[0]["at"], shown[-1]["since"]
     unread = [fault["at"] for fault in r.of("fault") if "readers" in fault and fault["since"] < since]
-    if (waited := since - max([r.nodes[1]["harm"][0], *unread])) > SUSPEND_US:
+    if (waited := since - max([r.nodes[1]["harm"][0], *unread[:1]])) > SUSPEND_US:
         yield f"the suspension came {waited / SECOND:.1f} s after the harm"
     for look in r.of("look"):
         if since < look["since"] and look["at"] < until and not look["suspended"]:
