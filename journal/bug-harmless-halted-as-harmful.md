@@ -7,12 +7,15 @@
 | It showed | Cause | Fix |
 |---|---|---|
 | An outage of both arms, in the first half minute | One recovery at the start was taken for proof, with no look at control or at the time before. Reports are ten seconds apart, so "the first moment" was fifteen. | The shortcut needs the limit to have held in the two minutes before, and on every control cluster. The shards sum the first five seconds apart, and those must be half as bad as what follows. |
-| A neighbour's harm, when both began together | Each experiment's watch knew only of its own withdrawal. | A recovery is no evidence if another treatment on that cluster was withdrawn too, unless that had begun clearly earlier. The two resume one at a time, and the one with less against it goes first. |
+| A neighbour's harm, when both began together | Each experiment's watch knew only of its own withdrawal. | A recovery is no evidence if another treatment on that cluster was withdrawn too, unless that had run twice as long. The two resume one at a time, and the one with less against it goes first. |
 | A job in every other block halted 13 of 192 | The rule on sealed blocks guessed from earlier pairs how often they differ by chance. | The pairs must also pass a sign test at the coin's odds: eight of eight at the start, and ten later. An edit is no new start. |
 | A treatment that cut misses | Traffic was the count of the primary metric's values. | Traffic is the number of the apps' measurements, or the most frequent metric of the primary's kind. |
 
 **What lost.** Asking for both orders of the arms among the harmed pairs is not enough: a job that straddles pairs, or is staggered
 over two clusters, shows in both. Counting each order as a toss fails likewise, since under `matched` one toss decides both.
+
+Giving each neighbour a trial as long as its time on treatment kept the others suspended for a day after any outage. A long trial now needs harm that has come at that
+pace before.
 
 Waiting to record a recovery until a neighbour's own harm had been judged lost the shortcut when the watch changed servers
 meanwhile. The recovery is now stored at once, and only the halt waits.

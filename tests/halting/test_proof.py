@@ -75,3 +75,14 @@ async def test_a_treatment_that_cuts_misses_loses_no_traffic(recorded):
     await rig.catalog.create(plan("x", 0, {"miss_ms": PLAIN} | ({"ms": PLAIN} if other == "ms" else {})))
     await rig.run_until(1200)
     assert not rig.suspended_s("x")
+
+
+@pytest.mark.parametrize("outage_s", [25, 600])
+async def test_an_outage_keeps_two_experiments_off_treatment_only_for_minutes(outage_s):
+    rig = Rig(lambda second, *_: {"x": (100, 0.5 if 0 <= second - 7200 < outage_s else 0.002)})
+    for name in "first", "second":
+        await rig.catalog.create(plan(name, 0, {"x": LIMITED}))
+    await rig.run_until(7200 + outage_s + 400)
+    for name in "first", "second":
+        (one,) = rig.catalog.history(name).suspensions
+        assert one.until_us and not rig.trips

@@ -1,13 +1,12 @@
 """Other experiments on the same cluster, whose treatments may be the cause of a harm.
 
 Harm that ends when two treatments are withdrawn together proves nothing against either. It is laid to the one
-that began clearly later, since the other had run without it. To tell them apart, they resume one at a time.
+that began later, if the other had run twice as long. To tell them apart, they resume one at a time.
 """
 
 from collections.abc import Iterator, Sequence
 
-from switchback.analysis.halting.evidence import BLUR_US, LONGEST_REST_US, age_us
-from switchback.clock import SECOND_US
+from switchback.analysis.halting.evidence import BLUR_US, FLIP_US, LONGEST_REST_US, age_us
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.versions import History, Suspension
@@ -40,16 +39,23 @@ def is_confounded(one: Suspension, neighbours: Sequence[History], now_us: int) -
 
 def must_wait(name: str, one: Suspension, neighbours: Sequence[History], now_us: int) -> bool:
     """Whether another has the first turn to resume. That is the one with less against it."""
-    for other in neighbours:
+    for other in neighbours if one.suspect else ():
         for its in _beside(other, one):
-            trial_us = min(1.25 * age_us(its) + _TRIAL_US, LONGEST_REST_US)
-            if its.recovered_us is None or other.state(now_us) != "running":
+            if not its.suspect or its.recovered_us is None or other.state(now_us) != "running":
                 continue
             if its.until_us is None and (its.evidence, other.name) < (one.evidence, name):
                 return True
-            if its.until_us is not None and now_us < its.until_us + trial_us:
+            if its.until_us is not None and now_us < its.until_us + _trial_us(other, its):
                 return True
     return False
+
+
+def _trial_us(history: History, one: Suspension) -> float:
+    """Harm that is slow to come is waited for only once it has come at that pace before."""
+    own_us = age_us(one)
+    earlier = (each for each in history.suspensions if each.from_us < one.from_us and each.trip == one.trip)
+    repeats = any(each.confounded and own_us / 1.5 <= age_us(each) <= 1.5 * own_us for each in earlier)
+    return min(1.25 * own_us * (repeats or own_us <= FLIP_US) + _TRIAL_US, LONGEST_REST_US)
 
 
 def _beside(other: History, one: Suspension) -> Iterator[Suspension]:
@@ -61,8 +67,8 @@ def _beside(other: History, one: Suspension) -> Iterator[Suspension]:
 
 
 def _began_earlier(other: History, one: Suspension) -> bool:
-    from_us = one.treated_us - _CLEARLY_LATER_US
-    instants_us = range(from_us, one.treated_us + 1, SECOND_US)
+    lead_us = max(age_us(one), _CLEARLY_LATER_US)
+    instants_us = range(one.treated_us - lead_us, one.treated_us + 1, lead_us // _SAMPLES)
     return all(_is_treated(other, one.witness, at_us) for at_us in (*instants_us, one.harmed_us))
 
 

@@ -30,6 +30,7 @@ from switchback.server.halting.growth import Differences, Growth, TotalsSource, 
 from switchback.server.halting.halts import AskedHalt
 from switchback.server.halting.lately import Lately
 from switchback.server.results.reader import Reader
+from switchback.spans import Span
 
 LOOK_EVERY_S = 2.5
 _STALE_US = 60 * SECOND_US
@@ -54,8 +55,8 @@ class _Watched:
     """Of the version before, until it has recalled what is usual."""
     recalled: bool = False
     knows_start: bool = False
-    failing_us: dict[str, int] = field(default_factory=dict)
-    """Since when each of its tasks has failed."""
+    failing_us: dict[str, Span] = field(default_factory=dict)
+    """For each of its tasks that fails, from the first failure to the latest."""
 
 
 class HarmWatch:
@@ -97,7 +98,7 @@ class HarmWatch:
         failing = frozenset(
             name
             for name, watched in self._watched.items()
-            if now_us - min(watched.failing_us.values(), default=now_us) >= _FAILING_AFTER_US
+            if any(to_us - from_us >= _FAILING_AFTER_US for from_us, to_us in watched.failing_us.values())
         )
         answers = await self._source.of_install(Watching(self._unseen, failing))
         self._unseen = frozenset(self._core.membership.assignment.owners) - {each.shard for each in answers}
@@ -240,7 +241,7 @@ def _noting_failure(watched: _Watched, task: str, now_us: int) -> Iterator[None]
     try:
         yield
     except Exception:
-        watched.failing_us.setdefault(task, now_us)
+        watched.failing_us[task] = watched.failing_us.get(task, (now_us,))[0], now_us
         raise
     watched.failing_us.pop(task, None)
 
