@@ -208,6 +208,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The harm watch learned harm as the usual level](bug-harm-learned-as-usual.md)
 - [A cut link, a low disk or a dead node blinded the harm watch](bug-harm-watch-blind.md)
 - [A server that could not reach S3 stayed the harm watch](bug-harm-watch-without-s3.md)
+- [With no quorum, nothing stops harm before the lease ends](bug-harm-without-a-quorum.md)
 - [Harmless experiments were halted for good as harmful](bug-harmless-halted-as-harmful.md)
 - [`mark` showed a scrape URL's token in the history](bug-history-shows-scrape-token.md)
 - [`--hits` included another server's past, and named no gap](bug-hits-across-gaps.md)
@@ -240,6 +241,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Rotating the certificates stranded every spool](bug-rotation-strands-spools.md)
 - [After a clock was set back, caches and sources stayed in the future](bug-set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
+- [Harm that creeps or heals slowly runs for hours](bug-slow-harm.md)
 - [Requests that outlasted their block took their harm to the other arm](bug-slow-requests-charged-to-control.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
