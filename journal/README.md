@@ -193,12 +193,17 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Early looks spent 10% of error where the manual said 1%](bug-early-looks-spent-ten-percent.md)
 - [Removing a guardrail or a cluster turned harmful into Ship it](bug-edit-cleared-harm.md)
 - [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
+- [`on_flip` could not restore control at SIGTERM, or at an ordinary exit](bug-ending-cannot-run-on-flip.md)
+- [Three orderly endings left the stream open](bug-ending-leaves-the-stream-open.md)
+- [An orderly exit dropped requests that were served](bug-exit-drops-served-requests.md)
 - [`export` failed for long names](bug-export-fails-on-long-names.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
 - [An `on_flip` that always failed got a verdict](bug-failing-on-flip-gets-a-verdict.md)
 - [Too few events gave intervals of almost no width](bug-few-events-had-no-error.md)
 - [A first start could strand an etcd member for good](bug-first-start-strands-a-member.md)
 - [Errors that flickered were never halted, and could be left to run](bug-flickering-harm.md)
+- [A child that was forked under treatment kept the setting for good](bug-forked-child-keeps-treatment.md)
+- [A pool's workers kept the request that forked them](bug-forked-worker-keeps-its-request.md)
 - [Tiny values broke results, and three edits gave false statements](bug-four-small-faults-in-results.md)
 - [analyze read a German sheet a thousand times too large](bug-german-sheet-misread.md)
 - [A good backup was replaced by a bad one](bug-good-backup-replaced.md)
@@ -229,6 +234,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)
 - [Pins piled up until nothing could expire](bug-pins-stop-expiry.md)
 - [plan promised 80% power for a quantile, or from hourly history, and gave far less](bug-plan-promised-too-much.md)
+- [Workers that became another user had no spool](bug-preloaded-workers-have-no-spool.md)
+- [The OpenFeature provider answered from another node's request](bug-provider-uses-another-nodes-request.md)
 - [A ratio's effect by cluster had the wrong sign](bug-ratio-by-cluster-wrong-sign.md)
 - [A ratio was centred on blocks that its estimate left out](bug-ratio-centred-on-other-blocks.md)
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
@@ -243,6 +250,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
 - [Harm that creeps or heals slowly runs for hours](bug-slow-harm.md)
 - [Requests that outlasted their block took their harm to the other arm](bug-slow-requests-charged-to-control.md)
+- [The SDK missed broken responses, and dropped some numbers and labels](bug-small-losses-in-the-sdk.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)

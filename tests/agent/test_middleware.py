@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import io
+import os
+from enum import Enum
 from urllib.parse import quote_plus
 from wsgiref.util import FileWrapper
 
@@ -11,9 +13,13 @@ import pytest
 import requests
 from opentelemetry import baggage, context, propagate
 from opentelemetry.instrumentation.requests import RequestsInstrumentor
+from starlette.background import BackgroundTask
+from starlette.middleware.base import BaseHTTPMiddleware
+from starlette.responses import StreamingResponse
 
 from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware, current
 from switchback.node.integrations.baggage import FRESH_US, MAX_BYTES, MAX_MEMBERS, StampCarrier
+from switchback.node.integrations.visit import open_visit
 from tests.agent.sample_apps import ListeningNode
 
 START = {"type": "http.response.start", "status": 200}
@@ -76,6 +82,71 @@ def test_an_unfinished_response_is_an_error_unless_the_client_left(node, message
 
     ask(AsgiMiddleware(app, node))
     assert [row["error"] for row in node.rows] == [not client_left]
+
+
+@pytest.mark.parametrize(
+    ("method", "status", "sent", "error"),
+    [
+        ("GET", 200, b"ab", True),
+        ("GET", 200, b"abcd", False),
+        ("HEAD", 200, b"", False),
+        ("GET", 304, b"", False),
+    ],
+)
+def test_a_body_that_ends_short_of_its_length_is_an_error(node, method, status, sent, error):
+    async def asgi(scope, receive, send):
+        await send(START | {"status": status, "headers": [(b"content-length", b"4")]})
+        await send(BODY | {"body": sent})
+
+    ask(AsgiMiddleware(asgi, node), method=method)
+    for kind in list, iter:
+
+        def wsgi(environ, start_response, kind=kind):
+            start_response(f"{status} Words", [("Content-Length", "4")])(sent[:1])
+            return kind([sent[1:]])
+
+        list(WsgiMiddleware(wsgi, node)({"REQUEST_METHOD": method}, lambda *_: len))
+    assert [row["error"] for row in node.rows] == [error] * 3
+
+
+@pytest.mark.parametrize("raises", ["in the body", "later", "never"])
+def test_a_stream_that_raises_beneath_starlette_s_own_middleware_is_an_error(node, raises):
+    async def body():
+        yield b"ok"
+        if raises == "in the body":
+            raise KeyError(raises)
+
+    async def later():
+        while not node.rows:
+            await asyncio.sleep(0.001)
+        raise KeyError(raises)
+
+    async def receive():
+        await asyncio.Event().wait()
+
+    response = StreamingResponse(body(), background=BackgroundTask(later) if raises == "later" else None)
+    inner = BaseHTTPMiddleware(response, lambda request, call_next: call_next(request))
+    scope = {"type": "http", "method": "GET", "path": "/", "headers": [], "query_string": b""}
+    with contextlib.suppress(KeyError):
+        asyncio.run(AsgiMiddleware(inner, node)(scope, receive, lambda _: asyncio.sleep(0)))
+    assert [row["error"] for row in node.rows] == [raises == "in the body"]
+
+
+def test_a_metric_s_name_may_be_a_member_of_an_enum(node):
+    metric = Enum("Metric", {"HIT": "hit"}, type=str)
+    list(WsgiMiddleware(lambda *_: current().metrics.update({metric.HIT: 1}) or [], node)({}, None))
+    assert node.rows[0]["hit"] == 1
+
+
+def test_a_forked_child_is_in_none_of_its_parent_s_requests(node):
+    def app(environ, start_response):
+        if not (pid := os.fork()):
+            os._exit(0 if current().ended and open_visit() is None else 1)
+        assert os.waitpid(pid, 0)[1] == 0 and open_visit() is current()
+        return []
+
+    list(WsgiMiddleware(app, node)({}, None))
+    assert len(node.rows) == 1
 
 
 def test_a_write_to_a_client_that_left_is_no_error(node):

@@ -199,6 +199,20 @@ def test_uwsgi_stopped_in_the_middle_of_python_code_closes_too(trial, tmp_path, 
         assert app.counts().total() == 1
 
 
+def test_uwsgi_that_inherited_ignored_signals_closes_too(trial, tmp_path):
+    before = signal.signal(signal.SIGINT, signal.SIG_IGN)
+    try:
+        app = App(trial, tmp_path, UWSGI)
+    finally:
+        signal.signal(signal.SIGINT, before)
+    with app, ThreadPoolExecutor() as pool:
+        assert until(app.get) == b"sync"
+        pool.submit(app.get, "/spin")
+        until((tmp_path / "begun").exists)
+        app.stop(signal.SIGINT)
+        assert app.counts().total() == 1
+
+
 EVENTLET = """
 import sys
 {before}

@@ -48,6 +48,22 @@ time.sleep(60)
     assert run(PATCHES[library] + program, -signal.SIGTERM).stdout == "treatment control "
 
 
+def test_a_forked_child_that_begins_no_request_follows_on_flip_too(platform, library):
+    platform.pattern = b"\1"
+    program = """
+calls = []
+node = switchback.connect("cache-01", on_flip=lambda *_: calls.append(os.getpid()), shared=False)
+assert node.wait_ready(30)
+if not (pid := os.fork()):
+    end_s = time.monotonic() + 30
+    while os.getpid() not in calls and time.monotonic() < end_s:
+        time.sleep(0.01)
+    os._exit(os.getpid() not in calls)
+assert os.waitpid(pid, 0)[1] == 0
+"""
+    run(PATCHES[library] + program)
+
+
 def test_a_warning_while_the_app_is_logging_stalls_nobody(platform, library):
     program = """
 import logging

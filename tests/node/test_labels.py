@@ -42,6 +42,17 @@ def test_labels_of_nodes_and_requests_survive_merges_and_forks(platform):
         switchback.connect("cache-01", labels={"region": ""})
 
 
+def test_the_steps_of_chained_labels_use_up_no_combinations(platform):
+    with switchback.connect("cache-01") as node:
+        for number in range(450):
+            request = node.begin()
+            request.label(route=number // 3)
+            request.label(tier=number % 3)
+            request.record(n=number)
+    assert all(labels_in(row.values).keys() == {"route", "tier"} for row in platform.rows())
+    assert len(platform.rows()) == 450
+
+
 def test_past_the_limit_no_measurement_is_lost(platform):
     with switchback.connect("cache-01") as node:
         for number in range(20_000):

@@ -35,11 +35,28 @@ async def not_plain(*_):
         ({"metric_types": {"a": "int"}}, "'float32' or 'float64'"),
         ({"on_flip": not_plain}, "plain function"),
         ({"config": "absent.toml"}, "absent.toml"),
+        ({"config": 5}, "config must be a path"),
+        ({"spool_dir": 5}, "spool_dir must be a path"),
+        ({"labels": "x"}, "labels must be a mapping"),
+        ({"metric_types": ["x"]}, "metric_types must be a mapping"),
     ],
 )
 def test_bad_arguments_are_named(options, message):
     with pytest.raises(InputError, match=re.escape(message)):
         switchback.connect(**{"cluster": "cache-01", **options})
+
+
+def test_a_library_that_replaces_the_tls_context_s_class_does_not_stop_the_node(platform):
+    program = """
+        import ssl
+        class Wrapping(ssl.SSLContext):
+            verify_mode = check_hostname = verify_flags = None
+            def load_verify_locations(self, *_, **__):
+                "As in truststore, they go to a context within."
+        ssl.SSLContext = Wrapping
+        assert switchback.connect("cache-01").wait_ready(30)
+    """
+    run(program)
 
 
 def test_nothing_heavy_is_imported():

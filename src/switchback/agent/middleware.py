@@ -3,6 +3,8 @@
 The measurement ends with the response. The app and the server see each other as they would without it.
 """
 
+import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, MutableMapping, Sized
 from typing import Any, Generic, TypeVar
 
@@ -20,7 +22,10 @@ WsgiApp = Callable[[dict[str, Any], Callable[..., Any]], Iterable[bytes]]
 App = TypeVar("App")
 
 _BODY_MESSAGES = ("http.response.body", "http.response.zerocopysend", "http.response.pathsend")
+_CONTENT_LENGTH = {"content-length", b"content-length"}
 _EXHAUSTED = object()
+_LATE_ERROR_S = 0.02
+"""Starlette's own middleware ends a stream that has raised as if it were whole, and raises just after."""
 
 
 class _Middleware(Generic[App]):
@@ -29,26 +34,33 @@ class _Middleware(Generic[App]):
         self._app, self._node = app, node
         self._skip = frozenset([skip] if isinstance(skip, str) else skip)
         self._carrier = StampCarrier(node.cluster, node.config.node_token)
+        node.has_middleware = True
 
-    def _measures(self, outer: Visit | None, prefix: str, path: str) -> bool:
+    def _measures(self, prefix: str, path: str) -> bool:
         """An app that is mounted in another may have the middleware too. Then the outer one measures."""
-        return not ((outer and outer.node is self._node) or path in self._skip or prefix + path in self._skip)
+        return not (open_visit(self._node) or path in self._skip or prefix + path in self._skip)
 
 
 class AsgiMiddleware(_Middleware[AsgiApp]):
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
-        outer, visit = open_visit(), None
+        outer, visit, exchange = open_visit(), None, None
         prefix = scope.get("root_path", "").rstrip("/")
-        if scope["type"] == "http" and self._measures(outer, prefix, _below(prefix, scope["path"])):
+        if scope["type"] == "http" and self._measures(prefix, _below(prefix, scope["path"])):
             baggage = b",".join([value for name, value in scope["headers"] if name.lower() == b"baggage"])
             visit = Visit(self._node, self._carrier, baggage.decode("latin-1"))
-            exchange = _Exchange(visit, receive, send)
+            exchange = _Exchange(visit, receive, send, _Length(scope.get("method", "")))
             receive, send = exchange.receive, exchange.send
         running.set(visit or outer)
         try:
             await self._app(scope, receive, send)
+        except Exception:
+            if exchange:
+                exchange.record_held(raised=True)
+            raise
         finally:
             running.set(outer)
+            if exchange:
+                exchange.record_held()
             if visit and not visit.ended:
                 visit.finish(failed=True)
 
@@ -60,14 +72,45 @@ def _below(prefix: str, path: str) -> str:
     return path
 
 
+class _Length:
+    """Whether a response has ended short of its `Content-Length`."""
+
+    __slots__ = ("_method", "declared_bytes", "sent_bytes")
+
+    def __init__(self, method: str) -> None:
+        self._method = method
+        self.declared_bytes: int | None = None
+        self.sent_bytes = 0
+
+    def declare(self, status: int, headers: object) -> None:
+        """Headers that can be read only once are left to the server."""
+        self.declared_bytes = None
+        if self._method == "HEAD" or status < 200 or status in (204, 304):
+            self.declared_bytes = 0
+        elif isinstance(headers, list | tuple):
+            for name, value in headers:
+                if name.lower() in _CONTENT_LENGTH:
+                    with contextlib.suppress(ValueError):
+                        self.declared_bytes = int(value)
+
+    def add(self, chunk: object) -> None:
+        self.sent_bytes += len(chunk) if isinstance(chunk, Sized) else 0
+
+    @property
+    def is_short(self) -> bool:
+        return self.sent_bytes < (self.declared_bytes or 0)
+
+
 class _Exchange:
     """Watches the messages of one ASGI request."""
 
-    __slots__ = ("_has_trailers", "_receive", "_send", "_visit")
+    __slots__ = ("_has_trailers", "_held", "_length", "_receive", "_send", "_visit")
 
-    def __init__(self, visit: Visit, receive: Receive, send: Send) -> None:
-        self._visit, self._receive, self._send = visit, receive, send
+    def __init__(self, visit: Visit, receive: Receive, send: Send, length: _Length) -> None:
+        self._visit, self._receive, self._send, self._length = visit, receive, send, length
         self._has_trailers = False
+        self._held: dict[str, float] | None = None
+        """The metrics of a stream that has ended, while the app may yet raise."""
 
     async def receive(self) -> Message:
         message = await self._receive()
@@ -82,7 +125,11 @@ class _Exchange:
         else:
             last = kind in _BODY_MESSAGES and not (message.get("more_body") or self._has_trailers)
         if last:  # The server may start the connection's next request before it returns.
-            visit.ended = True
+            visit.end()
+        if kind == "http.response.body":
+            self._length.add(message.get("body"))
+        elif kind in _BODY_MESSAGES:  # The server reads a file, whose length is not known here.
+            self._length.declared_bytes = 0
         failed = True
         try:
             await self._send(message)
@@ -92,37 +139,57 @@ class _Exchange:
             raise
         finally:
             if last:
-                visit.finish(failed)
+                self._finish(failed or self._length.is_short, message)
         if kind == "http.response.start":
+            self._length.declare(int(message["status"]), message.get("headers"))
             self._has_trailers = bool(message.get("trailers"))
             if not visit.client_left:
                 visit.status = int(message["status"])
+
+    def _finish(self, failed: bool, last: Message) -> None:
+        length, loop = self._length, asyncio._get_running_loop()
+        may_be_cut_short = length.declared_bytes is None and length.sent_bytes and not last.get("body")
+        if may_be_cut_short and loop and not (failed or self._visit.client_left):
+            self._held = self._visit.outcome(failed=False)
+            loop.call_later(_LATE_ERROR_S, self.record_held)
+        else:
+            self._visit.finish(failed)
+
+    def record_held(self, *, raised: bool = False) -> None:
+        if held := self._held:
+            self._held = None
+            if raised and "error" not in self._visit.metrics:
+                held["error"] = True
+            self._visit.request.record(**held)
 
 
 class WsgiMiddleware(_Middleware[WsgiApp]):
     def __call__(self, environ: dict[str, Any], start_response: Callable[..., Any]) -> Iterable[bytes]:
         prefix, path = _decoded(environ.get("SCRIPT_NAME", "")), _decoded(environ.get("PATH_INFO", ""))
-        if not self._measures(open_visit(), prefix, path or "/"):
+        if not self._measures(prefix, path or "/"):
             return self._app(environ, start_response)
         visit = Visit(self._node, self._carrier, environ.get("HTTP_BAGGAGE", ""))
+        length = _Length(environ.get("REQUEST_METHOD", ""))
 
         def watch(status: str, *rest: Any, **options: Any) -> Callable[[bytes], object]:
             write = start_response(status, *rest, **options)
+            length.declare(int(status[:3]), rest[0] if rest else options.get("headers"))
             if not visit.client_left:
                 visit.status = int(status[:3])
-            return lambda data: _write(visit, write, data)
+            return lambda data: _write(visit, length, write, data)
 
         file_wrapper = environ.get("wsgi.file_wrapper")
         body: Iterable[bytes] = _within(visit, self._app, environ, watch)
         if isinstance(body, list):
-            return _ListBody(visit, body)
+            return _ListBody(visit, length, body)
         if isinstance(body, bytes):  # Against the standard, but uWSGI sends it.
-            visit.finish(failed=False)
+            length.add(body)
+            visit.finish(failed=length.is_short)
             return body
         if _is_file(body, file_wrapper):
             _finish_on_close(visit, body)
             return body
-        return (_SizedBody if isinstance(body, Sized) else _Body)(visit, body)
+        return (_SizedBody if isinstance(body, Sized) else _Body)(visit, length, body)
 
 
 def _decoded(path: str) -> str:
@@ -130,7 +197,8 @@ def _decoded(path: str) -> str:
     return path if path.isascii() else path.encode("latin-1", "replace").decode(errors="replace")
 
 
-def _write(visit: Visit, write: Callable[[bytes], object], data: bytes) -> object:
+def _write(visit: Visit, length: _Length, write: Callable[[bytes], object], data: bytes) -> object:
+    length.add(data)
     try:
         return write(data)
     except OSError:
@@ -164,15 +232,16 @@ def _finish_on_close(visit: Visit, file: Any) -> None:
 class _Body:
     """A response ends when the server has taken its last chunk, or closes it, or drops it."""
 
-    def __init__(self, visit: Visit, body: Any) -> None:
-        self._visit, self._body = visit, body
+    def __init__(self, visit: Visit, length: _Length, body: Any) -> None:
+        self._visit, self._length, self._body = visit, length, body
 
     def __iter__(self) -> Iterator[bytes]:
         visit = self._visit
         chunks = _within(visit, iter, self._body)
         while (chunk := _within(visit, next, chunks, _EXHAUSTED)) is not _EXHAUSTED:
+            self._length.add(chunk)
             yield chunk
-        visit.finish(failed=not visit.status)
+        visit.finish(failed=not visit.status or self._length.is_short)
 
     def close(self) -> None:
         self._finish()
@@ -196,13 +265,21 @@ class _SizedBody(_Body):
 class _ListBody(_Body, list[bytes]):
     """Granian sends a list in one piece."""
 
-    def __init__(self, visit: Visit, body: list[bytes]) -> None:
-        _Body.__init__(self, visit, body)
+    def __init__(self, visit: Visit, length: _Length, body: list[bytes]) -> None:
+        _Body.__init__(self, visit, length, body)
         self.extend(body)
+        for chunk in body:
+            length.add(chunk)
+
+    def _finish(self) -> None:
+        if not self._visit.ended:
+            self._visit.finish(failed=self._length.is_short)
+
+    __del__ = _finish
 
     def __iter__(self) -> Iterator[bytes]:
         yield from list.__iter__(self)
-        self._visit.finish(failed=not self._visit.status)
+        self._visit.finish(failed=not self._visit.status or self._length.is_short)
 
 
 def _within(visit: Visit, call: Callable[..., Any], *arguments: object) -> Any:

@@ -7,11 +7,10 @@ use the request being served, and no name is needed, until its response has ende
 
 import logging
 import os
-import threading
 from collections import OrderedDict
 from collections.abc import Mapping
 from copy import deepcopy
-from typing import Any
+from typing import Any, SupportsFloat, SupportsIndex
 
 from openfeature.evaluation_context import EvaluationContext
 from openfeature.exception import ErrorCode
@@ -19,6 +18,7 @@ from openfeature.flag_evaluation import FlagResolutionDetails, Reason
 from openfeature.provider import AbstractProvider, Metadata
 from openfeature.track import TrackingEventDetails
 
+from switchback.node import unpatched
 from switchback.node.integrations.flags import find_flag
 from switchback.node.integrations.visit import open_visit
 from switchback.node.request import Request
@@ -29,6 +29,8 @@ STAMP = "stamp"
 MAX_PINNED = 100_000
 
 log = logging.getLogger("switchback")
+_lock = unpatched.Lock()
+os.register_at_fork(after_in_child=_lock._at_fork_reinit)  # type: ignore[attr-defined]
 
 
 class SwitchbackProvider(AbstractProvider):
@@ -38,7 +40,6 @@ class SwitchbackProvider(AbstractProvider):
         """Calls of `track` that named no waiting request, and so recorded nothing."""
         self._node = node
         self._pinned: OrderedDict[str, Request] = OrderedDict()
-        self._lock = threading.Lock()
 
     def get_metadata(self) -> Metadata:
         return Metadata(name="switchback")
@@ -79,17 +80,17 @@ class SwitchbackProvider(AbstractProvider):
         The attribute `labels` is a mapping of the measurement's labels.
         """
         details = tracking_event_details or TrackingEventDetails()
-        metrics = {name: v for name, v in details.attributes.items() if isinstance(v, int | float)}
+        metrics: dict[str, Any] = {name: v for name, v in details.attributes.items() if _is_number(v)}
         metrics[tracking_event_name] = 1 if details.value is None else details.value
         given = details.attributes.get("labels")
         labels: dict[str, Any] = {str(k): v for k, v in given.items()} if isinstance(given, Mapping) else {}
         name = _named(evaluation_context)
-        with self._lock:
+        with _lock:
             request = self._pinned.pop(name, None)
         if request:
             request.label(**labels)
             request.record(**metrics)
-        elif not name and (visit := open_visit()):
+        elif not name and (visit := open_visit(self._node)):
             visit.label(**labels)
             visit.metrics.update(metrics)
         else:
@@ -100,7 +101,7 @@ class SwitchbackProvider(AbstractProvider):
     def _resolve(
         self, key: str, default: Any, context: EvaluationContext | None, kinds: tuple[type, ...]
     ) -> FlagResolutionDetails[Any]:
-        name, visit = _named(context), open_visit()
+        name, visit = _named(context), open_visit(self._node)
         known = self._pinned.get(name) or (visit.request if visit else None)
         request = known or self._node.begin()
         granted = request.experiments
@@ -121,11 +122,16 @@ class SwitchbackProvider(AbstractProvider):
 
     def _pin(self, request: Request) -> str:
         name = os.urandom(12).hex()
-        with self._lock:
+        with _lock:
             self._pinned[name] = request
             if len(self._pinned) > MAX_PINNED:
                 self._pinned.popitem(last=False)
         return name
+
+
+def _is_number(value: object) -> bool:
+    """As `record` takes them, with numpy's and `Decimal`."""
+    return isinstance(value, SupportsFloat | SupportsIndex) and not isinstance(value, str | bytes)
 
 
 def _named(context: EvaluationContext | None) -> str:

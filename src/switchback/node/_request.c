@@ -18,6 +18,7 @@
 #define STACK_WORDS 128 /* A longer row is built on the heap. */
 
 static PyObject *control, *stamps_name, *settings_name, *merged_name, *labelled_name, *slowly_name, *overruling_name;
+static PyObject *note_token_name;
 static PyTypeObject *appender_type, *pin_type, *request_type, *source_type;
 
 #ifdef Py_GIL_DISABLED
@@ -378,7 +379,7 @@ static PyObject *request_token(Request *self, void *Py_UNUSED(closure)) {
     PyObject *token = Py_NewRef(pin->token);
     if (!__atomic_load_n(&pin->token_noted, __ATOMIC_RELAXED)) {
         __atomic_store_n(&pin->token_noted, true, __ATOMIC_RELAXED);
-        PyObject *noted = PyObject_CallMethod((PyObject *)pin, "note_token", NULL);
+        PyObject *noted = PyObject_CallMethodObjArgs((PyObject *)pin, note_token_name, NULL);
         if (!noted) {
             Py_CLEAR(token);
         }
@@ -552,6 +553,7 @@ PyMODINIT_FUNC PyInit__request(void) {
     if (!module || !(control = PyUnicode_InternFromString("control")) ||
         !(stamps_name = PyUnicode_InternFromString("stamps")) ||
         !(settings_name = PyUnicode_InternFromString("settings_of")) ||
+        !(note_token_name = PyUnicode_InternFromString("note_token")) ||
         !(merged_name = PyUnicode_InternFromString("merged")) ||
         !(labelled_name = PyUnicode_InternFromString("labelled")) ||
         !(overruling_name = PyUnicode_InternFromString("overruling")) ||

@@ -4,12 +4,14 @@ A process that returns, or calls `sys.exit`, runs `atexit`. There are three othe
 
 - A polite signal that nobody handles. uvicorn also ends so: it drains, restores the default and raises the
   signal again. A handler in C stands in for the default alone, and puts the same death off until the streams
-  have closed. Meanwhile the main thread stands still, and so does any thread that records too late.
+  have closed. Meanwhile the main thread stands still, unless it may hold a lock that closing needs.
 - `os._exit`, which is how the children of `multiprocessing` and Celery end.
 - C's `exit`, which uWSGI calls.
 
 Python has no hook for `os._exit`, nor for a signal's return to its default, so those two functions are
 wrapped.
+
+However the process ends, a thread that records after the last cut must not go on as if that had counted.
 """
 
 import atexit
@@ -18,11 +20,14 @@ import importlib
 import inspect
 import os
 import signal
+import sys
+import threading
+import time
 from collections.abc import Callable
 from typing import Any, NoReturn
 
 from switchback.clock import SECOND_US
-from switchback.node import _process
+from switchback.node import _process, unpatched
 from switchback.timing import FAILOVER_US
 
 POLITE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
@@ -30,19 +35,52 @@ EXIT_TIMEOUT_S = FAILOVER_US // SECOND_US + 2
 """The disk may be about to go, so closing outlasts the loss of a server. Docker kills after 10 s."""
 DEADLINE_S = EXIT_TIMEOUT_S + 1
 """A signal takes effect after this long even if the streams have not closed, as when C code keeps the GIL."""
-_LOCKING_MODULES = ("switchback.node.spool.recorder", "switchback.node.child")
+RESTORE_WAIT_S = 0.5
+"""If `on_flip` has not restored control by then, it may need the main thread, which runs on until it has."""
+LINGER_S = 2.0
+"""A late `record` returns this long after closing, in case the process is waiting for that."""
+POLL_S = 0.01
+_LOCKING_MODULES = (
+    "switchback.node.spool.recorder",
+    "switchback.node.child",
+    "switchback.node.process",
+    "logging",
+)
+
+
+class _Exit:
+    def __init__(self) -> None:
+        self.pid, self.thread = os.getpid(), threading.get_ident()
+        self.until_s = time.monotonic() + DEADLINE_S + LINGER_S
+
+
+_exits: list[_Exit] = []
+
+
+def wait_for_the_end() -> None:
+    """For a thread whose measurement came too late. It returns at once unless the process is ending."""
+    _process.stop_if_dying()
+    if _exits and (exit := _exits[-1]).pid == os.getpid() and exit.thread != threading.get_ident():
+        while time.monotonic() < exit.until_s:
+            time.sleep(POLL_S)
 
 
 class ExitWatch:
-    def __init__(self, close_streams: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        close_streams: Callable[[], None],
+        is_restoring: Callable[[], bool],
+        is_forking: Callable[[], bool],
+    ) -> None:
         """`close_streams` waits, for a bounded time, on the thread that is ending the process."""
         self._close_streams = close_streams
-        self._wrapped = False
+        self._is_restoring, self._is_forking = is_restoring, is_forking
+        self._wrapped = self._has_waited = False
         atexit.register(self._before_exit)
 
     def start(self, wake_descriptor: int) -> None:
         """Whoever reads a byte from the other end closes the streams, and then calls `stop`."""
-        _process.watch(wake_descriptor, DEADLINE_S, _stop_main_thread, self._before_exit)
+        _process.watch(wake_descriptor, DEADLINE_S, self._stop_main_thread, self._before_exit)
         if not self._wrapped:
             self._wrapped = True
             self._wrap_exit()
@@ -55,8 +93,31 @@ class ExitWatch:
         _process.unwatch()
 
     def _before_exit(self) -> None:
+        _exits.append(exit := _Exit())
         self._close_streams()
         self.stop()
+        exit.until_s = time.monotonic() + LINGER_S
+
+    def _stop_main_thread(self, *_: object) -> None:
+        """If it cannot stop here, it tries again at each call and return."""
+        if not _process.is_dying():  # A child that was forked meanwhile.
+            return sys.setprofile(None)
+        frame = inspect.currentframe()
+        while frame and frame.f_globals.get("__name__") not in _LOCKING_MODULES:
+            frame = frame.f_back
+        if not (frame or self._is_forking()):
+            if not self._has_waited:
+                self._has_waited = True
+                self._wait_for_control()
+            if not self._is_restoring():
+                _process.stop_if_dying()
+        sys.setprofile(self._stop_main_thread)
+
+    def _wait_for_control(self) -> None:
+        end_s, never = time.monotonic() + RESTORE_WAIT_S, unpatched.Lock()
+        never.acquire()
+        while self._is_restoring() and time.monotonic() < end_s:
+            never.acquire(timeout=POLL_S)  # A green sleep would let the app's other greenlets run.
 
     def _wrap_exit(self) -> None:
         exit_now = os._exit
@@ -89,12 +150,3 @@ def _wrap_signal() -> None:
 def _delay_default(number: int) -> None:
     if os.getpid() != 1:  # The kernel never gives a container's first process the default action.
         _process.delay_default(number)
-
-
-def _stop_main_thread() -> None:
-    """A thread inside the recorder may hold a lock that closing needs. It stops at its next `record`."""
-    frame = inspect.currentframe()
-    while frame and frame.f_globals.get("__name__") not in _LOCKING_MODULES:
-        frame = frame.f_back
-    if not frame:
-        _process.stop_if_dying()

@@ -28,6 +28,9 @@ MAX_RETRY_US = SECOND_US
 APPLY_ALLOWANCE_US = 5 * SECOND_US
 """How long the callback of a node that nobody can hear from is taken to need."""
 
+INHERITED_WAIT_US = 400_000
+"""A forked child waits this long for its first grant, before it undoes an inherited treatment."""
+
 Apply = Callable[[str, str, Settings], Awaitable[None]]
 
 _log = logging.getLogger("switchback")
@@ -82,10 +85,20 @@ class Flipper:
         self._called: dict[str, tuple[Settings, int]] = {}
         """The last call that succeeded, and when it began."""
         self._owed: set[str] = set()
+        self._inherited: set[str] = set()
+        self._waits_until_us = 0
         self._retries: dict[str, tuple[Choice, int, int]] = {}
         """What failed, when to try it again, and the wait before that."""
         self._changed = asyncio.Event()
         self._ending = False
+
+    def debts(self) -> dict[str, Choice]:
+        """The controls that a child owes if it is forked now."""
+        return {name: control for name, control in self._controls.items() if self._is_dirty(name)}
+
+    def inherit(self, debts: Mapping[str, Choice]) -> None:
+        self._controls, self._applied = dict(debts), dict.fromkeys(debts, Status.APPLYING)
+        self._inherited, self._waits_until_us = set(debts), self._clock.monotonic_us() + INHERITED_WAIT_US
 
     def poke(self) -> None:
         self._changed.set()
@@ -232,6 +245,10 @@ class Flipper:
     def _wanted(self, now_us: int) -> tuple[dict[str, Choice], int]:
         """The calls that can be made now, with retries last, and when to look again."""
         grant_state = self._grant_state()
+        if now_us < self._waits_until_us and not (
+            self._ending or (grant_state.fix and grant_state.experiments)
+        ):
+            return {}, self._waits_until_us
         decisions, until_us = due(grant_state, now_us)
         names = (grant.name for grant in sorted(grant_state.experiments, key=lambda grant: grant.start_us))
         self._running = {
@@ -286,7 +303,10 @@ class Flipper:
         if name not in self._retries:
             self._set(name, Status.APPLYING)
         # Where a lease has ended here, it may have nowhere else.
-        notices = self._notices if self._ending or self._status(name) is Status.EXPIRED else None
+        alone = self._status(name) is Status.EXPIRED or (
+            name in self._inherited and name not in self._running
+        )
+        notices = self._notices if self._ending or alone else None
         began_us = self._clock.monotonic_us()
         try:
             async with notices.announce() if notices else contextlib.nullcontext():
@@ -304,6 +324,7 @@ class Flipper:
             self._set(name, Status.APPLY_FAILED)
         else:
             self._retries.pop(name, None)
+            self._inherited.discard(name)
             self._called[name] = choice.settings, began_us
             self.failure = self.failure if self._retries else ""
             self._set(name, choice)

@@ -27,6 +27,8 @@ __all__ = ["Request", "RequestSource", "StampSet"]
 
 MAX_CACHED = 1024
 """Writers, and results of merges, for one pin."""
+MAX_CACHED_STEPS = 4096
+"""Results of `label`, for a pin and all that are derived from it."""
 MAX_TOKEN_BYTES = 64 << 10
 
 _token_decoder = msgspec.msgpack.Decoder(tuple[Stamp, ...])
@@ -128,13 +130,14 @@ class StampSet(StampSetBase):
             return self.relabelled[given]
         except Exception:  # A value may be anything.
             names, *values = given
-        labels = self.limit.columns(dict(zip(names, values, strict=True)), self.labels)
+        labels = self.limit.combine(dict(zip(names, values, strict=True)), self.labels)
         pin = self._variant(self.stamps, labels)
-        if len(self.relabelled) < MAX_CACHED and all(
+        if self.limit.cached_steps < MAX_CACHED_STEPS and all(
             v is None or is_value(v) or isinstance(v, int) for v in values
         ):
             with contextlib.suppress(Exception):
                 self.relabelled[given] = pin
+                self.limit.cached_steps += 1
         return pin
 
     def _variant(self, stamps: tuple[Stamp, ...], labels: Columns) -> "StampSet":
@@ -148,7 +151,8 @@ class StampSet(StampSetBase):
     def record_slowly(self, names: tuple[str, ...], row: bytes) -> None:
         """For a shape's first row in a page, or a full page. `row` lacks only its tag."""
         metrics = tuple(name.encode(errors="replace").decode() for name in names)
-        writer = self.recorder.append(Shape(self.stamps, metrics, self.labels), row)
+        labels = self.labels and self.limit.admit(self.labels)
+        writer = self.recorder.append(Shape(self.stamps, metrics, labels), row)
         if writer:
             if len(self.writers) >= MAX_CACHED:
                 self.writers.clear()
@@ -169,6 +173,8 @@ class RequestSource(RequestSourceBase):
 
     gives_tokens = False
     """Whether the app has ever read a request's token."""
+    has_middleware = False
+    """That reads every token, whether or not a reply carries it."""
 
     def __init__(self, clock: Clock) -> None:
         is_system = getattr(type(clock), "monotonic_us", None) is SystemClock.monotonic_us

@@ -22,7 +22,7 @@ from switchback.node.request import RequestSource
 from switchback.node.restores import RestoreNotices
 from switchback.node.runtime import CallbackThread, OnFlip, Runtime
 from switchback.node.spool.folder import DiskFolder
-from switchback.node.spool.orphans import boot_id, finish_orphans, new_folder
+from switchback.node.spool.orphans import boot_id, cluster_spools_path, finish_orphans, new_folder
 from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
 from switchback.node.stream import Stream
@@ -36,7 +36,7 @@ class NodeOptions(NamedTuple):
     config: ClientConfig
     name: str | None
     role: Literal["app", "cache"]
-    spools: Path
+    spool_root: Path
     spool_bytes: int
     float32: tuple[str, ...]
     on_flip: OnFlip | None
@@ -59,7 +59,8 @@ class RunningStream:
     """A node's stream in one process. It takes measurements at once, and sends them once it has a thread."""
 
     def __init__(self, options: NodeOptions, source: RequestSource) -> None:
-        cluster, config, name, role, self._spools, spool_bytes, float32, on_flip, clock, *_ = options
+        cluster, config, name, role, root, spool_bytes, float32, on_flip, clock, *_ = options
+        self._spools = cluster_spools_path(root, config.authority, cluster)  # A child may be another user.
         shared, is_cache = bool(on_flip and options.shared), bool(on_flip and role == "cache")
         self.runtime: Runtime | None = None
         self.problem = ""
@@ -93,6 +94,10 @@ class RunningStream:
         else:
             runtime.loop.call_soon_threadsafe(self._start_on_loop, runtime)
             self.runtime = runtime
+
+    @property
+    def is_in_callback(self) -> bool:
+        return bool(self._callbacks and self._callbacks.is_calling)
 
     def _start_on_loop(self, runtime: Runtime) -> None:
         self.runtime = runtime

@@ -115,7 +115,7 @@ class Runtime:
 
     async def open_connection(self, config: ClientConfig, address: str, call: Call) -> tls.TlsConnection:
         if config.authority not in self._contexts:
-            self._contexts[config.authority] = config.tls()
+            self._contexts[config.authority] = tls.trusting(config.authority)
         return await tls.open_tls(self._contexts[config.authority], address, call)
 
     def watch_halt_file(self, spool_dir: Path, on_change: Callable[[bool], None]) -> Callable[[], None]:
@@ -174,6 +174,11 @@ class CallbackThread:
             thread = threading.Thread(target=self._run, name="switchback-flip", daemon=True)
             thread.start()
             self._thread = thread
+
+    @property
+    def is_calling(self) -> bool:
+        """Whether this is asked from within the callback."""
+        return threading.current_thread() is self._thread
 
     async def apply(self, experiment: str, arm: str, settings: Settings) -> None:
         done: asyncio.Future[None] = asyncio.Future()

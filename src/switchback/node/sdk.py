@@ -1,9 +1,12 @@
 """`connect` and the `Node` that it returns, which follows its process through forks."""
 
+import _thread
 import asyncio
+import contextlib
 import inspect
 import logging
 import os
+import time
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
 from typing import Any, Literal, cast
@@ -20,9 +23,10 @@ from switchback.node.process import is_forked_worker, process
 from switchback.node.request import RequestSource, StampSet
 from switchback.node.running import NodeOptions, RunningStream
 from switchback.node.runtime import OnFlip
-from switchback.node.spool.orphans import cluster_spools_path
+from switchback.node.spool.orphans import spool_root
 from switchback.node.spool.recorder import RowSink
 from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES
+from switchback.node.stamper import Choice
 from switchback.node.stream import Stats
 from switchback.wire.labels import check_labels
 from switchback.wire.limits import check_cluster_name, check_label
@@ -30,6 +34,8 @@ from switchback.wire.limits import check_cluster_name, check_label
 STUCK_LOOP_S = 2.0
 RETRY_START_US = SECOND_US
 FIRST_GRANT_WAIT_S = 1.0
+BRIEF_CHILD_S = 0.4
+"""A forked child that ends sooner, and never uses its node, leaves `on_flip` to its parent."""
 
 _log = logging.getLogger("switchback")
 
@@ -43,7 +49,7 @@ def connect(
     spool_dir: str | os.PathLike[str] | None = None,
     spool_bytes: int = DEFAULT_SPOOL_BYTES,
     metric_types: Mapping[str, str] | None = None,
-    labels: Mapping[str, str] | None = None,
+    labels: Mapping[str, str | int] | None = None,
     on_flip: OnFlip | None = None,
     shared: bool = True,
     clock: Clock | None = None,
@@ -56,6 +62,14 @@ def connect(
         raise InputError(f"The role {role!r} is unknown. Use 'app' or 'cache'.")
     if not isinstance(spool_bytes, int) or spool_bytes < MIN_SPOOL_BYTES:
         raise InputError(f"spool_bytes must be a whole number, at least {MIN_SPOOL_BYTES}.")
+    for what, value, kinds, wanted in (
+        ("config", config, (ClientConfig, str, os.PathLike), "a path or a ClientConfig"),
+        ("spool_dir", spool_dir, (str, os.PathLike), "a path"),
+        ("metric_types", metric_types, Mapping, "a mapping"),
+        ("labels", labels, Mapping, "a mapping"),
+    ):
+        if value is not None and not isinstance(value, kinds):
+            raise InputError(f"{what} must be {wanted}.")
     metric_types = metric_types or {}
     for metric, kind in metric_types.items():
         if kind not in ("float32", "float64"):
@@ -69,11 +83,14 @@ def connect(
     if not config.ingest or not config.node_token:
         raise InputError("A node needs `ingest` and `node_token` in its client configuration.")
     float32 = tuple(metric for metric, kind in metric_types.items() if kind == "float32")
-    spools = cluster_spools_path(spool_dir, config.authority, cluster)
     clock = clock or SystemClock()
     first = not process.has_runtime
-    options = NodeOptions(cluster, config, name, role, spools, spool_bytes, float32, on_flip, clock)
+    options = NodeOptions(
+        cluster, config, name, role, spool_root(spool_dir), spool_bytes, float32, on_flip, clock
+    )
     node = Node(options._replace(shared=shared, read_token=read_token), labels)
+    if on_flip:
+        process.restore_before_pools_end()
     if first and is_forked_worker():  # It may serve only a few requests, and has no parent's node to ask.
         node._run(lambda running: running.stream.wait_first_answer(FIRST_GRANT_WAIT_S), FIRST_GRANT_WAIT_S)
     return node
@@ -82,13 +99,16 @@ def connect(
 class Node(RequestSource):
     """Safe to share between threads, tasks and forked children. Timeouts are in seconds."""
 
-    def __init__(self, options: NodeOptions, labels: Mapping[str, str] | None = None) -> None:
+    def __init__(self, options: NodeOptions, labels: Mapping[str, str | int] | None = None) -> None:
         super().__init__(options.clock)
         self._labels = (tuple(labels), *labels.values()) if labels else ()
         self._options = options
         self._running: RunningStream | None = None
         self._child: Child | None = None
         """In a forked child, its way to the stream of its parent."""
+        self._debts: Mapping[str, Choice] = {}
+        """In a forked child with no stream yet, the controls that it owes."""
+        self._forked_by_callback = False
         self._here()
 
     def _here(self) -> RunningStream:
@@ -98,6 +118,8 @@ class Node(RequestSource):
             with process.lock:
                 if not self._running:
                     self._running = RunningStream(self._options, self)
+                    if flipper := self._running.stream.flipper:
+                        flipper.inherit(self._debts)
                     self._follow(self._first_pin)
                     process.nodes.add(self)
                 if not self._running.runtime:
@@ -107,6 +129,9 @@ class Node(RequestSource):
     def _expect_children(self) -> None:
         if self._running and self._running.runtime:
             self._running.stream.expect_children()
+
+    def _note_fork(self) -> None:
+        self._forked_by_callback = bool(self._running and self._running.is_in_callback)
 
     def _disown(self) -> None:
         running, child = self._running, self._child
@@ -121,11 +146,31 @@ class Node(RequestSource):
             self._child = Child(shared.slots, shared.board, self, self._options.clock, self._own_recorder)
             process.nodes.add(self)
         self._follow(self._first_pin)
+        if self._options.on_flip:
+            if running and running.stream.flipper:
+                self._debts = running.stream.flipper.debts()
+            process.nodes.add(self)
+            if not self._forked_by_callback:  # Or else each child's callback would fork another.
+                with contextlib.suppress(RuntimeError):  # With no thread, it starts at its first use.
+                    _thread.start_new_thread(self._start_if_alive, ())  # `Thread.start` would wait for it.
+
+    def _start_if_alive(self) -> None:
+        """A child has its own copy of a process's settings, which must flip even if it begins no request."""
+        time.sleep(BRIEF_CHILD_S)
+        while self in process.nodes and not process.is_ending and not self._here().runtime:
+            time.sleep(RETRY_START_US / SECOND_US)
+
+    def _is_restoring(self) -> bool:
+        return bool(self._running and self._running.runtime and self._running.stream.is_restoring)
+
+    async def _restore_control(self, timeout_s: float) -> None:
+        if self._running and self._is_restoring():
+            await self._running.stream.restore_control(timeout_s)
 
     def _start_afresh(self) -> None:
         if self._running and not self._running.open:
             self._running.stream.recorder.heir = self._row_sink
-            self._running = None
+            self._running, self._debts = None, {}
             self._follow(self._first_pin)
 
     def _own_recorder(self) -> RowSink:
@@ -234,6 +279,7 @@ class Node(RequestSource):
     ) -> bool:
         """The loop keeps the time, unless it is stuck on a disk, or behind a thread in a signal handler."""
         running = self._here()
+        process.resume()
         limit_s = None if timeout_s is None else timeout_s + STUCK_LOOP_S
         try:
             return running.runtime is not None and running.runtime.run(work(running), limit_s)
@@ -245,8 +291,12 @@ class Node(RequestSource):
         return running.runtime is not None and await running.runtime.run_async(work(running))
 
     def _is_open(self) -> bool:
+        """For closing. A child that has nothing to close will not start by itself after this."""
         process.notice_fork()
-        return self in process.nodes and bool(self._running or (self._child and self._child.recorded))
+        if self._options.on_flip and not (self._running or self._debts):
+            process.nodes.discard(self)
+        owes = self._debts or (self._child and self._child.recorded)
+        return self in process.nodes and bool(self._running or owes)
 
     def _sent_all(self) -> bool:
         return not (self._running and self._running.stream.spool.backlog.entries)

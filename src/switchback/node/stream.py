@@ -83,11 +83,12 @@ class Stream(GrantHolder):
         self._pacer = Pacer(self.link, clock, self._tick)
         self._owes_heartbeat = False
         self._warnings = Warnings(self.link)
-        self._flipper = apply and Flipper(apply, lambda: self.grant_state, self._on_applied, clock, notices)
-        self._driver = self._flipper and Driver(self._flipper, reach or Reach())
+        self.flipper = apply and Flipper(apply, lambda: self.grant_state, self._on_applied, clock, notices)
+        self._driver = self.flipper and Driver(self.flipper, reach or Reach())
         self._changed = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
         self._closing: asyncio.Task[bool] | None = None
+        self._leaving: asyncio.Task[float] | None = None
         self._cut_us = clock.monotonic_us()
         self._learn(GrantState(applied={} if apply else None))
         spool.progress.read_bytes = self.recorder.page.read_bytes
@@ -95,13 +96,13 @@ class Stream(GrantHolder):
 
     def start(self) -> None:
         self._tasks.append(asyncio.create_task(self.link.run()))
-        if self._flipper:
-            self._tasks.append(asyncio.create_task(self._flipper.run()))
+        if self.flipper:
+            self._tasks.append(asyncio.create_task(self.flipper.run()))
         self._pacer.start()
 
     def expect_children(self) -> None:
         """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
-        if self.children or self._flipper or self._closing:
+        if self.children or self.flipper or self._closing:
             return
         with contextlib.suppress(OSError):  # Then each child starts a stream of its own.
             children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry))
@@ -138,7 +139,7 @@ class Stream(GrantHolder):
         self._pacer.review()
 
     def _learn_grant(self) -> None:
-        if not self._closing:
+        if not (self._closing or self._leaving):
             if self._driver and self.link.grant:
                 self._driver.on_grant(self.link.grant, self.link.granted_us)
             super()._learn_grant()
@@ -155,26 +156,26 @@ class Stream(GrantHolder):
 
     def _on_applied(self, applied: Mapping[str, Choice | Status]) -> None:
         self._learn(self.grant_state._replace(applied=applied))
-        if self._flipper and self._flipper.has_news and self.grant_state.fix:  # Treatment, or a halt, waits.
+        if self.flipper and self.flipper.has_news and self.grant_state.fix:  # Treatment, or a halt, waits.
             self.cut(heartbeat=True, hurry=True)
 
     def _learn(self, grant_state: GrantState) -> None:
         super()._learn(grant_state)
-        self.repin = partial(self._repin, grant_state, self._flipper.mark if self._flipper else b"")
+        self.repin = partial(self._repin, grant_state, self.flipper.mark if self.flipper else b"")
         self._source._follow(self.repin)
         if self.children:
             self.children.board.post(grant_state)
         self._changed.set()
-        if self._flipper:
-            self._flipper.poke()
+        if self.flipper:
+            self.flipper.poke()
 
     def _repin(self, grant_state: GrantState, mark: bytes) -> tuple[int, StampSet]:
         now_us, recheck_us = self._clock.monotonic_us(), FOREVER_US
-        if self._notices and self._flipper and grant_state.applied:
+        if self._notices and self.flipper and grant_state.applied:
             recheck_us = now_us + NOTICE_US
             if self._notices.mark != mark:
                 grant_state = grant_state._replace(applied=without_treatments(grant_state.applied))
-                self._call_soon(self._flipper.poke)
+                self._call_soon(self.flipper.poke)
         decisions, until_us = decide(grant_state, now_us)
         self._note_asked()
         pin = self._pin = self._pin.under(decisions)
@@ -185,8 +186,11 @@ class Stream(GrantHolder):
 
     def _report(self, now_us: int) -> CacheReport | None:
         if self._driver:
-            fix = self.grant_state.fix
-            return fix and self._driver.report(fix, now_us, self.link.interval_us, self._source.gives_tokens)
+            fix, gives_tokens = (
+                self.grant_state.fix,
+                self._source.gives_tokens and not self._source.has_middleware,
+            )
+            return fix and self._driver.report(fix, now_us, self.link.interval_us, gives_tokens)
         if self.children and self.children.board.asked:
             return None
         self._note_asked()
@@ -302,19 +306,36 @@ class Stream(GrantHolder):
             self._closing.add_done_callback(lambda _: self._changed.set())
         return await asyncio.shield(self._closing)
 
-    async def _close(self, timeout_s: float | None) -> bool:
-        self._warnings.review(self._pin.asked.copy(), self._clock.monotonic_us())
-        began_us, was_running = self._clock.monotonic_us(), bool(self.grant_state.applied)
+    @property
+    def is_restoring(self) -> bool:
+        """Whether closing may yet need the callback. For any thread."""
+        return bool(self.flipper and not self.flipper.finished and not self.spool.progress.ended)
+
+    async def restore_control(self, timeout_s: float | None) -> float:
+        """The first part of closing, which `timeout_s` is for the whole of. Returns how long it took."""
+        self._leaving = self._leaving or asyncio.create_task(self._restore_control(timeout_s))
+        return await asyncio.shield(self._leaving)
+
+    async def _restore_control(self, timeout_s: float | None) -> float:
+        began_us, flipper = self._clock.monotonic_us(), self.flipper
+        was_running = bool(flipper and (self.grant_state.applied or flipper.debts()))
         self._learn(self.grant_state._replace(experiments=()))
-        if self._flipper:
-            self._flipper.end()
+        if flipper:
+            flipper.end()
             if was_running:  # Other machines are told before control is back, in case of a kill, and after.
-                self._flipper.note_restore(began_us)
-                self.cut(heartbeat=True, hurry=True)
+                flipper.note_restore(began_us)
+                self.cut(heartbeat=self.grant_state.fix is not None, hurry=True)
             await asyncio.wait(self._tasks[1:], timeout=timeout_s and timeout_s * (1 - GOODBYE_SHARE))
             if was_running:
-                self._flipper.note_restore(began_us)
-            timeout_s = timeout_s and max(0, timeout_s - (self._clock.monotonic_us() - began_us) / SECOND_US)
+                flipper.note_restore(began_us)
+        return (self._clock.monotonic_us() - began_us) / SECOND_US
+
+    async def _close(self, timeout_s: float | None) -> bool:
+        self._warnings.review(self._pin.asked.copy(), self._clock.monotonic_us())
+        self._learn(self.grant_state._replace(experiments=()))
+        if self.flipper:
+            took_s = await self.restore_control(timeout_s)
+            timeout_s = timeout_s and max(0, timeout_s - took_s)
         self.cut(heartbeat=self.grant_state.fix is not None, last=True)
         self._pacer.stop()
         finished = await self._deliver(self._tasks, timeout_s)

@@ -9,6 +9,8 @@ from types import ModuleType
 from switchback.node import _forks, _process
 
 CHECK_S = 0.5
+_NOT_THE_APP_S = None, signal.SIG_DFL, signal.SIG_IGN, signal.default_int_handler
+"""Python remembers the handler that the process inherited, and knows nothing of uWSGI's."""
 
 _log = logging.getLogger("switchback")
 
@@ -33,6 +35,6 @@ def adapt_to_uwsgi(loop: asyncio.AbstractEventLoop) -> None:
 def _guard_handlers(loop: asyncio.AbstractEventLoop, uwsgi: ModuleType) -> None:
     """A worker installs its handlers after it has loaded the app, and tells nobody."""
     for number in (signal.SIGTERM, signal.SIGINT) if uwsgi.worker_id() else ():
-        if signal.getsignal(number) in (None, signal.SIG_DFL, signal.default_int_handler):  # Not the app's.
+        if signal.getsignal(number) in _NOT_THE_APP_S:
             _process.defer_handler(number)
     loop.call_later(CHECK_S, _guard_handlers, loop, uwsgi)

@@ -5,7 +5,9 @@ all 1. So rows with other labels fall into other groups, and the wire needs no f
 that knows nothing of labels, such a column is a metric that no experiment uses.
 """
 
+import contextlib
 import logging
+import operator
 import re
 from array import array
 from collections.abc import Iterable, Mapping
@@ -54,9 +56,22 @@ def is_value(value: object) -> bool:
     return isinstance(value, str) and 0 < len(value) <= MAX_VALUE_CHARACTERS and value.isprintable()
 
 
+def _text(value: Any) -> object:
+    """A whole number of any type becomes its digits."""
+    if not isinstance(value, str):
+        with contextlib.suppress(Exception):  # A value may be anything.
+            if (number := operator.index(value)).bit_length() <= 64:
+                return int.__repr__(number)
+    return value
+
+
 def check_labels(labels: Mapping[str, object]) -> None:
-    if len(labels) > MAX_LABELS or not all(is_name(name) and is_value(v) for name, v in labels.items()):
-        raise InputError(f"Give up to {MAX_LABELS} labels. {NAME_RULE} {VALUE_RULE}")
+    if len(labels) > MAX_LABELS or not all(
+        is_name(name) and is_value(_text(v)) for name, v in labels.items()
+    ):
+        raise InputError(
+            f"Give up to {MAX_LABELS} labels. {NAME_RULE} {VALUE_RULE} It may be a whole number."
+        )
 
 
 class LabelLimit:
@@ -65,8 +80,13 @@ class LabelLimit:
     def __init__(self) -> None:
         self._values: dict[str, set[str]] = {}
         self._combinations: set[Columns] = set()
+        self.cached_steps = 0
+        """For a caller that remembers what `combine` gave."""
 
     def columns(self, labels: Mapping[str, object], held: Columns = ()) -> Columns:
+        return self.admit(self.combine(labels, held))
+
+    def combine(self, labels: Mapping[str, object], held: Columns) -> Columns:
         """`labels` are added to those `held`, or replace them. None removes one. It never raises."""
         chosen = {name[1:].partition("=")[0]: name for name in held}
         for label, value in labels.items():
@@ -76,7 +96,10 @@ class LabelLimit:
                 chosen[label] = self._admitted(label, value)
             else:
                 chosen[""] = LEFT_OUT
-        columns = tuple(sorted(set(chosen.values())))
+        return tuple(sorted(set(chosen.values())))
+
+    def admit(self, columns: Columns) -> Columns:
+        """For a measurement's final labels, so that the steps towards them use up no combinations."""
         if columns not in self._combinations and len(self._combinations) >= MAX_COMBINATIONS:
             return (LEFT_OUT,)
         self._combinations.add(columns)
@@ -85,8 +108,7 @@ class LabelLimit:
     def _admitted(self, label: str, value: object) -> str:
         if label not in self._values and len(self._values) >= MAX_COMBINATIONS:
             return LEFT_OUT
-        if isinstance(value, int) and value.bit_length() <= 64:
-            value = int.__repr__(value)
+        value = _text(value)
         values = self._values.setdefault(label, set())
         if isinstance(value, str) and is_value(value):
             name = column_name(label, value)

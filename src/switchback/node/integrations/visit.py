@@ -2,9 +2,10 @@
 
 It is found through a context variable. A context outlives its request: a task that a handler starts inherits
 it, and asyncio can hand it to a connection's later requests. So a visit knows when it has ended, and from
-then on holds no arm.
+then on holds no arm. A forked child would never see it end, so there it has ended already.
 """
 
+import os
 import sys
 import time
 from contextvars import ContextVar
@@ -25,17 +26,20 @@ class Visit:
         "_baggage",
         "_began_ns",
         "_carrier",
+        "_open_in_pid",
         "_token",
         "client_left",
-        "ended",
         "metrics",
         "node",
+        "outer",
         "request",
         "status",
     )
 
     def __init__(self, node: Node, carrier: StampCarrier, baggage: str) -> None:
         self.node = node
+        self.outer = open_visit()
+        """An app may be mounted in one that another node measures."""
         self.request = node.begin()
         self.metrics: dict[str, float] = {}
         """Add your own. They are recorded with `latency_ms` and `error`, and can replace them."""
@@ -43,7 +47,7 @@ class Visit:
         """Of the response that the client got. 0 until there is one."""
         self.client_left = False
         """Whatever the app does after that is no error: frameworks cancel the handler, or raise in it."""
-        self.ended = False
+        self._open_in_pid = os.getpid()
         self._carrier = carrier
         self._baggage = baggage
         self._token = self.request.token
@@ -51,6 +55,13 @@ class Visit:
         self._began_ns = time.perf_counter_ns()
         if carrier.key in baggage and (token := carrier.token_in(baggage, self._now_us())) is not None:
             self.request.merge(token)
+
+    @property
+    def ended(self) -> bool:
+        return self._open_in_pid != os.getpid()
+
+    def end(self) -> None:
+        self._open_in_pid = 0
 
     def arm(self, experiment: str) -> str:
         return self._deciding().arm(experiment)
@@ -73,13 +84,17 @@ class Visit:
 
     def finish(self, failed: bool) -> None:
         """Only the first call counts. `failed` says that the app raised, or left its response unfinished."""
-        self.ended = True
+        self.request.record(**self.outcome(failed))
+
+    def outcome(self, failed: bool) -> dict[str, float]:
+        """End it, and give the metrics to record."""
+        self.end()
         latency_ms = (time.perf_counter_ns() - self._began_ns) / 1e6
         error = self.status >= 500 or (failed and not self.client_left)
-        metrics = {"latency_ms": latency_ms, "error": error}
+        metrics: dict[str, float] = {"latency_ms": latency_ms, "error": error}
         for name, value in list(self.metrics.items()):
-            metrics[str(name)] = value
-        self.request.record(**metrics)
+            metrics[name if isinstance(name, str) else str(name)] = value
+        return metrics
 
     def _deciding(self) -> Request:
         return self.node.begin() if self.ended else self.request
@@ -97,7 +112,9 @@ def current() -> Visit:
     return visit
 
 
-def open_visit() -> Visit | None:
-    """The request being served, unless its response has ended."""
+def open_visit(node: Node | None = None) -> Visit | None:
+    """The innermost request being served whose response has not ended, of `node` if that is given."""
     visit = running.get()
+    while visit and node and visit.node is not node:
+        visit = visit.outer
     return None if visit is None or visit.ended else visit

@@ -8,6 +8,7 @@ eventlet replace with ones that wait in their own way.
 """
 
 import _socket
+import _ssl
 import asyncio
 import contextlib
 import errno
@@ -23,7 +24,7 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
-from switchback.config import TLS_NAME
+from switchback.config import TLS_CURVE, TLS_NAME
 from switchback.node.link.dialer import PLAIN_CALL, Call
 from switchback.node.unpatched import Socket, start_thread
 from switchback.wire.addresses import host_and_port
@@ -40,6 +41,21 @@ WRITE_BYTES = 256 << 10
 
 sockets: "weakref.WeakSet[Socket]" = weakref.WeakSet()
 """A forked child closes its copies of these, or else the connections would outlive the parent."""
+
+
+class _Context(_ssl._SSLContext):
+    """`truststore` replaces the class above the C type with one that keeps its authorities elsewhere."""
+
+    def set_alpn_protocols(self, protocols: list[str]) -> None:
+        joined = b"".join(bytes([len(each)]) + each.encode("ascii") for each in protocols)
+        self._set_alpn_protocols(joined)  # type: ignore[attr-defined]
+
+
+def trusting(authority: str) -> ssl.SSLContext:
+    context: Any = _Context(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(cadata=authority)
+    context.set_ecdh_curve(TLS_CURVE)
+    return context  # type: ignore[no-any-return]
 
 
 class TlsConnection:

@@ -228,6 +228,12 @@ def bytes_under(path: Path) -> int:
         return BLOCK_BYTES + sum(disk_bytes(entry.stat().st_size) for entry in entries)
 
 
+def end_fork() -> None:
+    """For the thread that is forking. A signal's handler may need this before the fork's own hook runs."""
+    with contextlib.suppress(RuntimeError):
+        _not_forking.release()
+
+
 def _release_in_child() -> None:
     _not_forking._at_fork_reinit()  # type: ignore[attr-defined]
     for folder in DiskFolder.held.copy():
@@ -236,9 +242,7 @@ def _release_in_child() -> None:
 
 _not_forking = unpatched.RLock()
 """A child that was forked between a folder's opening and its entry in `held` would keep its lock for life."""
-os.register_at_fork(
-    before=_not_forking.acquire, after_in_parent=_not_forking.release, after_in_child=_release_in_child
-)
+os.register_at_fork(before=_not_forking.acquire, after_in_parent=end_fork, after_in_child=_release_in_child)
 
 
 def make_private(path: Path) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from switchback.node import unpatched
-from switchback.node._process import stop_if_dying
+from switchback.node.exits import wait_for_the_end
 from switchback.node.spool.page import Page, Shape, Table, Writer, anonymous_memory
 
 SPILL_BYTES = 64 << 20
@@ -62,10 +62,11 @@ class Recorder:
                 else:
                     return writer
             self._dropped += 1
-        stop_if_dying()  # After a fatal signal, the caller must not go on as if this had counted.
         if not self._closed:
             self.overflowed = True
-        elif not self.used_after_close:
+            return None
+        wait_for_the_end()
+        if not self.used_after_close:
             self.used_after_close = True
             self._on_full()
         return None

@@ -1,0 +1,26 @@
+# `on_flip` could not restore control at SIGTERM, or at an ordinary exit
+
+## Found by
+
+A model tester of the clients.
+
+## How it showed
+
+After SIGTERM, half of eight workers whose callback took a lock, or logged, hung for 8 s and died on treatment. At an ordinary exit, a
+callback that used `asyncio.run` or a thread pool failed on every try.
+
+## Cause
+
+The signal stopped the main thread wherever it was, with its locks. The exit's hook was `atexit`, which runs after `concurrent.futures`
+has shut down.
+
+## Fix
+
+The main thread waits half a second for the callback, and otherwise runs on until control is back. It never stops inside `logging`. At an
+ordinary exit, control is restored ahead of the pools' hook, unless another thread keeps the program going.
+
+A callback that needs the app's own event loop still fails once that has closed. Such an app must call `close` first, or `halt` names it.
+
+## Test
+
+The tests of SIGTERM and of an ordinary exit in `tests/node/test_on_flip_endings.py`.

@@ -1,0 +1,46 @@
+"""The OpenFeature provider beside the middleware, and with numbers that are not Python's own."""
+
+from decimal import Decimal
+
+import numpy as np
+from openfeature.evaluation_context import EvaluationContext
+from openfeature.track import TrackingEventDetails
+
+import switchback
+from switchback.agent.middleware import WsgiMiddleware
+from switchback.agent.openfeature import SwitchbackProvider
+from switchback.wire.labels import labels_in
+
+
+def evaluate_and_track(provider, **attributes):
+    flag = provider.resolve_string_details("eviction", "control")
+    context = EvaluationContext(attributes={"stamp": flag.flag_metadata["stamp"]})
+    provider.track("n", context, TrackingEventDetails(1, attributes))
+
+
+def test_under_another_node_s_middleware_it_uses_its_own_node(platform):
+    with switchback.connect("web") as web, switchback.connect("cache-01") as cache:
+        assert web.wait_ready(90) and cache.wait_ready(90)
+        provider = SwitchbackProvider(cache)
+
+        def app(environ, start_response):
+            evaluate_and_track(provider)
+            return []
+
+        list(WsgiMiddleware(app, web)({}, None))
+        list(WsgiMiddleware(WsgiMiddleware(app, web), cache)({}, None))
+    metrics = {
+        each.hello.cluster: [set(row.values) for row in each.rows] for each in platform.streams.values()
+    }
+    assert metrics["web"] == [{"latency_ms", "error"}] * 2 and provider.untracked == 0
+    assert sorted(metrics["cache-01"], key=len) == [{"n"}, {"n", "latency_ms", "error"}]
+
+
+def test_numbers_of_any_type_are_metrics_and_whole_ones_are_labels(platform):
+    numbers = {"a": np.True_, "b": np.int64(1), "c": np.float32(1), "d": Decimal(1)}
+    with switchback.connect("cache-01", labels={"zone": 7}) as node:
+        assert node.wait_ready(90)
+        evaluate_and_track(SwitchbackProvider(node), **numbers, text="1", labels={"tier": np.int64(2)})
+    ((_, _, values),) = platform.rows()
+    assert [values[name] for name in numbers] == [1] * 4 and "text" not in values
+    assert labels_in(values) == {"tier": "2", "zone": "7"}
