@@ -185,8 +185,11 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Two live agents with one name vouched for each other's caches](bug-agents-of-one-name.md)
 - [analyze shipped a rollout, and runs without twelve hours on treatment](bug-analyze-shipped-a-rollout.md)
 - [`audit` passed over damaged late rows](bug-audit-misses-damaged-late-rows.md)
+- [A backlog of short blocks got the owner killed for ever](bug-backlog-kills-the-owner.md)
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
+- [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
+- [A server that took no calls kept its shards, and healthy nodes were named](bug-deaf-server-keeps-shards.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
 - [A cluster that was drained during a hold gave a quantile a false effect](bug-drained-cluster-moved-a-quantile.md)
 - [A setting that an edit dropped stayed on treatment](bug-dropped-setting-stays-on-treatment.md)
@@ -207,6 +210,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Tiny values broke results, and three edits gave false statements](bug-four-small-faults-in-results.md)
 - [analyze read a German sheet a thousand times too large](bug-german-sheet-misread.md)
 - [A good backup was replaced by a bad one](bug-good-backup-replaced.md)
+- [Accepted experiments made grants that every node rejected](bug-grants-that-no-node-accepts.md)
+- [Three servers that grew to five had no quorum after a stop of all](bug-grown-install-never-restarts.md)
 - [A harmed or doubted guardrail did not stand in the way](bug-guardrail-skipped.md)
 - [`halt` exited with 0 over a cache on treatment](bug-halt-over-a-cache-on-treatment.md)
 - [`halt` exited with 0 while an `on_flip` setting stayed on treatment](bug-halt-trusts-on-flip-nodes.md)
@@ -227,10 +232,15 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
 - [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
 - [A long request across an agent's flip can be included under the other arm](bug-long-request-across-a-flip.md)
+- [Many long cluster names crashed every server for good](bug-many-clusters-crash-the-assigner.md)
+- [Credentials within the limits crashed the workers for good](bug-many-credentials-kill-the-workers.md)
+- [`mark --gone` shut out a healthy node](bug-mark-gone-shuts-out-a-healthy-node.md)
 - [An ended experiment's control was applied over its successor's treatment](bug-old-control-over-next-treatment.md)
 - [A driver's restart left apps' requests included as treatment](bug-on-flip-restart-mislabels-apps.md)
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](bug-one-bad-bit-ends-backups.md)
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
+- [A paused or starved door kept a halt from its nodes](bug-paused-door-delays-a-halt.md)
+- [A time keeper whose clock stood still set the whole fleet back](bug-paused-keeper-sets-time-back.md)
 - [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)
 - [Pins piled up until nothing could expire](bug-pins-stop-expiry.md)
 - [plan promised 80% power for a quantile, or from hourly history, and gave far less](bug-plan-promised-too-much.md)
@@ -246,13 +256,19 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)
 - [A reused seed address made the agent drive another deployment](bug-reused-seed-address.md)
 - [Rotating the certificates stranded every spool](bug-rotation-strands-spools.md)
+- [A server that could not reach S3 was given shards, and kept them](bug-server-without-s3-keeps-shards.md)
 - [After a clock was set back, caches and sources stayed in the future](bug-set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
+- [Correcting one server's clock excluded healthy nodes' rows](bug-slewed-server-excludes-the-fleet.md)
 - [Harm that creeps or heals slowly runs for hours](bug-slow-harm.md)
+- [Over a slow link, rows from the washout were included](bug-slow-link-misdates-rows.md)
 - [Requests that outlasted their block took their harm to the other arm](bug-slow-requests-charged-to-control.md)
+- [Slow disks or a slow store stopped writes and seals altogether](bug-slow-stores-stop-everything.md)
+- [A node on a slow uplink never delivered its backlog, and held every seal](bug-slow-uplink-holds-every-seal.md)
 - [The SDK missed broken responses, and dropped some numbers and labels](bug-small-losses-in-the-sdk.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)
+- [A withdrawal over 64 MiB stopped its shard for good](bug-withdrawal-too-large.md)
 - [A server with `--work-dir` forgot that it had had data](bug-work-dir-forgets-data.md)

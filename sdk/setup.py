@@ -11,7 +11,7 @@ ROOT = Path(__file__).resolve().parent.parent
 WHOLE = tomllib.loads((ROOT / "pyproject.toml").read_text("utf-8"))
 PROJECT = WHOLE["project"]
 PACKAGES = "switchback.node", "switchback.wire"
-MODULES = "clock", "config", "errors", "timing", "agent.middleware", "agent.openfeature"
+MODULES = "clock", "config", "errors", "spans", "timing", "agent.middleware", "agent.openfeature"
 STABLE_ABI = not sysconfig.get_config_var("Py_GIL_DISABLED")
 
 setup(

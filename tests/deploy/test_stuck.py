@@ -1,11 +1,13 @@
 """States that an install once could not leave, or lied about."""
 
 import signal
+import socket
 
 import psutil
 import pytest
 
 from switchback.deploy import processes
+from switchback.deploy.bundle import FIXED_PORTS
 from switchback.deploy.etcd import recovery
 from switchback.deploy.etcd.wal import _parse
 from switchback.deploy.remote import fetch
@@ -62,3 +64,30 @@ def test_an_ordinary_entry_is_not_taken_for_a_change_of_members(plain, monkeypat
     monkeypatch.setattr("switchback.deploy.etcd.wal._records", lambda _: ((2, entry) for entry in entries))
     contents = _parse(tmp_path)
     assert (contents.last_entry, contents.members_changed_by) == ((2, 7), 5)
+
+
+def test_launchers_with_old_bundles_ask_the_members_that_were_added(three_servers):
+    install, old_names = three_servers, ["s1", "s2", "s3"]
+    old = {name: install.bundle(name).machine_file.read_bytes() for name in old_names}
+    install.up(5)
+    write(install, "s5", ["kept"])
+    install.kill("s3")
+    write(install, "s1", ["later"])
+    install.kill("s1", "s2", "s4", "s5")
+    for name, machine in old.items():
+        install.bundle(name).machine_file.write_bytes(machine)
+    install.start(*old_names)
+    until(lambda: "may hold the newest writes" in waiting(install, "s3") and "s4" in waiting(install, "s3"))
+    install.start("s4", "s5")
+    assert list(read(install, "s5")) == ["kept", "later"]
+
+
+def test_status_names_a_server_whose_owners_cannot_start(one_server, cli):
+    bundle = one_server.bundle("s1")
+    (owner,) = (each for each in processes.find([bundle])[bundle] if each.cmdline()[-2:] == ["owner", "1"])
+    signal_role(one_server, "s1", "server", signal.SIGSTOP)
+    processes.stop([owner], grace_s=0)
+    with socket.create_server(("127.0.0.1", one_server.manifest().server("s1").port + FIXED_PORTS)):
+        signal_role(one_server, "s1", "server", signal.SIGCONT)
+        until(lambda: "none of its owners runs" in cli("status", check=False).stdout)
+    until(lambda: "Nothing needs attention" in cli("status", check=False).stdout)

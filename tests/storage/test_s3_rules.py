@@ -111,10 +111,10 @@ async def test_a_missing_object_fails_alike_without_the_right_to_list(mock, stor
 
 async def test_idle_servers_test_the_store_with_a_key_each(mock):
     idling = [asyncio.create_task(S3Segments(mock.bucket, "i").run(name)) for name in ("s1", "s2")]
-    await until(lambda: len(mock.objects) == 2)
+    await until(lambda: len(mock.objects) == 2 and len(mock.requests) >= 4)
     for task in idling:
         task.cancel()
-    assert len(mock.requests) == 2
+    assert sorted(request.method for request in mock.requests) == ["GET", "GET", "PUT", "PUT"]
 
 
 async def test_keys_that_may_not_list_pass_the_check(mock):

@@ -58,6 +58,9 @@ class SimulatedDoor(SimulatedWorker):
     def is_crowded(self) -> bool:
         return False
 
+    def waiting_tags(self) -> tuple[int, ...] | None:
+        return None
+
     def urgently(self, work: Callable[[], None]) -> None:
         work()
 

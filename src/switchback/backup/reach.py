@@ -12,6 +12,7 @@ from switchback.log.chain import (
     read_tail,
     retired_volumes,
     state_refs,
+    step_refs,
 )
 from switchback.segments.expiry import Expiry
 from switchback.segments.store import Ref, SegmentStore
@@ -31,7 +32,7 @@ async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -
             checkpoint = None
         else:
             chapter = await read_chapter(store, checkpoint)
-            refs, checkpoint = [*chapter.segments, *refs], chapter.previous
+            refs, checkpoint = [*await step_refs(store, chapter, expiry.covers), *refs], chapter.previous
         yield [ref for ref in refs if not expiry.covers(ref.pack)]
     ref = head.reports
     while ref is not None and ref != known.reports:

@@ -72,9 +72,13 @@ def down(folder: Path) -> None:
 def bundle(folder: Path, servers: tuple[str, ...], s3: Bucket | None, trust: str) -> None:
     """Make a bundle for each machine of a real deployment, or add machines to one."""
     install = Install(folder)
-    for member in make_bundles(install, [parse_server(text) for text in servers], s3, trust).servers:
+    before = install.manifest().members if install.manifest_file.exists() else None
+    manifest = make_bundles(install, [parse_server(text) for text in servers], s3, trust)
+    for member in manifest.servers:
         say(f"Copy {clean(install.bundle(member.name).folder)} to {member.host}.")
     say("On each, run `switchback server BUNDLE --data DIR`. Restart running servers one at a time.")
+    if before not in (None, manifest.members):
+        say("etcd's members have changed, so the running servers need their new bundles too.")
     say(f"Clients need {clean(install.config_path)}. Keep {clean(install.manifest_file)} safe.")
 
 

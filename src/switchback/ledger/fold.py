@@ -56,6 +56,26 @@ class Piece(NamedTuple):
         return Summary(*self.sums.summary(self.number, self.metrics.index(metric)))
 
 
+class _OpenBlocks:
+    """Tallies by time. After an outage there can be thousands."""
+
+    def __init__(self, tallies: Sequence[Tally]) -> None:
+        self.count = len(tallies)
+        by_experiment: dict[str, list[Tally]] = {}
+        for tally in sorted(tallies, key=lambda tally: tally.plan.start_us):
+            by_experiment.setdefault(tally.plan.experiment, []).append(tally)
+        self._runs = [([tally.plan.start_us for tally in its], its) for its in by_experiment.values()]
+        self._edges_us: dict[int, list[int]] = {}
+
+    def holding(self, time_us: int) -> Iterator[tuple[Tally, int]]:
+        """Each with its slice."""
+        for starts_us, tallies in self._runs:
+            if (at := bisect_right(starts_us, time_us)) and time_us < (tally := tallies[at - 1]).plan.end_us:
+                if (edges_us := self._edges_us.get(id(tally))) is None:
+                    edges_us = self._edges_us[id(tally)] = tally.plan.edges_us()
+                yield tally, bisect_right(edges_us, time_us) - 1
+
+
 class Fold:
     """Only the values of `metrics` are summed, or all with None. Rows before the first cut are left out."""
 
@@ -65,6 +85,7 @@ class Fold:
         self._metrics = metrics
         self._sums: dict[tuple[tuple[Stamp, ...], tuple[str, ...], tuple[str, ...]], Sums] = {}
         self._size_bytes = self._rows = 0
+        self._open = _OpenBlocks(())
 
     @classmethod
     def for_tallies(cls, tallies: Sequence[Tally]) -> "Fold":
@@ -72,6 +93,10 @@ class Fold:
         edges_us = (edge for tally in tallies for edge in tally.plan.edges_us())
         openings_us = (tally.plan.start_us + OPENING_US for tally in tallies if tally.plan.block == 0)
         return cls([*edges_us, *openings_us], None)
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._sums
 
     def add(self, run: Run) -> bool:
         """Return whether it is full, and must be drained before it takes more."""
@@ -114,9 +139,14 @@ class Fold:
                 if number:
                     yield Piece(self._cuts_us[number - 1], rows, stamps, metrics, sums, number)
 
-    def drain_into(self, tallies: Sequence[Tally], openings: Mapping[int, RunningTotals]) -> None:
-        """It must have been made for these tallies, or for more. `openings` are by an experiment's start."""
-        edges_us: dict[int, list[int]] = {}
+    def drain_into(self, tallies: Sequence[Tally], openings: Mapping[int, RunningTotals]) -> int:
+        """It must have been made for these tallies, or for more. `openings` are by an experiment's start.
+
+        Return how many counts and sums it has added to.
+        """
+        added = 0
+        if self._open.count != len(tallies):
+            self._open = _OpenBlocks(tallies)
         for piece in self.drain():
             for start_us, opening in openings.items():
                 if start_us <= piece.from_us < start_us + OPENING_US:
@@ -125,12 +155,8 @@ class Fold:
                         add_total(opening, metric, summary.valid, summary.parts)
             stamps = {stamp.experiment: stamp for stamp in piece.stamps}
             targets: dict[str, list[tuple[MetricTally | ExcludedTally, int]]] = {}
-            for index, tally in enumerate(tallies):
-                plan = tally.plan
-                if not plan.start_us <= piece.from_us < plan.end_us:
-                    continue
-                edges = edges_us.get(index) or edges_us.setdefault(index, plan.edges_us())
-                slice_index = bisect_right(edges, piece.from_us) - 1
+            for tally, slice_index in self._open.holding(piece.from_us):
+                plan, added = tally.plan, added + 1
                 confirmed = tally.count(slice_index, stamps.get(plan.experiment), piece.rows)
                 for metric in sorted({*plan.metrics}.intersection(piece.metrics)):
                     target = tally.metric(metric) if confirmed else tally.excluded_metric(metric)
@@ -142,3 +168,5 @@ class Fold:
                 summary = piece.summary(metric)
                 for metric_tally, slice_index in bound_for:
                     metric_tally.add(slice_index, summary)
+                added += len(bound_for)
+        return added

@@ -16,6 +16,7 @@ from collections import Counter
 from collections.abc import Container, Iterator
 from copy import copy
 from math import inf
+from operator import attrgetter
 from typing import Literal
 
 import msgspec
@@ -66,6 +67,7 @@ from switchback.wire.rounding import TICK_US
 from switchback.wire.stamp import Stamp, Status
 from switchback.wire.vouch import CacheReport
 
+_SUM_BYTES, _TALLY_BYTES = 256, 16
 _state_decoder = msgspec.msgpack.Decoder(State)
 
 
@@ -75,6 +77,10 @@ class Ledger:
         self.late_bytes = sum(answer_bytes(answer) for answers in state.late.values() for answer in answers)
         self.last_read: dict[str, set[str]] = {}
         """For `status`: by experiment, the metrics that had a value in the last block that it closed."""
+        self.work_bytes = 0
+        """What its open blocks have cost it, in the bytes of batches that take as long. It only grows."""
+        self.greeted: set[str] = set()
+        """The streams that have registered with this object, and sent no batch since."""
         self._folding: Fold | None = None
         """What the tallies do not hold yet. Made when it is needed, as its cuts change with each block."""
         self._drained: RunningTotals = {}
@@ -153,8 +159,10 @@ class Ledger:
         progress = state.progress[batch.stream]
         shift_us = shift_of(batch, record.shift_us)
         runs = runs_of(batch, planes, shift_us, state.at_us, record.clock_in_doubt)
+        self.work_bytes += len(state.tallies) * _TALLY_BYTES
         if not record.courier:
             self._hear(stream)
+            self.greeted.discard(batch.stream)
         if batch.seq > progress.next_seq:
             progress.unbroken_from = batch.seq
             until_us = min(max([batch.watermark_us or state.at_us, *(r.last_us for r in runs)]), state.at_us)
@@ -292,14 +300,16 @@ class Ledger:
         state.debts.narrow(lambda key: state.holds(key, "app"))
 
     def _fold(self) -> None:
-        if self._folding is not None:
+        if self._folding is not None and not self._folding.is_empty:
             self._drained = self.running_totals()
-            self._folding.drain_into(self.state.tallies, self._openings)
+            sums = self._folding.drain_into(self.state.tallies, self._openings)
+            self.work_bytes += sums * _SUM_BYTES + len(self.state.tallies) * _TALLY_BYTES
 
     def _forget(self) -> None:
         state = self.state
-        open_us = min((tally.plan.start_us for tally in state.tallies), default=state.at_us)
+        open_us = min(map(attrgetter("plan.start_us"), state.tallies), default=state.at_us)
         state.roster.forget_before(open_us)
+        self.greeted = {stream for stream in self.greeted if stream in state.roster.streams}
         state.caches.restores.forget_before(open_us, state.roster.streams)
         calls.forget_old(state)
 
@@ -349,7 +359,9 @@ class Ledger:
             state.caches.enrol(join.node, stream.born_us)
         elif join.role == "source":
             sources.claim(state, join.stream)
-        self._hear(stream)
+        self.greeted.add(join.stream)
+        if not join.again:
+            self._hear(stream)
 
     def _leave(self, leave: Leave) -> None:
         state = self.state
@@ -370,6 +382,8 @@ class Ledger:
         stream = state.roster.streams[mark.stream]
         stream.marked = True
         if mark.gone:
+            if mark.holds:
+                sealing.note_report(state, stream, inf)
             reason: Literal["operator", "silent"] = "silent" if mark.by is None else "operator"
             state.roster.add_gap(mark.stream, stream.watermark_us, state.at_us, reason)
             stream.ended_us = state.at_us

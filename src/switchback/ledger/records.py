@@ -32,6 +32,8 @@ class Join(_Record, frozen=True, tag=3):
     """A copy of its spool has batches to deliver. The stream is listed as ended, and is not waited for."""
     recalled: DedupeMark | None = None
     """Its mark, if that had moved to the archive."""
+    again: bool = False
+    """It has sent no batch since it last registered, so this does not end its silence, or a mark."""
 
 
 class Deliver(_Record, frozen=True, tag=4):
@@ -61,6 +63,8 @@ class Mark(_Record, frozen=True, tag=6):
     gone: bool
     by: str | None
     """The operator's credential. None if the stream's silence has outlasted its grant and `missing_after`."""
+    holds: bool = False
+    """The blocks that it owes wait a moment, in which a healthy node registers again."""
 
 
 class Sealed(_Record, frozen=True, tag=7):

@@ -123,7 +123,7 @@ class Roster(msgspec.Struct, array_like=True):
                     missing.append(msgspec.structs.replace(gap, from_us=from_us, to_us=to_us))
         return members, missing
 
-    def silent_since(self, worked_us: int) -> list[str]:
+    def silent_since(self, worked_us: float) -> list[str]:
         return [
             stream_id
             for stream_id, stream in self.streams.items()

@@ -14,7 +14,8 @@ has healed, and the newborn node registers within the wait.
 In a cluster of several shards, all this must have held in every one before any closes its part of the seal.
 `server.ingest.joint_sealing` has the order in which they do so.
 
-Silence and waits are measured in worked time, which stands still while the shard has no working owner.
+Silence and waits are measured in worked time, which stands still while the shard has no working owner. Nor is
+the last `blind_us` any stream's silence, since a door may have kept it from the owner for that long.
 """
 
 from collections import Counter
@@ -42,7 +43,11 @@ class Waiting(NamedTuple):
 
 
 def due(
-    state: State, queued: Container[str] = (), unregistered_born_us: float = inf, most: float = inf
+    state: State,
+    queued: Container[str] = (),
+    unregistered_born_us: float = inf,
+    most: float = inf,
+    blind_us: float = 0,
 ) -> Iterator[BlockPlan]:
     """The blocks that may seal now, in order. It changes nothing.
 
@@ -56,7 +61,7 @@ def due(
     def awaits_any(plan: BlockPlan) -> bool:
         """Experiments whose blocks are alike share one look through the roster."""
         if (key := (plan.start_us, plan.end_us, plan.missing_after_us)) not in answers:
-            answers[key] = any(awaited(state, plan, queued))
+            answers[key] = any(awaited(state, plan, queued, blind_us))
         return answers[key]
 
     for tally in list(state.tallies):
@@ -75,12 +80,12 @@ def due(
             yield plan
 
 
-def awaited(state: State, plan: BlockPlan, queued: Container[str] = ()) -> Iterator[str]:
+def awaited(state: State, plan: BlockPlan, queued: Container[str] = (), blind_us: float = 0) -> Iterator[str]:
     """The streams that the block must still wait for. Silence is normal until a report is overdue."""
     early, end_us = state.at_us < _reported_us(plan) + AWAY_US, plan.end_us
     for stream_id, stream in state.roster.streams.items():
         if stream.watermark_us < end_us and stream.owes(plan):
-            patience_us = AWAY_US if stream.marked else max(AWAY_US, plan.missing_after_us)
+            patience_us = AWAY_US if stream.marked else max(AWAY_US, plan.missing_after_us) + blind_us
             if early or state.worked_us - stream.heard_worked_us < patience_us or stream_id in queued:
                 yield stream_id
 
@@ -106,7 +111,9 @@ def unscheduled(state: State, histories: Mapping[str, History]) -> list[Dropped]
     ]
 
 
-def gone(state: State, experiments: Iterable[Experiment], left_worked_us: dict[str, int]) -> Iterator[str]:
+def gone(
+    state: State, experiments: Iterable[Experiment], left_worked_us: dict[str, int], blind_us: float = 0
+) -> Iterator[str]:
     """Silent streams whose last grant has run out, and for which none of `experiments` would still wait.
 
     `left_worked_us` is when each one's last connection ended, if that is known. Its grant is no later.
@@ -116,7 +123,7 @@ def gone(state: State, experiments: Iterable[Experiment], left_worked_us: dict[s
     waits_us += [tally.plan.missing_after_us for tally in state.tallies]
     lease_us = max((experiment.lease_us for experiment in experiments), default=0)
     silence_us = max(AWAY_US, lease_us, max(waits_us, default=DEFAULT_MISSING_AFTER_US))
-    for stream in state.roster.silent_since(state.worked_us - silence_us):
+    for stream in state.roster.silent_since(state.worked_us - silence_us - blind_us):
         if state.worked_us - left_worked_us.get(stream, -lease_us) >= lease_us:
             yield stream
 

@@ -9,7 +9,7 @@ but never commit them.
     head.reports     -> Reports -> Reports -> ...     seals and late notes, for readers that need no more
     head.parts       -> SealPart, ...                 in a split cluster: what waits for the other shards
 
-The ledger's state leads to its archive. A checkpoint or a link of reports may be stored in parts.
+The ledger's state leads to its archive. A step, a checkpoint or a link of reports may be stored in parts.
 
 A chain is read one link at a time, and a busy new owner waits long for each. So every eighth segment names
 the earlier eighths since the checkpoint, and the stretches between them are read side by side.
@@ -17,18 +17,18 @@ the earlier eighths since the checkpoint, and the stretches between them are rea
 
 import asyncio
 import struct
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from itertools import chain, pairwise
 from typing import Literal, NamedTuple
 
 import msgspec
 import zstandard
 
-from switchback.errors import FormatError, UnavailableError
+from switchback.errors import UnavailableError
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.merge import SealPart
-from switchback.ledger.records import Dropped, Open, PartClosed, PartMerged, Sealed, Step
+from switchback.ledger.records import Dropped, Open, PartClosed, PartMerged, Sealed, Step, Withdraw
 from switchback.ledger.seal import Report
 from switchback.ledger.shards import FIRST, cluster_of, shard_name, start_of
 from switchback.ledger.totals import Minutes
@@ -103,6 +103,8 @@ class Chapter(msgspec.Struct, frozen=True, array_like=True):
     at_us: int
     """No block that begins later was opened in them or before them. It is the latest of their steps, or the
     date of the chapter before, unless fleet time was set back as the chapter ended."""
+    in_parts: Sequence[Ref] = ()
+    """Those of `segments` that only list the parts of their steps."""
 
 
 class Reports(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -153,7 +155,7 @@ async def read_cluster_heads(meta: MetaStore, cluster: str) -> tuple[int, dict[s
 
 
 async def read_segment(store: SegmentStore, ref: Ref) -> Segment:
-    return decode(_segments, await store.get(ref), "segment")
+    return decode(_segments, await get_whole(store, ref), "segment")
 
 
 async def read_reports(store: SegmentStore, ref: Ref) -> Reports:
@@ -215,6 +217,12 @@ async def state_refs(store: SegmentStore, checkpoint: Checkpoint) -> list[Ref]:
     """Every segment that holds some of the checkpoint's state."""
     parts = parts_in(await store.get(checkpoint.state)) if checkpoint.state_in_parts else []
     return [checkpoint.state, *parts]
+
+
+async def step_refs(store: SegmentStore, chapter: Chapter, expired: Callable[[str], bool]) -> list[Ref]:
+    """Every segment that holds some of the chapter's steps."""
+    lists = [await store.get(ref) for ref in chapter.in_parts if not expired(ref.pack)]
+    return [*chapter.segments, *chain.from_iterable(map(parts_in, lists))]
 
 
 async def read_tail(store: SegmentStore, head: Head) -> list[tuple[Ref, Step]]:
@@ -316,6 +324,8 @@ class LogWriter:
         self.revision = revision
         self._chapter: list[Ref] = []
         self._chapter_at_us = 0
+        self._in_parts: list[Ref] = []
+        self._draft_in_parts = False
 
     @classmethod
     async def claim(cls, meta: MetaStore, shard: str, owner: str) -> "LogWriter":
@@ -337,13 +347,16 @@ class LogWriter:
         """Raises UnavailableError rather than skip a segment that it cannot reach."""
         tail = await read_tail(store, self.head)
         ledger = await read_ledger(store, self.cluster, self.head.checkpoint)
-        turn_bytes = 0
+        read_bytes = paused_at_bytes = 0
         for ref, step in tail:
             ledger.replay(step)
-            if (turn_bytes := turn_bytes + ref.size) >= _REPLAY_TURN_BYTES:
-                turn_bytes = 0
+            read_bytes += ref.size
+            if read_bytes + ledger.work_bytes - paused_at_bytes >= _REPLAY_TURN_BYTES:
+                paused_at_bytes = read_bytes + ledger.work_bytes
                 await asyncio.sleep(0)  # A long replay would stop the heartbeat.
         self._chapter = [ref for ref, _ in tail]
+        withdrawing = (ref for ref, step in tail if any(isinstance(each, Withdraw) for each in step.records))
+        self._in_parts = [ref for ref in withdrawing if parts_in(await store.get(ref))]
         before_us = (await read_chapter(store, self.head.checkpoint)).at_us if self.head.checkpoint else 0
         self._chapter_at_us = max([before_us, *(step.at_us for _, step in tail)])
         return ledger
@@ -392,10 +405,10 @@ class LogWriter:
         if state_before is None and len(self._chapter) % STRETCH_SEGMENTS == STRETCH_SEGMENTS - 1:
             shortcuts = self._chapter[STRETCH_SEGMENTS - 1 :: STRETCH_SEGMENTS]
         raw = [encode(Segment(FORMAT, self.cluster, head.epoch, head.tail, step, shortcuts))]
-        if needs_parts(raw[0]):
-            raise FormatError(f"a step of {len(raw[0]):,} bytes does not fit in a segment")
+        self._draft_in_parts = needs_parts(raw[0])
         if state_before is not None:
-            raw += state_before, encode(Chapter(1, head.checkpoint, self._chapter, self._chapter_at_us))
+            chapter = Chapter(1, head.checkpoint, self._chapter, self._chapter_at_us, self._in_parts)
+            raw += state_before, encode(chapter)
         kept = (
             [encode_reports(Reports(FORMAT, head.reports, reports, totals or {}, step.at_us))]
             if reports or totals
@@ -438,7 +451,8 @@ class LogWriter:
     def committed(self, head: Head, revision: int, at_us: int) -> None:
         assert head.tail is not None
         if head.checkpoint != self.head.checkpoint:
-            self._chapter = []
+            self._chapter, self._in_parts = [], []
         self._chapter.append(head.tail)
+        self._in_parts += [head.tail] * self._draft_in_parts
         self._chapter_at_us = max(self._chapter_at_us, at_us)
         self.head, self.revision = head, revision

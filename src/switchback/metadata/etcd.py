@@ -25,10 +25,12 @@ from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd_pages import FIRST_PAGE_KEYS, Page, Pair, pairs
 from switchback.metadata.store import Entry, Outcome
 from switchback.metadata.transaction import Transaction, checked, end_of
+from switchback.slowness import Timeout
 
 PREFIX = "switchback/1/"
 """Of every key. The number is the version of the layout."""
 TIMEOUT_S = 1.0
+"""Unless writes have been slow."""
 CONNECT_TIMEOUT_S = 0.5
 READ_ATTEMPT_S = 0.5
 """After this a read is also sent to the next member."""
@@ -68,6 +70,7 @@ class EtcdMeta:
         self.endpoints = tuple(endpoints)
         self._http = HttpClient(tls, connect_timeout_s=CONNECT_TIMEOUT_S)
         self._prefix = prefix
+        self._timeout = Timeout()
         self._current = 0
         self._lost = False
         self._scouting: asyncio.Task[str] | None = None
@@ -86,7 +89,7 @@ class EtcdMeta:
         if transaction.writes:
             if self._lost:
                 await self._scout()
-            answer = await self._send_once("/v3/kv/txn", body, TIMEOUT_S)
+            answer = await self._send_once("/v3/kv/txn", body)
         else:
             answer = await self._ask_any("/v3/kv/txn", body)
         try:
@@ -146,6 +149,7 @@ class EtcdMeta:
     async def close(self) -> None:
         if self._scouting is not None:
             self._scouting.cancel()
+        self._timeout.close()
         await self._http.close()
 
     def _stored(self, key: str) -> bytes:
@@ -197,10 +201,11 @@ class EtcdMeta:
     async def _find_quorum(self) -> str:
         """Returns why not, if it does not."""
         turns = [turn % len(self.endpoints) for turn in range(round(TIMEOUT_S / SCOUT_EVERY_S))]
-        ask = functools.partial(self._post, path="/v3/kv/range", body=_SCOUT, timeout_s=TIMEOUT_S)
+        timeout_s = self._timeout.seconds(TIMEOUT_S)
+        ask = functools.partial(self._post, path="/v3/kv/range", body=_SCOUT, timeout_s=timeout_s)
         try:
             asks = [functools.partial(ask, self.endpoints[member]) for member in turns]
-            winner, _ = await first_answer(asks, SCOUT_EVERY_S, TIMEOUT_S)
+            winner, _ = await first_answer(asks, SCOUT_EVERY_S, timeout_s)
         except UnavailableError as error:
             return str(error)
         self._turn_to(turns[winner])
@@ -214,23 +219,33 @@ class EtcdMeta:
             self._turn_from(member)
             raise
 
-    async def _send_once(self, path: str, body: bytes, timeout_s: float) -> bytes:
+    async def _write_to(self, member: int, path: str, body: bytes) -> bytes:
+        try:
+            return await self._timeout.run(self._post(self.endpoints[member], path, body, None), TIMEOUT_S)
+        except TimeoutError as error:
+            self._turn_from(member)
+            raise UnavailableError(f"etcd at {self.endpoints[member]} did not answer in time") from error
+        except UnavailableError:
+            self._turn_from(member)
+            raise
+
+    async def _send_once(self, path: str, body: bytes) -> bytes:
         *others, last = self._rotation()
         loop = asyncio.get_running_loop()
-        give_up = loop.time() + timeout_s
+        give_up = loop.time() + TIMEOUT_S
         for member in others:
             try:
-                return await self._attempt(member, path, body, timeout_s)
+                return await self._write_to(member, path, body)
             except NotSentError:
                 if loop.time() >= give_up:
                     raise
-        return await self._attempt(last, path, body, timeout_s)
+        return await self._write_to(last, path, body)
 
     async def _ask_any(self, path: str, body: bytes) -> bytes:
-        members = self._rotation()
-        asks = [functools.partial(self._attempt, member, path, body, TIMEOUT_S) for member in members]
+        members, timeout_s = self._rotation(), self._timeout.seconds(TIMEOUT_S)
+        asks = [functools.partial(self._attempt, member, path, body, timeout_s) for member in members]
         try:
-            winner, answer = await first_answer(asks, READ_ATTEMPT_S, TIMEOUT_S)
+            winner, answer = await first_answer(asks, READ_ATTEMPT_S, timeout_s)
         except UnavailableError:
             self._turn_from(members[0])
             raise
@@ -238,5 +253,5 @@ class EtcdMeta:
             self._turn_to(members[winner])
         return answer
 
-    async def _post(self, endpoint: str, path: str, body: bytes, timeout_s: float) -> bytes:
+    async def _post(self, endpoint: str, path: str, body: bytes, timeout_s: float | None) -> bytes:
         return await self._http.call(f"etcd at {endpoint}", endpoint + path, body, timeout_s=timeout_s)

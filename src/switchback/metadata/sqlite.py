@@ -4,13 +4,17 @@ A commit can be read before it is durable: its last sync may fail, or its proces
 A power cut would then undo it. So whoever commits notes the revision afterwards, in a file beside the
 database, and no process answers from a revision that is not noted until a commit of its own has succeeded.
 The note is never synced, since to lose it costs only that commit.
+
+SQLite's own lock has no queue, so on a slow disk one process could keep the others out for good. They take
+turns at a lock of the kernel's instead.
 """
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import sqlite3
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -18,6 +22,7 @@ from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
 from switchback.metadata.store import Entry, Outcome
 from switchback.metadata.transaction import Transaction, checked, covers, end_of
+from switchback.slowness import Timeout
 
 SCHEMA_VERSION = 1
 SCHEMA = f"""
@@ -62,10 +67,12 @@ class SqliteMeta:
             if may_create:
                 make_folder(self._path.parent)
             self._synced = _SyncedRevision(self._path.with_name(self._path.name + "-synced"))
-            self._database = _open(self._path, has_run=not may_create or self._synced.read() > 1)
+            with _turn(self._path):
+                self._database = _open(self._path, has_run=not may_create or self._synced.read() > 1)
         except (OSError, sqlite3.Error) as error:
             raise InputError(f"Cannot use {path} for metadata: {error}") from error
         self._thread = ThreadPoolExecutor(1, "sqlite")
+        self._timeout = Timeout()
         self._room = asyncio.Semaphore(MAX_WAITING)
         self._watches: dict[asyncio.Event, str] = {}
 
@@ -78,12 +85,12 @@ class SqliteMeta:
         read: Sequence[str] = (),
     ) -> Outcome:
         transaction = checked(expect, put, delete, read)
+        timeout_s = self._timeout.seconds(TIMEOUT_S)
         try:
-            async with asyncio.timeout(TIMEOUT_S), self._room:
-                outcome = await asyncio.wrap_future(self._thread.submit(self._run, transaction))
+            outcome = await self._timeout.run(self._submit(transaction), TIMEOUT_S)
         except TimeoutError as error:
-            raise UnavailableError(f"{self._path} did not answer within {TIMEOUT_S:g} s") from error
-        except sqlite3.Error as error:
+            raise UnavailableError(f"{self._path} did not answer within {timeout_s:.0f} s") from error
+        except (OSError, sqlite3.Error) as error:
             raise UnavailableError(f"{self._path}: {error}") from error
         for written, key in self._watches.items():
             if outcome.succeeded and any(covers(key, each) for each in transaction.put):
@@ -102,8 +109,17 @@ class SqliteMeta:
             del self._watches[written]
 
     async def close(self) -> None:
+        self._timeout.close()
         await asyncio.to_thread(self._thread.shutdown)
         await asyncio.to_thread(self._database.close)
+
+    async def _submit(self, transaction: Transaction) -> Outcome:
+        async with self._room:
+            return await asyncio.wrap_future(self._thread.submit(self._run_in_turn, transaction))
+
+    def _run_in_turn(self, transaction: Transaction) -> Outcome:
+        with _turn(self._path):
+            return self._run(transaction)
 
     def _run(self, transaction: Transaction) -> Outcome:
         with self._database as database:
@@ -147,6 +163,13 @@ class SqliteMeta:
         end = end_of(key) if key.endswith("/") else key + "\0"
         query = "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key"
         return {row[0]: Entry(row[1], row[2]) for row in self._database.execute(query, (key, end))}
+
+
+@contextlib.contextmanager
+def _turn(path: Path) -> Iterator[None]:
+    with open(os.open(f"{path}-turn", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
 
 
 def _open(path: Path, has_run: bool) -> sqlite3.Connection:

@@ -36,8 +36,8 @@ class MetaStore(Protocol):
         """Atomically: if each key in `expect` has that revision, put and delete. Then read, either way.
 
         A key in `read` that ends in "/" stands for every key under it. Raises UnavailableError within
-        about a second if there is no answer. The transaction may have happened then, or may yet happen.
-        One that only reads has that long for each few megabytes.
+        about a second if there is no answer, or later if the store has been slow. The transaction may have
+        happened then, or may yet happen. One that only reads has that long for each few megabytes.
         """
         ...
 

@@ -8,23 +8,30 @@ rested on, and is sent in one of two ways:
   doubt, and the ledger excludes it. Its stamps stay as they are.
 - At once, with a deadline, if it lies well inside its blocks. A measurement finished before it arrived, so
   one that arrives in time is in the block that it names. This spares nearly every batch the round trip.
+
+Over a slow link even a good clock is known only roughly. Measurements that might then have finished outside
+the kept window in which they are dated go in a batch of their own, with its clock in doubt.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
 from switchback.clock import DRIFT_PPM, SECOND_US, SLEW_PPM, Fix, Interval, drift_us, observe
 from switchback.node.stamper import to_next_edge_us
+from switchback.spans import Span
 from switchback.wire.batch import Batch
 from switchback.wire.limits import MAX_GUARD_US, guard_us_of
 from switchback.wire.messages import ExperimentGrant
+from switchback.wire.rounding import Use
 from switchback.wire.stamp import Status
 
 TOLERANCE_US = 20_000
 """A smaller contradiction matters only near a block's edge. A new keeper of fleet time can cause one."""
 EDGE_US = MAX_GUARD_US
 """What counts as near an edge."""
+VAGUE_US = 100_000
+"""An error beyond this matters even in a long block."""
 ARRIVES_WITHIN_US = 10 * SECOND_US
 STEADY_AFTER_US = 4 * SECOND_US
 """A clock that has kept time for this long is no longer taken to be slewing."""
@@ -65,6 +72,29 @@ def dating_of(batch: Batch, fix: Fix, grants: Iterable[ExperimentGrant]) -> Dati
     ]
     margins_us = [_margin_us(by_name.get(name), first_us, last_us) for name, first_us, last_us in claims]
     return Dating(fix, min(deadlines_us), min(margins_us)) if claims else None
+
+
+def in_doubt(fix: Fix) -> Dating:
+    """Every later fix contradicts it."""
+    return Dating(fix, 0, -1)
+
+
+def vague_spans_us(fix: Fix, uses: Iterable[Use] | None, from_us: int, to_us: int) -> Iterator[Span]:
+    """The ends of kept windows that `fix` cannot tell from what lies outside, near that span of time.
+
+    With no `uses`, the windows are unknown.
+    """
+    error_us = (fix.then.high_us - fix.then.low_us) // 2
+    if uses is None and error_us > VAGUE_US:
+        yield from_us, to_us + 1
+    for use in uses or ():
+        block_us, guard_us = use.block_us, guard_us_of(use.block_us)
+        if error_us > min(VAGUE_US, guard_us + TOLERANCE_US):
+            first_us = max(use.from_us, from_us - (from_us - use.from_us) % block_us)
+            for start_us in range(first_us, min(use.to_us, to_us + 1), block_us):
+                kept_us, until_us = start_us + use.washout_us, start_us + block_us - guard_us
+                yield kept_us, min(kept_us + error_us, until_us)
+                yield max(until_us - error_us, kept_us), until_us
 
 
 def is_exact(trip_us: int, fix: Fix) -> bool:

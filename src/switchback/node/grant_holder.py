@@ -33,6 +33,7 @@ class GrantHolder:
 
     def on_grant(self, grant: Grant) -> None:
         self.spool.see_grants(grant.experiments)
+        self.spool.uses = grant.rounding.uses if grant.rounding else None
         self._learn_grant()
 
     def on_halt_file(self, present: bool) -> None:

@@ -12,8 +12,9 @@ import os
 import random
 import re
 import time
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from datetime import timedelta
+from typing import TypeVar
 
 from switchback.errors import InputError, UnavailableError
 from switchback.hedge import first_answer
@@ -23,6 +24,7 @@ from switchback.segments.expiry import Expiry
 from switchback.segments.replicated.disks import USUAL_BYTES_PER_S, DiskHealth
 from switchback.segments.replicated.writer import SLOWEST_BYTES_PER_S
 from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
+from switchback.slowness import LONGEST_S, Timeout
 
 try:
     from obstore.exceptions import BaseError, PermissionDeniedError, UnauthenticatedError
@@ -30,10 +32,15 @@ try:
 except ModuleNotFoundError as error:
     raise InputError("An S3 store needs a library: pip install '.[s3]' in Switchback's source.") from error
 
+T = TypeVar("T")
+
 PATIENCE_S = 0.7
 """Then the same request is sent again, beside the first."""
 TIMEOUT_S = 4.0
+"""Unless the store has been slow."""
 PROBE_EVERY_S = 10.0
+PROBE_AGAIN_S = 1.0
+"""After one that failed."""
 SWEEP_TIMEOUT_S = 60.0
 """To list and delete a thousand objects."""
 _PROBE = "probe"
@@ -51,6 +58,7 @@ class S3Segments:
         self._failure = ""
         self._written_s = -math.inf
         self._swept = Expiry()
+        self._timeout = Timeout()
 
     async def put(
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
@@ -81,7 +89,7 @@ class S3Segments:
         if packs.matches(ref, b""):  # HTTP has no empty range.
             return b""
         try:
-            return (await first_answer([ask, ask], *_waits_s(ref.size)))[1]
+            return await self._hedged(ask, ref.size)
         except UnavailableError as error:
             raise UnavailableError(f"cannot read {key} from {self._url}: {error}") from error
 
@@ -102,13 +110,14 @@ class S3Segments:
             raise UnavailableError(f"cannot delete from {self._url}: {refusal}")
         self._swept = expiry
 
-    async def run(self, server: str) -> None:
+    async def run(self, server: str, on_probe: Callable[[bool], None] = lambda _: None) -> None:
         """Keep `health` true while there is nothing to write. Some stores limit the writes to one key."""
         while True:
-            if time.monotonic() - self._written_s > PROBE_EVERY_S:
+            if self._failure or time.monotonic() - self._written_s > PROBE_EVERY_S:
                 with contextlib.suppress(UnavailableError):
-                    await self._write(f"probes/{server}", _PROBE_BYTES)
-            await asyncio.sleep(PROBE_EVERY_S)
+                    await self._probe(f"probes/{server}")
+            on_probe(not self._failure)
+            await asyncio.sleep(PROBE_AGAIN_S if self._failure else PROBE_EVERY_S)
 
     def health(self) -> DiskHealth:
         return DiskHealth(
@@ -152,17 +161,44 @@ class S3Segments:
                     keys = (item["path"] for item in page)
                     yield [key for key in keys if (pack := _pack_at(key)) and expiry.covers(pack)]
 
+    async def _hedged(self, ask: Callable[[], Awaitable[T]], size: int) -> T:
+        least_s = TIMEOUT_S + size / SLOWEST_BYTES_PER_S
+        timeout_s = self._timeout.seconds(least_s)
+        answer = first_answer([ask, ask], PATIENCE_S + size / USUAL_BYTES_PER_S, least_s + LONGEST_S)
+        try:
+            return (await self._timeout.run(answer, least_s))[1]
+        except TimeoutError as error:
+            raise UnavailableError(f"no answer within {timeout_s:.3g} s") from error
+
+    async def _probe(self, key: str) -> None:
+        """An owner must read its shard's log before it writes, so both are tried."""
+
+        async def read() -> None:
+            with _unavailable():
+                await self._store.get_range_async(key, start=0, length=len(_PROBE_BYTES))
+
+        await self._put_object(key, _PROBE_BYTES)
+        try:
+            await self._hedged(read, 0)
+        except UnavailableError as error:
+            self._failure = f"cannot read from {self._url}: {error}"
+        else:
+            self._failure = ""
+
     async def _write(self, key: str, data: bytes) -> None:
+        await self._put_object(key, data)
+        self._failure, self._written_s = "", time.monotonic()
+
+    async def _put_object(self, key: str, data: bytes) -> None:
         async def ask() -> None:
             with _unavailable():
                 await self._store.put_async(key, data, use_multipart=False)
 
         try:
-            await first_answer([ask, ask], *_waits_s(len(data)))
+            await self._hedged(ask, len(data))
         except UnavailableError as error:
             self._failure = f"cannot write to {self._url}: {error}"
             raise UnavailableError(self._failure) from error
-        self._failure, self._written_s = "", time.monotonic()
 
 
 def key_of(pack: str) -> str:
@@ -249,10 +285,6 @@ def _open(bucket: Bucket, install: str, timeout_s: float, *, bulk_delete: bool =
         )
     finally:
         os.environ.update(hidden)
-
-
-def _waits_s(size: int) -> tuple[float, float]:
-    return PATIENCE_S + size / USUAL_BYTES_PER_S, TIMEOUT_S + size / SLOWEST_BYTES_PER_S
 
 
 @contextlib.contextmanager

@@ -6,7 +6,6 @@ import functools
 import logging
 from typing import TYPE_CHECKING
 
-from switchback.clock import SystemClock
 from switchback.log.retention import Retention
 from switchback.metadata.etcd import EtcdMeta
 from switchback.metadata.store import MetaStore
@@ -41,6 +40,7 @@ from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.results.survey import Survey
 from switchback.server.settings import ServerSettings
 from switchback.server.standby import HeldEtcd
+from switchback.server.steady_clock import SteadyClock
 from switchback.service.processes import usable_cores
 from switchback.service.sockets import bind
 
@@ -63,14 +63,13 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         if settings.s3:
             settings.data.mkdir(mode=0o700, parents=True, exist_ok=True)
             segments, pack_routes = open_bucket(settings.s3, settings.install), []
-            upkeep = functools.partial(segments.run, settings.name)
         else:
             disk = FolderDisk(settings.segments_dir)
             segments = DiskSegments(
                 settings.name, disk, membership.peers, settings.copies_needed, process.transport
             )
             cleanup.push_async_callback(segments.close)
-            pack_routes, upkeep = peer.routes(segments.local), functools.partial(segments.run)
+            pack_routes = peer.routes(segments.local)
         core = ServerCore(
             *process.core_parts(segments),
             settings.first_tokens,
@@ -87,7 +86,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         owners = Owners(core, here, settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(owners.close)
         keeper = Retention(
-            meta, segments, core.time.now, SystemClock().monotonic_us, lambda: core.catalog.histories.values()
+            meta, segments, core.time.now, SteadyClock().monotonic_us, lambda: core.catalog.histories.values()
         )
         forecaster = Forecaster(core.catalog, owners, keeper)
         briefs = Briefs(reader, announcer.announced)
@@ -123,7 +122,10 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(core.run())
             tasks.create_task(halt_disk.keep_saved())
-            tasks.create_task(upkeep())
+            if isinstance(segments, DiskSegments):
+                tasks.create_task(segments.run())
+            else:
+                tasks.create_task(segments.run(settings.name, core.health.bucket_probed))
             tasks.create_task(keeper.run(segments.expire))
             tasks.create_task(core.keep_reader_running())
             tasks.create_task(announcer.run())

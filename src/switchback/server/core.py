@@ -69,6 +69,11 @@ class Core:
         keeps_time = self.membership.assignment.time_keeper == self.membership.identity.server
         return keeps_time and self.health.own() > Health.DOUBTED
 
+    @property
+    def problem(self) -> str:
+        """Why it cannot work. Empty if it can."""
+        return "" if self.healthy else "it lacks the metadata store or fleet time"
+
     def faults(self) -> list[str]:
         return [fault for _, shard in sorted(self.shards.items()) if (fault := shard.recent_fault())]
 
@@ -116,10 +121,8 @@ class OwnerCore(Core):
         super().__init__(membership, meta, segments, clock, copies_needed)
         self.owned = OwnedShards(membership, self.health, self.time, self.catalog, meta, segments, clock)
         self.shards = self.owned.shards
-        self.commits = CommitLoop(
-            self.owned, self.time, self.health, self.meters, lambda: self.feeds.has_crowded_door()
-        )
         self.feeds = Feeds(server_token, self.owned.route, lambda: self.commits.tick_us, clock)
+        self.commits: CommitLoop = CommitLoop(self.owned, self.time, self.health, self.meters, self.feeds)
         self._grants_due = asyncio.Event()
 
     async def work(self, briefings: AsyncIterator[Briefing], report: Callable[[Report], None]) -> None:
@@ -147,7 +150,7 @@ class OwnerCore(Core):
             self.halts.obey(briefing.halts)
         if briefing.catalog:
             self.owned.obey()
-        self.feeds.sweep(self.membership.assignment)
+        self.feeds.sweep(self.membership.assignment, self.membership.name)
 
     def _catalog_changed(self) -> None:
         self._grants_due.set()
@@ -228,6 +231,10 @@ class ServerCore(Core):
     def ready(self) -> bool:
         return self.healthy and self.workers.ready
 
+    @property
+    def problem(self) -> str:
+        return super().problem or next((f"none of its {role}s runs" for role in self.workers.lacking()), "")
+
     def denials(self) -> list[Denial]:
         return [denial for report in self.workers.reports().values() for denial in report.denials]
 
@@ -288,9 +295,13 @@ class ServerCore(Core):
 def admissions_of(catalog: Catalog, halts: Halts) -> Admissions:
     known = halts.last_read.experiments
     names = halts.uncommitted.keys() | {name for name, one in known.items() if one.halted}
+    now = catalog.now() or Interval(0, 0)
     return Admissions(
         current=catalog.revision > 0,
         restored=catalog.restoration.done,
-        credentials=tuple(catalog.access.credentials.values()),
+        credentials=tuple(
+            credential if credential.works(now) else replace(credential, clusters=())
+            for credential in catalog.access.credentials.values()
+        ),
         halted={name: known[name].clusters if name in known else None for name in names},
     )

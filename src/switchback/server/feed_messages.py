@@ -53,6 +53,9 @@ class Probe(Message, frozen=True, tag=68):
 class Crowded(Message, frozen=True, tag=69):
     """Any stream that seems silent may be one of the callers."""
 
+    tags: tuple[int, ...] | None = None
+    """Of their clusters. None if the door does not know them all."""
+
 
 class AttachAgain(Message, frozen=True, tag=80):
     """The owner has forgotten the node, because its shard has moved, split, or is being replayed."""

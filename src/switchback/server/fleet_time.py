@@ -13,6 +13,8 @@ But a majority can be wrong too, and one server is its own majority. A jump back
 and a jump forward would seal blocks empty, so neither happens across an experiment unless an operator
 accepts it. Fleet time that is off by a constant harms nobody.
 
+A keeper whose clock has stood still does not set it back either: see `time_checks`.
+
 After a restart of all the servers, each carries on by its monotonic clock. After a reboot of all, the nodes
 that ran through it say how long it took. Only without them must the keeper believe the wall clocks.
 It then begins no earlier than the servers left off.
@@ -35,6 +37,7 @@ from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat import Bookmark
 from switchback.server.placement.membership import Membership
 from switchback.server.time_calls import ASK_EVERY_US, TURN_US, AskTime, Reading, TimeCalls
+from switchback.server.time_checks import HOLD_US, TimeChecks
 from switchback.timing import BATCH_INTERVAL_US, NEWBORN_WAIT_US
 
 __all__ = ["AskTime", "FleetTime", "Reading"]
@@ -98,6 +101,9 @@ class FleetTime:
         self._waiting_since_us = inf
         self._accepted: Jump | None = None
         """The last that an operator accepted."""
+        self._checks = TimeChecks()
+        self._set_us = -inf
+        """When this server last set fleet time, by a jump or a start."""
 
     def now(self) -> Interval | None:
         return self.fix.at(self._clock.monotonic_us()) if self.fix else None
@@ -107,7 +113,7 @@ class FleetTime:
         alone = self._health.own() is Health.DOWN and all(self._health.contact.misses.values())
         now_us = self._clock.monotonic_us()
         witnessed_us = {} if self.fix else {key: now_us + us for key, us in self._witnesses.items()}
-        return Reading(self._clock.wall_us(), self.now(), alone, down, witnessed_us)
+        return Reading(self._clock.wall_us(), self.now(), alone, down, witnessed_us, self._has_just_set())
 
     def witness(self, stream: str, offset_us: int) -> None:
         """An admitted node's Hello has put fleet time this far ahead of this machine's monotonic clock."""
@@ -163,12 +169,36 @@ class FleetTime:
         )
         self._walls[name] = now_us, offset_us
         keeper_is_near = keeper in self._wall_offsets_us()
-        if reading.fleet and (name == keeper or not (self.fix and keeper_is_near)):
+        if reading.fleet:
+            self._checks.hear(name, observe(None, sent_us, reading.fleet, now_us), reading.wall_us)
+        if keeper == self._membership.name:
+            self._make_up_lost_time(now_us)
+        wanted = name == keeper or not (self.fix and keeper_is_near)
+        if reading.fleet and wanted and self._believes(name, reading, now_us):
             known = self.fix if self._heard_keeper or name != keeper else None
             self.fix = observe(known, sent_us, reading.fleet, now_us)
             self._heard_keeper |= name == keeper
         for stream, fleet_us in reading.witnessed_us.items():
             self.witness(stream, fleet_us - now_us)
+
+    def _has_just_set(self) -> bool:
+        return self._clock.monotonic_us() - self._set_us < 2 * HOLD_US
+
+    def _believes(self, name: str, reading: Reading, now_us: int) -> bool:
+        if self.fix is None or reading.jumped or not (self._heard_keeper or self._kept):
+            return True
+        return self._checks.follows(name, self.fix, now_us)
+
+    def _make_up_lost_time(self, now_us: int) -> None:
+        servers = len(self._membership.servers)
+        if (
+            self.fix
+            and not self._has_just_set()
+            and (fix := self._checks.lost_time(self.fix, servers, now_us))
+        ):
+            lost_s = (fix.offset_us - self.fix.offset_us) / SECOND_US
+            log.warning("this machine's clock has stood still for %.3f s, by the other servers' time", lost_s)
+            self.fix = fix
 
     def _wall_offsets_us(self) -> dict[str, int]:
         now_us = self._clock.monotonic_us()
@@ -216,6 +246,7 @@ class FleetTime:
         if self.fix:
             self.fix = self._kept = Fix(now_us, self._steered(self.fix, now_us))
         elif agreed and (start := self._start(now_us, wall_us, alone=len(walls_us) == 1)):
+            self._set_us = now_us
             error_us = _REBOOT_ERROR_US if self._reached_us else 0  # Nodes may still have the old time.
             self.fix = self._kept = Fix(now_us, Interval(start.low_us - error_us, start.high_us + error_us))
 
@@ -227,6 +258,7 @@ class FleetTime:
             now = fix.at(now_us)
         most_us, jump = elapsed_us * _STEER_PPM // 1_000_000, self.wanted_jump()
         if jump and self._jumps(jump, now_us):
+            self._set_us = now_us
             return _exactly(jump.from_us + jump.by_us)
         if now.low_us < now.high_us:
             return Interval(

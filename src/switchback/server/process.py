@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from aiohttp import web
 
-from switchback.clock import ServerClock, SystemClock
+from switchback.clock import ServerClock
 from switchback.metadata.etcd import EtcdMeta
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.metadata.store import WatchedStore
@@ -21,6 +21,7 @@ from switchback.server.http import base
 from switchback.server.placement.heartbeat import Member
 from switchback.server.placement.membership import Membership
 from switchback.server.settings import ServerSettings
+from switchback.server.steady_clock import SteadyClock
 from switchback.service.listener import serving
 from switchback.wire.addresses import address_of
 
@@ -87,7 +88,7 @@ class Process:
         self, segments: SegmentStore
     ) -> tuple[Membership, WatchedStore, SegmentStore, ServerClock, int]:
         """The first arguments of every kind of core."""
-        return self.membership, self.meta, segments, SystemClock(), self._settings.copies_needed
+        return self.membership, self.meta, segments, SteadyClock(), self._settings.copies_needed
 
     async def serve_api(self, core: Core, routes: list[web.RouteDef], listener: socket.socket) -> None:
         api = base.application(core.catalog, self._settings.server_token, routes)

@@ -11,7 +11,6 @@ import socket
 
 from msgspec.structs import replace
 
-from switchback.clock import SystemClock
 from switchback.log.retention import Retention
 from switchback.segments.store import Peer
 from switchback.server.core import ReaderCore
@@ -24,6 +23,7 @@ from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.results.reader import Reader
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
+from switchback.server.steady_clock import SteadyClock
 from switchback.server.worker_link import to_server
 
 
@@ -45,7 +45,7 @@ async def read(settings: ServerSettings) -> None:
         owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(owners.close)
         survey = ServerSurvey(transport, Peer(server.name, server.api_url, True))
-        retention = Retention(meta, segments, core.time.now, SystemClock().monotonic_us)
+        retention = Retention(meta, segments, core.time.now, SteadyClock().monotonic_us)
         scans = ScanPool(segments, meta, retention, settings.segments_dir)
         cleanup.push_async_callback(scans.close)
         routes = [

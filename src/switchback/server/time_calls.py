@@ -31,6 +31,8 @@ class Reading(msgspec.Struct, frozen=True):
     """The servers that have been found dead. One that cannot read the metadata store learns it here."""
     witnessed_us: dict[str, int] = {}
     """While it has no fleet time: what some nodes take it to be, by stream."""
+    jumped: bool = False
+    """It keeps fleet time, and has just set it on purpose."""
 
 
 AskTime = Callable[[Peer], Awaitable[Reading]]

@@ -14,7 +14,8 @@ from switchback.server.placement.briefing import Briefing, Report
 from switchback.server.placement.workers import Slot, StartWorker, Worker
 from switchback.service.processes import end
 
-_LONGEST_LINE_BYTES = 16 << 20
+_LONGEST_LINE_BYTES = sys.maxsize
+"""The link is private, and a briefing is as large as the catalog makes it."""
 _END_GRACE_S = 1
 
 
@@ -68,7 +69,7 @@ class _Child:
 
     async def end(self) -> None:
         self._writer.close()
-        await end(self._child, _END_GRACE_S)
+        await end(self._child, 0 if self.is_paused() else _END_GRACE_S)
 
 
 async def to_server() -> tuple[AsyncIterator[Briefing], Callable[[Report], None]]:

@@ -30,7 +30,7 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
             if copies > 1:
                 yield f"measurement {n} is in the log of {cluster} {copies} times"
         yield from _times(evidence, log)
-        yield from _doubts(evidence, log)
+        yield from _doubts(evidence, stored, log)
         yield from _totals(cluster, log)
         late: list[tuple[Row, Seal]] = []
         for seal in log.seals:
@@ -50,16 +50,34 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
                 yield from _answers(client, log, [pair for pair in late if pair[0].stream == client.stream])
 
 
-def _doubts(evidence: Evidence, log: Log) -> Iterator[str]:
+def _doubts(evidence: Evidence, stored: Stored, log: Log) -> Iterator[str]:
     """No fault of a server excludes rows from a clock that was right, unless fleet time itself has jumped."""
     for row in log.rows if evidence.time_spread_us < _NO_JUMP_US else ():
         client = evidence.requests[row.n].client
         if log.records[row.position].committed_us - evidence.requests[row.n].began_us > _DRIFT_SHOWS_US:
             continue
-        if row.clock_in_doubt and not (
-            client.clock_lied or client.rebooted or client.copied_away or client.lineage
+        if (
+            row.clock_in_doubt
+            and not (client.clock_lied or client.rebooted or client.copied_away or client.lineage)
+            and not _is_vague(row, client, stored)
         ):
             yield f"measurement {row.n} of {client.name} is excluded for its clock, which was right"
+
+
+def _is_vague(row: Row, client: Client, stored: Stored) -> bool:
+    """Whether slow round trips left its node unable to tell that it finished inside a kept window."""
+    error_us = (client.clock_error_us or 0) // 2
+    for history in stored.final.values():
+        for each in (version.experiment for version in history.versions):
+            into_us, until_us = (row.time_us - each.start_us) % each.block_us, each.block_us - each.guard_us
+            near = min(into_us - each.washout_us, until_us - 1 - into_us)
+            if (
+                client.cluster in each.weights
+                and error_us > min(100_000, each.guard_us + 20_000)
+                and 0 <= near < error_us
+            ):
+                return True
+    return False
 
 
 def _totals(cluster: str, log: Log) -> Iterator[str]:

@@ -13,6 +13,7 @@ from switchback.deploy.bundle import Server
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd_pages import pairs
+from switchback.wire.addresses import host_and_port
 
 TIMEOUT_S = 3.0
 _UNSETTLED_VERSION = "3.0.0"
@@ -36,6 +37,12 @@ class Seat(msgspec.Struct, frozen=True):
     """Whether a member has ever announced itself in it."""
     marker: str = ""
     """A second URL, which `vacancy` gives it. etcd lets only a member that names both take the seat."""
+    name: str = ""
+
+    @property
+    def server(self) -> Server:
+        host, port = host_and_port(self.peer_url.removeprefix("https://"))
+        return Server(name=self.name or f"{self.id:x}", host=host, port=port - 4, etcd=True)
 
     @property
     def vacant(self) -> bool:
@@ -94,7 +101,14 @@ class EtcdAdmin:
         if not entries:
             raise UnavailableError(f"etcd on {member.name} has not read its list of members yet")
         return [
-            Seat(entry["id"], url, entry.get("isLearner", False), "clientURLs" in entry, "".join(marker))
+            Seat(
+                entry["id"],
+                url,
+                entry.get("isLearner", False),
+                "clientURLs" in entry,
+                "".join(marker),
+                entry.get("name", ""),
+            )
             for entry in entries
             for url, *marker in [sorted(entry["peerURLs"])]
         ]

@@ -62,6 +62,7 @@ class Guard:
         machine = bundle.machine()
         self._bundle, self._data_dir, self._bind, self._http = bundle, data_dir, bind, http
         self._me, self._members = machine.server, machine.members
+        self._named = machine.members
         self._others = [member for member in self._members if member != self._me]
         self._old_data_dir = data_dir.with_name(f"{data_dir.name}.old")
         self._etcd = find_etcd()
@@ -227,6 +228,8 @@ class Guard:
         if running:
             with suppress(UnavailableError):
                 seats = await self._admin.seats(running[0])
+                if self._meet(seats):
+                    return await self._survey()
                 voters = [self._name(seat) for seat in seats if not seat.learner]
         vacant = [self._name(seat) for seat in seats or () if seat.vacant]
         excused = self._excused if time.monotonic() < self._excused_until_s else None
@@ -244,6 +247,14 @@ class Guard:
             return Start()
         await self._check_program_and_room(running[0])
         return Start(seats)
+
+    def _meet(self, seats: list[Seat]) -> bool:
+        """Return whether etcd has members that this bundle is too old to name. They are asked from now on."""
+        before, members = self._members, self._named
+        known = {member.etcd_peer_url for member in members}
+        self._members = (*members, *(seat.server for seat in seats if seat.peer_url not in known))
+        self._others = [member for member in self._members if member != self._me]
+        return not {*self._members} <= {*before}
 
     async def _ask(self, member: Server) -> Report | None:
         with suppress(UnavailableError):

@@ -12,7 +12,7 @@ from switchback.node.link.session import Ending, Session
 from switchback.node.link.state import LinkState, Listener, Sender
 from switchback.node.spool.spool import Spool
 from switchback.wire import messages as wire
-from switchback.wire.calling import Caller
+from switchback.wire.calling import Caller, tag_of
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 
 REFUSED_PAUSE_S = 2.0
@@ -105,7 +105,9 @@ class Link(LinkState):
     def _caller(self) -> Caller:
         waited_us = self._clock.monotonic_us() - self._cuts.waiting_from_us(self.interval_us)
         # An adopter has no grant, but a seal may be waiting for the stream that it finishes.
-        return Caller(self.sender is Sender.OWNER and not self.on_roster, waited_us // 1000)
+        return Caller(
+            self.sender is Sender.OWNER and not self.on_roster, waited_us // 1000, tag_of(self.cluster)
+        )
 
     def _stop_timer(self) -> None:
         if self._timer:
@@ -119,6 +121,7 @@ class Link(LinkState):
             if connection.has_unread():  # The stall was our own.
                 patience.hear(now_us)
             elif patience.delivered or connection.has_undelivered():
+                session.give_up()
                 return self._replace(connection)
             else:
                 patience.delivered, patience.delivery_due_us = silent, None

@@ -27,7 +27,8 @@ PING_GAP_US = 20_000
 """Between Pings that batches wait for. A server takes a hundred a second."""
 RENEW_INTERVAL_US = 55 * SECOND_US
 UPLOAD_US_PER_BYTE = 8
-"""A Ping queues behind a batch. Allow for a link as slow as a megabit a second."""
+"""A Ping queues behind a batch. Allow for a link as slow as a megabit a second, until one proves slower."""
+MOST_SLOWNESS = 64
 FIRST_CREDIT_BYTES = 32 << 10
 
 Ending = wire.Closed | wire.Refuse
@@ -95,8 +96,19 @@ class Session:
         if self.next_seq is None or self.next_seq <= ack.next_seq:
             self._start_from(ack.next_seq)
         self.acked, link.acked_seq = True, ack.next_seq
+        if link.slowness > 1 and not spool.backlog.entries:
+            link.slowness = 1
         link.listener.on_ack(ack.next_seq)
         return None
+
+    def give_up(self) -> None:
+        """The link may be too slow for a large batch, which would then never arrive. The next gets longer."""
+        if any(size_bytes >= FIRST_CREDIT_BYTES for _, size_bytes in self._flying):
+            self._link.slowness = min(4 * self._link.slowness, MOST_SLOWNESS)
+
+    @property
+    def _upload_us_per_byte(self) -> int:
+        return UPLOAD_US_PER_BYTE * self._link.slowness
 
     def _start_from(self, expected_seq: int) -> None:
         self.next_seq = max(expected_seq, self._link.spool.unanswered_seq)
@@ -163,12 +175,14 @@ class Session:
         if patience.asking:
             return messages
         upload_us = (
-            self._flying[0][1] * UPLOAD_US_PER_BYTE - (now_us - patience.owed_us) if self._flying else 0
+            self._flying[0][1] * self._upload_us_per_byte - (now_us - patience.owed_us) if self._flying else 0
         )
         try:
             self._add_batches(messages, now_us)
         except OSError as error:
             _log.warning("Cannot read the spool just now: %s", error)
+        if link.slowness > 1:  # Even a Ping that goes first may share a TLS record with a batch.
+            upload_us = self._flying_bytes * self._upload_us_per_byte
         # In short blocks most batches are near an edge, and must wait for a Pong anyway.
         can_wait = link.interval_us == BATCH_INTERVAL_US and patience.owed_us == FOREVER_US
         can_wait &= bool(messages) and all(isinstance(each, wire.Send) and each.can_wait for each in messages)
@@ -184,7 +198,7 @@ class Session:
             if not can_wait:
                 patience.ask(now_us, max(0, upload_us))
         if messages:
-            patience.wrote(now_us + self._flying_bytes * UPLOAD_US_PER_BYTE)
+            patience.wrote(now_us + self._flying_bytes * self._upload_us_per_byte)
         return messages
 
     def _renew(self, now_us: int, can_wait: bool) -> wire.Renew:

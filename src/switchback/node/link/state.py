@@ -56,6 +56,8 @@ class LinkState:
     """Somebody is waiting for the answer to the batches before this one."""
     awaited_seq: int = 0
     """The same, but not counting a new connection's own wish to catch up."""
+    slowness: int = 1
+    """How many times longer than usual an upload may take."""
     acked_seq: int | None = None
     """What the last Ack said comes next. None if a server has refused a message since."""
 

@@ -5,13 +5,16 @@ from array import array
 from bisect import bisect_left
 from collections.abc import Collection, Iterator
 from functools import lru_cache
+from itertools import chain, pairwise
 from typing import Any
 
 from switchback.node.spool.page import WORD_BYTES, Table
+from switchback.spans import Spans
 from switchback.wire import _columns
 from switchback.wire.batch import TIME_BYTES, Rows
 from switchback.wire.labels import with_labels
 from switchback.wire.limits import MAX_COLUMNS, MAX_GROUPS, MAX_LABEL_CHARACTERS, MAX_METRICS
+from switchback.wire.stamp import Status
 
 MAX_SPAN_US = 1 << 32
 
@@ -63,6 +66,21 @@ def _usable(metrics: tuple[str, ...]) -> list[tuple[str, int]]:
             MAX_LABEL_CHARACTERS,
         )
     return usable
+
+
+def part_at(groups: list[Rows], spans_us: Spans) -> tuple[list[Rows], list[Rows]]:
+    """The confirmed rows within those spans, and all the others."""
+    within, others = list[Rows](), list[Rows]()
+    for stamps, times_us, columns in groups:
+        confirmed = any(stamp.status is Status.CONFIRMED for stamp in stamps)
+        cuts = [bisect_left(times_us, edge_us) for edge_us in chain(*spans_us)] if confirmed else []
+        for index, (start, end) in enumerate(pairwise([0, *cuts, len(times_us)])):
+            if start < end:
+                part = Rows(
+                    stamps, times_us[start:end], {name: data[start:end] for name, data in columns.items()}
+                )
+                (within if index % 2 else others).append(part)
+    return within, others
 
 
 def split(groups: list[Rows], limit_bytes: int) -> Iterator[list[Rows]]:

@@ -15,16 +15,18 @@ from zlib import crc32
 import msgspec
 
 from switchback.clock import Fix
-from switchback.node.dating import dating_of
+from switchback.node.dating import dating_of, in_doubt, vague_spans_us
 from switchback.node.spool.backlog import Backlog, Entry
-from switchback.node.spool.batching import keep_between, split, to_columns
+from switchback.node.spool.batching import keep_between, part_at, split, to_columns
 from switchback.node.spool.folder import Folder
 from switchback.node.spool.page import Page, Table, anonymous_memory
 from switchback.node.spool.records import Cut, Origin, Progress, SpooledBatch
 from switchback.node.spool.shares import Shares
 from switchback.node.stamper import FOREVER_US
+from switchback.spans import union
 from switchback.wire.batch import Dropped, Rows, decode_batch, encode_batch
 from switchback.wire.messages import Ack, ExperimentGrant
+from switchback.wire.rounding import Use
 from switchback.wire.vouch import CacheReport
 
 DEFAULT_SPOOL_BYTES = 512 << 20
@@ -52,6 +54,8 @@ class Spool:
         self.acknowledged = self.late = self.dropped = 0
         self.shares = Shares()
         self.grants: tuple[ExperimentGrant, ...] = ()
+        self.uses: tuple[Use, ...] | None = None
+        """The last grant's, which say where the kept windows are."""
         self._unproven = 0
         """Acknowledged in answers that were cut short, which have no checksum, since the last whole one."""
         self._fix: Fix | None = None
@@ -138,7 +142,10 @@ class Spool:
         """They must be logged. The last moves the watermark, and has `lost` and all of `cache`."""
         progress, offset_us = self.progress, self._offset_us
         in_each = cache and CacheReport(node=cache.node, call=cache.call, driver=cache.driver)
-        parts, held_us, final_us = list(split(groups, self._batch_bytes)), None, None
+        vague, groups = self._part_vague(groups)
+        parts, held_us, final_us = list(split(vague, self._batch_bytes)), None, None
+        doubted = len(parts)
+        parts += list(split(groups, self._batch_bytes)) or [[]] * bool(doubted)
         if progress.offset_us is not None:
             held_us = progress.watermark_us or 0
             final_us = max(held_us, low_us or 0)
@@ -151,8 +158,10 @@ class Spool:
                 if last
                 else self._encode(part, held_us, (), in_each)
             )
+            if index < doubted and progress.fix:
+                batch = msgspec.structs.replace(batch, dating=in_doubt(progress.fix))
             room_bytes -= len(batch.data)
-            if room_bytes < 0:
+            if room_bytes < 0 and part:
                 self._drop([rows for rest in parts[index:] for rows in rest], offset_us)
                 break
             self.shares.place(batch.seq, part)
@@ -167,6 +176,14 @@ class Spool:
             self.progress.fix = self._fix
         if not self.backlog.add(Cut(self.origin, self.progress, batches)):
             self.remove_page(self.progress.page)  # Or else an adopter would cut its rows again.
+
+    def _part_vague(self, groups: list[Rows]) -> tuple[list[Rows], list[Rows]]:
+        """A source's rows stand for spans of time, and it dates them itself."""
+        if (fix := self._fix or self.progress.fix) is None or self.origin.role == "source":
+            return [], groups
+        ends_us = [rows.times_us[end] for rows in groups if len(rows.times_us) for end in (0, -1)]
+        spans_us = union(vague_spans_us(fix, self.uses, min(ends_us), max(ends_us))) if ends_us else ()
+        return part_at(groups, spans_us) if spans_us else ([], groups)
 
     @property
     def _offset_us(self) -> int:

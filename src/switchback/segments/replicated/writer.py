@@ -17,12 +17,14 @@ from switchback.errors import DiskFullError, UnavailableError
 from switchback.segments import pack as packs
 from switchback.segments.replicated.transport import Replica
 from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind
+from switchback.slowness import Timeout
 
 COPIES = 3
 PACK_BYTES = 256 << 20
 WRITE_BYTES = 8 << 20
 """A larger put is made of several writes, unless it is one segment."""
 WRITE_TIMEOUT_S = 4.0
+"""Unless the server has been slow. The same goes for a probe."""
 SLOWEST_BYTES_PER_S = 2 << 20
 """Large transfers get this much longer."""
 PROBE_TIMEOUT_S = 2.0
@@ -44,6 +46,7 @@ class _Link:
     full: set[SegmentKind] = field(default_factory=set)
     """Those whose last probe found no room."""
     probing: set[SegmentKind] = field(default_factory=set)
+    timeout: Timeout = field(default_factory=Timeout)
 
     @property
     def behind(self) -> bool:
@@ -78,6 +81,8 @@ class Writer:
         """Give third copies a moment to land. Repair makes up for those that do not."""
         if self._tasks:
             await asyncio.wait(self._tasks, timeout=grace_s)
+        for link in self._links.values():
+            link.timeout.close()
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
@@ -133,8 +138,8 @@ class Writer:
         link = self._links[name]
         failure = f"the write to {name} was cut short"
         try:
-            async with asyncio.timeout(WRITE_TIMEOUT_S + len(frames) / SLOWEST_BYTES_PER_S):
-                await replica.write(pack, offset, frames)
+            least_s = WRITE_TIMEOUT_S + len(frames) / SLOWEST_BYTES_PER_S
+            await link.timeout.run(replica.write(pack, offset, frames), least_s)
             failure = ""
         except TimeoutError:
             failure = f"{name} did not answer in time"
@@ -151,8 +156,7 @@ class Writer:
     async def _probe(self, link: _Link, replica: Replica, kind: SegmentKind) -> None:
         full = False
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S):
-                await replica.probe(kind)
+            await link.timeout.run(replica.probe(kind), PROBE_TIMEOUT_S)
             del link.failures[kind]
         except TimeoutError:
             pass

@@ -20,6 +20,7 @@ from switchback.metadata.store import MAX_OPERATIONS, MetaStore, Outcome
 from switchback.schedule import changes, rules
 from switchback.schedule.changes import MAX_HISTORY_BYTES, Change, SetAsideChange
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.grant_size import fitted, fitted_rounding
 from switchback.schedule.grants import Schedule, frozen, rounding
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History, SetAside, Suspension, Trip, decode_history
@@ -148,7 +149,7 @@ class Catalog:
             grants = filter(None, (schedule.grant(cluster, read_us) for schedule in live))
             self._grants[cluster] = tuple(
                 msgspec.structs.replace(grant, halted=True) if grant.name in self._halting else grant
-                for grant in sorted(grants, key=lambda grant: grant.name)
+                for grant in fitted(grants, read_us)
             )
         return self._grants[cluster]
 
@@ -156,7 +157,9 @@ class Catalog:
         """What nodes may round. It changes only with the copy, so a grant and the check of a batch agree."""
         if (known := self._roundings.get(cluster)) is None:
             histories = (schedule.history for schedule in self._by_cluster.get(cluster, {}).values())
-            known = self._roundings[cluster] = rounding(histories, cluster, self._read_us or 0)
+            known = self._roundings[cluster] = fitted_rounding(
+                rounding(histories, cluster, self._read_us or 0)
+            )
         return known
 
     def treat_as_halted(self, names: Collection[str]) -> None:

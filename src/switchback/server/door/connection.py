@@ -104,6 +104,8 @@ class Connection(asyncio.Protocol):
         self.abort()
 
     def data_received(self, data: bytes) -> None:
+        if self._early is None:  # One batch can take minutes over a slow link.
+            self.heard_us = self._door.clock.monotonic_us()
         self._take_all(self._frames.feed(data))
 
     def begin(self, now: Interval) -> None:

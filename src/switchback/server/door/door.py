@@ -30,6 +30,9 @@ RECHECK_EVERY_US = 2 * SECOND_US
 """A token whose grace has run out is cut off within this time."""
 UNREACHABLE_AFTER_US = HUNG_AFTER_US + 5 * SECOND_US
 """An owner that is silent for this long, and has not been replaced, is silent only to this door."""
+CUT_OFF_AFTER_US = 2 * SECOND_US
+"""An owner that has not answered for this long learns from the assignment that its nodes are waiting."""
+_CUT_OFF_TOLD_US = 3 * SECOND_US
 _SWEEP_US = 250_000
 
 
@@ -38,6 +41,9 @@ class Port(Protocol):
 
     def is_crowded(self) -> bool:
         """Whether callers have been waiting to be let in."""
+
+    def waiting_tags(self) -> tuple[int, ...] | None:
+        """Of the callers' clusters. None if they are not all known."""
 
     def urgently(self, work: Callable[[], None]) -> None:
         """Do it now, ahead of the server's other work."""
@@ -66,6 +72,8 @@ class Door:
         self._witnesses: dict[str, int] = {}
         self._feeds: dict[str, tuple[Feed, asyncio.Task[None]]] = {}
         """By address."""
+        self._kept_waiting_us: dict[str, int] = {}
+        """By an owner's address: when this door last had nodes for it, and could not reach it."""
         self._tasks = asyncio.TaskGroup()
         self._refusals: Counter[str] = Counter()
         self._cut_off = True
@@ -100,8 +108,10 @@ class Door:
                     self._stalled_us = self._swept_us
                 self._follow_health(port)
                 self._sweep()
-                for feed, _ in self._feeds.values() if port.is_crowded() else ():
-                    feed.tell_of_crowd()
+                if port.is_crowded():
+                    tags = port.waiting_tags()
+                    for feed, _ in self._feeds.values():
+                        feed.tell_of_crowd(tags)
 
         async with self._tasks:
             sweeping = self._tasks.create_task(sweep())
@@ -114,12 +124,19 @@ class Door:
                 task.cancel()
 
     def _report(self) -> Report:
+        since_us = self.clock.monotonic_us() - _CUT_OFF_TOLD_US
+        waiting = self._kept_waiting_us = {
+            key: us for key, us in self._kept_waiting_us.items() if us > since_us
+        }
+        members, feeds = self._assignment.members.values(), (feed for feed, _ in self._feeds.values())
         return Report(
             ready=self.serving and self._time is not None,
             connections=sum(map(len, self._admitted.values())),
             refusals=dict(self._refusals),
             denials=self._access.denials(),
             witnesses=dict(self._witnesses),
+            cut_off_owners=tuple(member.name for member in members if member.ingest_address in waiting),
+            cannot_call=tuple({feed.server: 0 for feed in feeds if feed.silent_us >= UNREACHABLE_AFTER_US}),
         )
 
     def now(self) -> Interval | None:
@@ -207,7 +224,8 @@ class Door:
 
     def _follow_health(self, port: Port) -> None:
         behind = self._is_behind
-        self._cut_off = self._health.is_cut_off() and (self._cut_off or not behind)
+        sure = self._cut_off or self._health.contact.cut_off or not behind
+        self._cut_off = self._health.is_cut_off() and sure
         if self.serving or self._admissions.halted:
             port.open()
         else:
@@ -217,14 +235,23 @@ class Door:
                 connection.refuse("unavailable", "this server is cut off from the others")
         for address, (feed, task) in list(self._feeds.items()):
             apart = feed.server in self._health.contact.apart
-            if not behind and feed.silent_us >= (_SWEEP_US if apart else UNREACHABLE_AFTER_US):
+            lost = feed.silent_us >= (_SWEEP_US if apart else UNREACHABLE_AFTER_US)
+            cut_off_after_us = UNREACHABLE_AFTER_US // 2 if behind else CUT_OFF_AFTER_US
+            if feed.numbers and (lost or feed.silent_us >= cut_off_after_us):
+                self._kept_waiting_us[address] = self.clock.monotonic_us()
+            if lost and (not behind or feed.silent_us >= 2 * UNREACHABLE_AFTER_US):
                 for connection in list(feed.numbers):
                     connection.refuse("unavailable", "this server cannot reach the shard's owner")
             if feed.numbers:
                 feed.probe_if_quiet()
+            elif feed.silent_us >= CUT_OFF_AFTER_US and self._is_owners(address):
+                feed.call_again()  # Until it answers, so that no shard goes back to it before.
             else:
                 del self._feeds[address]
                 task.cancel()
+
+    def _is_owners(self, address: str) -> bool:
+        return any(member.ingest_address == address for member in self._assignment.members.values())
 
     def _route(self, connection: Connection) -> None:
         owner = self._assignment.owner(self._assignment.shard_of(connection.hello))

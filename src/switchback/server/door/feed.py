@@ -31,6 +31,7 @@ from switchback.wire.messages import Close, Renew, Send
 PROBE_AFTER_US = 1_200_000
 """Of silence. A feed that carries many nodes has answers after each commit, so it is never probed."""
 _REDIAL_S = 0.2
+_STALE_US = 5 * SECOND_US
 _LEAD_S = 0.08
 """For a write to be at its owner before the commit begins."""
 
@@ -62,6 +63,8 @@ class Feed:
         self._introduction = introduction
         self._clock = clock
         self._writer: FeedWriter | None = None
+        self._socket: Socket | None = None
+        self._connected_us = 0
         self._heard_us = clock.monotonic_us()
         self._asked_us: int | None = self._heard_us
         """When the first call or Probe was made that the owner has not answered."""
@@ -84,11 +87,16 @@ class Feed:
     def detach(self, connection: Connection) -> None:
         del self._connections[number := self.numbers.pop(connection)]
         if self._writer:
-            self._writer.say(Detach(number), can_wait=True)
+            self._writer.say(Detach(number), can_wait=bool(self.numbers))
 
-    def tell_of_crowd(self) -> None:
+    def tell_of_crowd(self, tags: tuple[int, ...] | None) -> None:
         if self._writer:
-            self._writer.say(Crowded())
+            self._writer.say(Crowded(tags))
+
+    def call_again(self) -> None:
+        """After a long cut, TCP may not try an old connection for minutes."""
+        if self._socket and self._clock.monotonic_us() - self._connected_us > _STALE_US:
+            self._socket.abort()
 
     def probe_if_quiet(self) -> None:
         now_us = self._clock.monotonic_us()
@@ -105,6 +113,7 @@ class Feed:
 
     async def _carry(self, socket: Socket) -> None:
         writer = self._writer = FeedWriter(socket.write)
+        self._socket, self._connected_us = socket, self._clock.monotonic_us()
         frames = FrameReader(FROM_OWNER, MAX_FEED_FRAME_BYTES)
         try:
             writer.say(self._introduction)
@@ -124,7 +133,7 @@ class Feed:
         except FormatError as error:
             log.warning("the owner at %s sent a %s", self._address, error)
         finally:
-            self._writer = None
+            self._writer = self._socket = None
             writer.discard()
             socket.abort()
 

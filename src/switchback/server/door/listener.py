@@ -8,6 +8,7 @@ every second. Those who gave up while they waited are dropped unseen.
 
 import asyncio
 import logging
+import math
 import resource
 import socket
 import ssl
@@ -43,6 +44,8 @@ class Listener:
         self._shaking: asyncio.Task[None] | None = None
         self._empty_s = 0.0
         """When the waiting room was last empty."""
+        self._unseen_since_s = math.inf
+        """Since when the kernel's queue has not been empty."""
         self._outbox = Outbox()
         self._urgent = ThreadPoolExecutor(1, "urgent")
         self._urgent.submit(int).result()  # A thread keeps the priority that it began with.
@@ -77,6 +80,10 @@ class Listener:
     def is_crowded(self) -> bool:
         return bool(self._waiting) and self._loop.time() - self._empty_s >= CROWDED_AFTER_S
 
+    def waiting_tags(self) -> tuple[int, ...] | None:
+        since_s = self._loop.time() - CROWDED_AFTER_S
+        return None if self._unseen_since_s <= since_s else self._waiting.tags(since_s)
+
     def _listen(self) -> None:
         if self._socket:
             self._loop.add_reader(self._socket.fileno(), self._accept, self._socket)
@@ -86,12 +93,14 @@ class Listener:
             self._shaking = self._loop.create_task(self._shake_hands())
         if not self._waiting:
             self._empty_s = self._loop.time()
+        self._unseen_since_s = min(self._unseen_since_s, self._loop.time())
         for _ in range(_ACCEPTS_PER_TURN):
             if len(self._waiting) > self._most_waiting and not self._waiting.make_room():
                 return self._rest(listening, _FULL_RETRY_S)
             try:
                 self._waiting.add(listening.accept()[0], self._loop.time())
             except BlockingIOError:
+                self._unseen_since_s = math.inf
                 return
             except ConnectionAbortedError:
                 continue

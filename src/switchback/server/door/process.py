@@ -7,13 +7,13 @@ import os
 import ssl
 from collections.abc import AsyncIterator, Callable
 
-from switchback.clock import SystemClock
 from switchback.config import TLS_NAME
 from switchback.server.door.door import Door
 from switchback.server.door.listener import Listener
 from switchback.server.feed_messages import Introduce
 from switchback.server.placement.briefing import Briefing, Report
 from switchback.server.settings import ServerSettings
+from switchback.server.steady_clock import SteadyClock
 from switchback.wire.addresses import host_and_port
 
 _READ_BYTES = 1 << 20
@@ -29,7 +29,7 @@ async def keep_door(
 ) -> None:
     introduction = Introduce(settings.server_token, settings.name)
     dial = functools.partial(_dial, settings.calling_tls())
-    door = Door(introduction, dial, SystemClock(), settings.copies_needed)
+    door = Door(introduction, dial, SteadyClock(), settings.copies_needed)
     tls = settings.serving_tls()
     tls.num_tickets = 0  # Nodes do not resume TLS sessions, and tickets would slow a stampede.
     with contextlib.closing(Listener(settings.bind, settings.ingest_port, tls, door.connection)) as port:

@@ -29,15 +29,28 @@ class WaitingRoom:
         """New streams, and when each came."""
         self._numbers = itertools.count()
         self._turn_of_new = False
+        self._tags: dict[socket.socket, int] = {}
+        self._untagged: OrderedDict[socket.socket, float] = OrderedDict()
+        """The others, and when each came."""
 
     def __len__(self) -> int:
         return len(self._known) + len(self._new)
+
+    def tags(self, since_s: float) -> tuple[int, ...] | None:
+        """Of the callers' clusters. None if one that has waited since then gave none."""
+        if self._untagged and next(iter(self._untagged.values())) <= since_s:
+            return None
+        return tuple(set(self._tags.values()))
 
     def add(self, plain: socket.socket, now_s: float) -> None:
         plain.setblocking(False)
         caller = None
         with contextlib.suppress(OSError):
             caller = caller_in(plain.recv(_CLIENT_HELLO_BYTES, socket.MSG_PEEK))
+        if caller and caller.tag is not None:
+            self._tags[plain] = caller.tag
+        else:
+            self._untagged[plain] = now_s
         if caller and caller.new:
             self._untold[plain] = now_s
             if self._new and has_hung_up(self._new[0]):  # Its turn might never come.
@@ -50,7 +63,7 @@ class WaitingRoom:
     def take(self) -> socket.socket:
         self._turn_of_new = bool(self._new) and not (self._turn_of_new and self._known)
         plain = self._new.pop() if self._turn_of_new else heapq.heappop(self._known)[2]
-        self._untold.pop(plain, None)
+        self._forget(plain)
         return plain
 
     def make_room(self) -> bool:
@@ -71,8 +84,12 @@ class WaitingRoom:
             self.take().close()
 
     def _drop_oldest(self) -> None:
-        self._untold.pop(plain := self._new.popleft(), None)
+        self._forget(plain := self._new.popleft())
         plain.close()
+
+    def _forget(self, plain: socket.socket) -> None:
+        for known in self._untold, self._tags, self._untagged:
+            known.pop(plain, None)
 
 
 def has_hung_up(plain: socket.socket) -> bool:

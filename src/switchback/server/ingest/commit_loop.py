@@ -28,6 +28,7 @@ from switchback.metadata.store import MAX_OPERATIONS, Outcome
 from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest import limits
+from switchback.server.ingest.feeds import Feeds
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.ingest.pace import EARLY_GAP_US
@@ -37,7 +38,8 @@ from switchback.server.placement.health import HealthMonitor
 from switchback.timing import COMMIT_TICK_US
 
 OUTAGE_US = 2 * SECOND_US
-"""A cycle that takes longer was not working: its time counts towards nobody's silence."""
+"""No cycle counts for more towards anybody's silence. One that takes longer was an outage, and counts for
+nothing, unless the owner was in good health throughout, and only waited for slow stores."""
 _TIMER_ERROR_US = 2_000
 _BUDGETS_WHILE_BEHIND = 2
 """A cycle ends in a wait for the disks and the metadata store, so a longer one gets more done each second."""
@@ -82,9 +84,9 @@ class CommitLoop:
         time: FleetTime,
         health: HealthMonitor,
         meters: Meters,
-        has_crowded_door: Callable[[], bool],
+        feeds: Feeds,
     ) -> None:
-        self._has_crowded_door = has_crowded_door
+        self._feeds = feeds
         self._meters = meters
         self._owned = owned
         self._time = time
@@ -105,7 +107,7 @@ class CommitLoop:
 
     async def run(self) -> None:
         last_us = self.tick_us = self._clock.monotonic_us()
-        worked_us = 0
+        worked_us, lapses = 0, -1
         while True:
             if self._full:
                 self._full = not await self._has_room("raw")
@@ -115,20 +117,22 @@ class CommitLoop:
                         self._period = _Period.of(await self._meta.transact(read=[RETENTION]))
             began_us = self._clock.monotonic_us()
             if not self._owned.may_commit:
+                lapses = -1
                 await asyncio.sleep(EARLY_GAP_US / SECOND_US)
                 continue
             shards, asking = list(self._owned.shards.values()), self._pace.begin()
-            if began_us - last_us <= OUTAGE_US:
-                worked_us += began_us - last_us
+            if began_us - last_us <= OUTAGE_US or lapses == self._health.lapses:
+                worked_us += min(began_us - last_us, OUTAGE_US)
             else:
                 for owned in shards:
                     if owned.held:
                         owned.held.resume()
-            last_us = began_us
+            last_us, lapses = began_us, self._health.lapses
             if began_us >= self.tick_us - _TIMER_ERROR_US:
                 self.tick_us = began_us + COMMIT_TICK_US
             else:
                 shards = [owned for owned in shards if owned in asking]
+            self._feeds.note_hung_doors()
             await self._cycle(shards, worked_us)
             if self._owned.shards:
                 self._pace.begin_by(self.tick_us)
@@ -188,7 +192,7 @@ class CommitLoop:
             if (shard := owned.held) is None:
                 continue
             share_bytes = min(max(1, int(budget_bytes * share)), limits.BUDGET_BYTES)
-            ready, shard.has_crowded_door = None, self._has_crowded_door()
+            ready, shard.blind_us = None, self._feeds.blind_spots.length_us(shard.cluster)
             with owned.containing_faults():
                 if full:
                     ready = shard.frozen_step(self._may_seal, owned.marks)

@@ -26,6 +26,7 @@ from switchback.server.feed_messages import (
     TellOfHalts,
 )
 from switchback.server.feed_writer import FeedWriter
+from switchback.server.ingest.blind_spots import BlindSpots
 from switchback.server.ingest.senders import Sender
 from switchback.server.placement.assignment import Assignment
 from switchback.wire.frames import FrameReader, encode_frame
@@ -35,8 +36,8 @@ from switchback.wire.messages import Close, Closed, Refuse, Renew, Send, ServerM
 QUIET_AFTER_US = 60 * SECOND_US
 """A door probes a feed that has nodes long before this, and closes one that has none."""
 INTRODUCED_WITHIN_US = 10 * SECOND_US
-CROWDED_FOR_US = 10 * SECOND_US
-"""After a door last said so. A busy door says it late, and its last callers have yet to be heard."""
+HUNG_AFTER_US = 2 * SECOND_US
+"""A door probes a feed that has nodes sooner than this."""
 
 log = logging.getLogger(__name__)
 
@@ -83,7 +84,7 @@ class Feeds:
         self.route = route
         self.clock = clock
         self.open: dict[FeedProtocol, None] = {}
-        self.crowded_until_us = 0
+        self.blind_spots = BlindSpots(clock)
         self._token = server_token.encode()
         self._live: set[str] = set()
 
@@ -91,14 +92,17 @@ class Feeds:
         """The protocol factory for an owner's port."""
         return FeedProtocol(self)
 
-    def has_crowded_door(self) -> bool:
-        return self.clock.monotonic_us() < self.crowded_until_us
+    def note_hung_doors(self) -> None:
+        for feed in self.open:
+            if feed.hangs:
+                self.blind_spots.note_hang(feed.heard_us)
 
     def admits(self, token: str) -> bool:
         return secrets.compare_digest(token.encode(), self._token)
 
-    def sweep(self, assignment: Assignment) -> None:
+    def sweep(self, assignment: Assignment, owner: str) -> None:
         """A machine that loses power closes nothing, and its nodes would seem to be connected."""
+        self.blind_spots.follow(assignment, owner)
         live, now_us = (
             {name for name, server in assignment.servers.items() if server.live},
             self.clock.monotonic_us(),
@@ -119,6 +123,10 @@ class FeedProtocol(asyncio.Protocol):
         self._lines: dict[int, Line] = {}
         self._frames = FrameReader(FROM_DOOR, MAX_HELLO_BYTES)
 
+    @property
+    def hangs(self) -> bool:
+        return bool(self._lines) and self._feeds.clock.monotonic_us() - self.heard_us >= HUNG_AFTER_US
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self.writer = FeedWriter(self._write)
@@ -126,6 +134,8 @@ class FeedProtocol(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._feeds.open.pop(self, None)
+        if self._lines:
+            self._feeds.blind_spots.note_hang(self.heard_us)
         for number in list(self._lines):
             self.end_line(number)
         self.writer.discard()
@@ -172,4 +182,4 @@ class FeedProtocol(asyncio.Protocol):
         elif isinstance(message, Probe):
             self.writer.say(Echo())
         elif isinstance(message, Crowded):
-            self._feeds.crowded_until_us = self._feeds.clock.monotonic_us() + CROWDED_FOR_US
+            self._feeds.blind_spots.note_kept_out(message.tags)

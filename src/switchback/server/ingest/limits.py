@@ -1,6 +1,6 @@
 """The bounds on a shard's steps, memory and answers, and how they relate to the hard limits below them.
 
-A step is one segment, so it must fit in one. A checkpoint or a step's reports may span several.
+A step fits in one segment, but for a large withdrawal. That, a checkpoint or reports may span several.
 """
 
 from switchback.ledger.roster import MAX_GONE, MAX_SPANS_IN_SEAL

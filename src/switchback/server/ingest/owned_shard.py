@@ -301,7 +301,7 @@ class OwnedShard:
         """Return once the mark is committed. The stream may close first, or leave in a split."""
         self._shard()  # There must be one to take it.
         done = asyncio.get_running_loop().create_future()
-        self._marks.append((Mark(stream, gone, by), done))
+        self._marks.append((Mark(stream, gone, by, holds=gone), done))
         self._owner.pace.ask(self)
         if not await done:
             raise NotFoundError(f"Stream {stream} is not on the roster of {self.name}.")

@@ -88,7 +88,7 @@ class OwnedShards:
         line.host, self._lobby.lines[line] = self._lobby, None
         hello, assignment = line.sender.hello, self._membership.assignment
         if (name := assignment.shard_of(hello)) not in self.shards and self._is_ours(name):
-            if name not in assignment.owners and len(self.shards.keys() | assignment.owners) >= MAX_SHARDS:
+            if name not in assignment.owners and not self._has_room_for(name):
                 return line.reply(last=Refuse("limit", f"this install has {MAX_SHARDS} shards, the limit"))
             self._open(name)
             self.wants_briefing.set()
@@ -97,17 +97,20 @@ class OwnedShards:
 
     def report(self) -> Report:
         able = self._health.of_store() is Health.UP and self._time.now() is not None
-        shards = {name: self._load(shard) for name, shard in self.shards.items()}
+        shards = {name: self._load(shard) for name, shard in self.shards.items() if self._is_listed(shard)}
         return Report(ready=able, member=replace(self._membership.identity, able=able), shards=shards)
 
     def obey(self) -> None:
         """Call after each heartbeat."""
         owners = self._membership.assignment.owners
+        unnamed = self.catalog.clusters() - owners.keys() if self._membership.assignment.overflows else set()
         for name, shard in list(self.shards.items()):
-            if not self._is_ours(name) or (name not in owners and self._load(shard).unused):
+            if not self._is_ours(name) or (
+                not (name in owners or name in unnamed) and self._load(shard).unused
+            ):
                 self._close(name)
-        for name, owner in owners.items():
-            if owner == self.name and name not in self.shards and self._is_ours(name):
+        for name in [*(name for name, owner in owners.items() if owner == self.name), *sorted(unnamed)]:
+            if name not in self.shards and self._is_ours(name):
                 self._open(name)
         for line in list(self._lobby.lines):
             self.route(line)
@@ -123,7 +126,8 @@ class OwnedShards:
         while not (
             is_news()
             and self._health.own() > Health.DOUBTED
-            and self._membership.assignment.owners.get(shard) == self.name
+            and (owner := self._membership.assignment.assigned_owner(shard))
+            and owner.name == self.name
         ):
             await self._briefed.wait()
 
@@ -134,6 +138,16 @@ class OwnedShards:
     def _is_ours(self, name: str) -> bool:
         owner = self._membership.assignment.owner(name)
         return owner is not None and owner.name == self.name
+
+    def _is_listed(self, shard: OwnedShard) -> bool:
+        """A heartbeat leaves out the idle shards that the assignment has no room for."""
+        assignment = self._membership.assignment
+        return not assignment.overflows or shard.name in assignment.owners or bool(shard.senders.by_stream)
+
+    def _has_room_for(self, cluster: str) -> bool:
+        listed = {name for name, shard in self.shards.items() if self._is_listed(shard)}
+        named = self._membership.assignment.owners
+        return len(listed | named.keys()) < MAX_SHARDS or cluster in self.catalog.clusters()
 
     def _open(self, name: str) -> None:
         self.shards[name] = shard = OwnedShard(name, self)

@@ -85,8 +85,8 @@ class Shard:
         self.cluster = ledger.state.cluster
         self.log = log
         self.ledger = ledger
-        self.has_crowded_door = False
-        """Then a silence may be the servers' own fault, and makes no stream missing or gone."""
+        self.blind_us: float = 0
+        """So much of the latest silence may be the servers' fault, and makes no stream missing or gone."""
         self._senders = senders
         self._catalog = catalog
         self._errands = ErrandList()
@@ -196,8 +196,7 @@ class Shard:
         (marked, acts), must_log = self._take_marks(step, marks), False
         if state.worked_us - self._upkeep_worked_us >= _UPKEEP_EVERY_US:
             self._upkeep_worked_us = state.worked_us
-            if not self.has_crowded_door:
-                self._mark_gone(step)
+            self._mark_gone(step)
             must_log = len(state.roster.silent_since(state.worked_us - _UPKEEP_EVERY_US)) > 0
         unfinished = self._seal(step) or self._senders.pending > 0
         must_log |= self._ready_blocks != self.log.head.ready
@@ -241,7 +240,8 @@ class Shard:
             return self._ready(step, state_before, kind="kept")
         if ledger.state.format < LATEST_FORMAT:
             step.apply(Upgrade(LATEST_FORMAT))
-        marked, acts = self._take_marks(step, marks)
+        at_once = [msgspec.structs.replace(mark, holds=False) for mark in marks]  # No wait would ever end.
+        marked, acts = self._take_marks(step, at_once)
         unfinished, must_log = self._seal(step), self._ready_blocks != writer.head.ready
         return self._ready(step, state_before, unfinished, marked, acts, must_log=must_log, kind="kept")
 
@@ -336,7 +336,7 @@ class Shard:
         )
         self._left_us = {key: us for key, us in self._left_us.items() if state.roster.active(key)}
         couriered = {sender.hello.stream for sender in self._senders.couriers}
-        for stream in sealing.gone(state, experiments, self._left_us):
+        for stream in sealing.gone(state, experiments, self._left_us, self.blind_us):
             if not (stream in self._senders.by_stream or stream in couriered):
                 step.apply(Mark(stream, gone=True, by=None))
 
@@ -348,13 +348,14 @@ class Shard:
             default=inf,
         )
         queued = {sender.hello.stream for sender in waiting}
-        if self.has_crowded_door:
-            queued.update(key for key, stream in state.roster.streams.items() if not stream.marked)
         if not state.is_split:
-            return _fills_step(self._close(step, sealing.due(state, queued, born_us)))
+            return _fills_step(self._close(step, sealing.due(state, queued, born_us, blind_us=self.blind_us)))
         for dropped in sealing.unscheduled(state, self._catalog.histories):
             step.apply(dropped)
-        due, siblings = list(sealing.due(state, queued, born_us, limits.PARTS_AHEAD)), self._siblings
+        due, siblings = (
+            list(sealing.due(state, queued, born_us, limits.PARTS_AHEAD, self.blind_us)),
+            self._siblings,
+        )
         siblings.take_news()
         self._ready_blocks = joint_sealing.ready_in(state, due)
         for record in joint_sealing.parts_to_drop(state, siblings):

@@ -14,6 +14,7 @@ from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import Ref
 from switchback.server.ingest.errands import Errand, ErrandList, Stores, drop
 
+_READS_AT_ONCE = 8
 _LEAST_PAUSE_S = 0.025
 _MOST_PAUSE_S = 1.0
 _PAUSE_SHARE = 0.1
@@ -83,8 +84,14 @@ class _Lookout:
             await asyncio.sleep(pause_s)
             return None
         parts = dict(known.parts)
-        for start, ref in refs.items():
-            if start not in parts or ref != known.refs[start]:
-                read = await read_seal_parts(stores.segments, ref) if ref else []
-                parts[start] = {part.plan.place: part for part in read}
+
+        async def read(start: str, ref: Ref | None) -> None:
+            found = await read_seal_parts(stores.segments, ref) if ref else []
+            parts[start] = {part.plan.place: part for part in found}
+
+        changed = [start for start, ref in refs.items() if start not in parts or ref != known.refs[start]]
+        for some in range(0, len(changed), _READS_AT_ONCE):
+            await asyncio.gather(
+                *(read(start, refs[start]) for start in changed[some : some + _READS_AT_ONCE])
+            )
         return _News(revision, ready, refs, parts)

@@ -117,7 +117,7 @@ class StepBuilder:
         None if the message stays where it is, since it needs the archive or another lane, or its Ack is full.
         """
         owed = self._owed.get(sender) or self._owed.setdefault(sender, _PendingAnswer())
-        message, work_bytes = sender.inbox[0], 0
+        message, work_bytes, before_bytes = sender.inbox[0], 0, self._ledger.work_bytes
         if owed.late_bytes >= limits.TURN_ANSWERS_BYTES:
             return None
         if not self._ledger.state.holds(sender.hello.stream, sender.hello.role):
@@ -136,7 +136,7 @@ class StepBuilder:
             elif not self._greet(sender, message, owed):
                 return None
         sender.take()
-        return _MESSAGE_COST_BYTES + work_bytes
+        return _MESSAGE_COST_BYTES + work_bytes + self._ledger.work_bytes - before_bytes
 
     def greet_again(self, sender: Sender) -> None:
         """Take the next message only if it is a Hello that needs no record: its stream is on the roster."""
@@ -232,7 +232,8 @@ class StepBuilder:
             return False
         recalled = None if hello.stream in state.progress or owed.mark == DedupeMark() else owed.mark
         born_us = min(sender.born_us, state.at_us)
-        self.apply(Join(hello.stream, hello.node, hello.role, born_us, hello.courier, recalled))
+        again = hello.stream in self._ledger.greeted and state.roster.active(hello.stream)
+        self.apply(Join(hello.stream, hello.node, hello.role, born_us, hello.courier, recalled, again))
         return True
 
     def _deliver(self, sender: Sender, send: Send, owed: _PendingAnswer) -> int | None:

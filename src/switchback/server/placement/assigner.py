@@ -2,8 +2,8 @@
 
 A move costs a replay, and delays the shard's seals. So a shard stays where it is, unless:
 
-- its owner is dead or unable. It goes to its home, the server that its name picks among those that are able,
-  or to the idlest owner if its home has no room.
+- its owner is dead or unable, or a majority cannot call its server. It goes to its home, the server that its
+  name picks among those that are able, or to the idlest owner if its home has no room.
 - it is away from its home, which has room. That fills a server that is new, or has come back.
 - its owner has well over its share of the work. It goes to one with much less.
 
@@ -39,6 +39,7 @@ TOLERATED_US = FULL_US // 6
 """Over an owner's share."""
 STREAMS_AT_ONCE = 1000
 """To one process, in one round, beyond the first shard."""
+_MOST_IDLE = MAX_SHARDS * 3 // 4
 _UNKNOWN = ShardLoad(0, SHARD_US, 0)
 
 
@@ -79,17 +80,24 @@ class Assigner:
         needed: Collection[str],
         now_us: int,
         sealing: bool = False,
+        *,
+        split: Collection[str] = (),
+        in_bucket: bool = False,
     ) -> Assignment:
-        """`needed` are the shards that must have an owner even if they have no nodes."""
+        """`needed` and `split` are the shards that must have an owner even if they have no nodes."""
         live = [heartbeat for name, heartbeat in heartbeats.items() if name not in down]
-        members = _members(heartbeats, down)
+        complaints = Counter(name for heartbeat in live for name in heartbeat.cannot_call)
+        deaf = {name for name, count in complaints.items() if count > len(heartbeats) // 2}
+        members = _members(heartbeats, down, deaf)
         keepers = [heartbeat for heartbeat in live if heartbeat.since_revision]
         keeper = min(
             keepers,
-            key=lambda each: (not each.has_time, each.reader_fails, each.since_revision),
+            key=lambda each: (not each.has_time, each.name in deaf, each.reader_fails, each.since_revision),
             default=None,
         )
         new = replace(last, assigner=self._name, time_keeper=keeper.name if keeper else "", members=members)
+        door_lag_s = max((heartbeat.door_lag_s for heartbeat in live), default=0)
+        new = replace(new, cut_off_owners=_cut_off_owners(members.values(), live), door_lag_s=door_lag_s)
         if self._is_starting(new, heartbeats[self._name], now_us):
             owners = last.owners if any(heartbeat.at_us for heartbeat in live) else {}
             return replace(
@@ -102,12 +110,14 @@ class Assigner:
             return new
 
         listed = _listed(live)
-        shards = _shards(last, listed, needed)
-        self._weigh(shards, _listed(heartbeats.values()) | listed)
+        known = _listed(heartbeats.values()) | listed
+        shards = _shards(last, listed, known, needed, split)
+        self._weigh(shards, known)
+        new = replace(new, overflows=not shards.issuperset(needed))
         plan = _Plan(new, self._loads)
         for shard in shards:
-            # An heir needs another server to store with, and the owner that cannot store is none.
-            if (owner := new.assigned_owner(shard)) and (owner.able or len(able) < 2):
+            # On disks an heir needs another server to store with, and the owner that cannot store is none.
+            if (owner := new.assigned_owner(shard)) and (owner.able or (len(able) < 2 and not in_bucket)):
                 plan.give(shard, owner)
         for shard in sorted(shards - plan.owners.keys(), key=lambda s: (-self._loads[s].work_us, s)):
             plan.give(shard, plan.heir(shard))
@@ -210,15 +220,24 @@ class _Plan:
         return min(self._able, key=lambda member: self._work_us[member.name])
 
 
-def _members(heartbeats: Mapping[str, Heartbeat], down: Collection[str]) -> dict[str, Member]:
+def _members(
+    heartbeats: Mapping[str, Heartbeat], down: Collection[str], deaf: Collection[str]
+) -> dict[str, Member]:
     """A server is listed until it is removed from the install, and an owner only while it lives."""
     members: dict[str, Member] = {}
     for name, heartbeat in sorted(heartbeats.items()):
         if name in down:
             members[name] = replace(heartbeat.member(), live=False, able=False)
         else:
-            members |= {member.name: member for member in (heartbeat.member(), *heartbeat.owners)}
+            for member in heartbeat.member(), *heartbeat.owners:
+                members[member.name] = replace(member, able=False) if name in deaf else member
     return members
+
+
+def _cut_off_owners(members: Iterable[Member], live: Collection[Heartbeat]) -> tuple[str, ...]:
+    all_are = not any(each.takes_nodes for each in live)
+    named = {owner for heartbeat in live for owner in heartbeat.cut_off_owners}
+    return tuple(each.name for each in members if each.worker_of and (all_are or each.name in named))
 
 
 def _able_servers(assignment: Assignment) -> set[str]:
@@ -239,7 +258,21 @@ def _is_claimed(listing: ShardLoad | None, owner: Member) -> bool:
     return listing is not None and listing.process == owner.name and listing.epoch > 0
 
 
-def _shards(last: Assignment, listed: Mapping[str, ShardLoad], needed: Collection[str]) -> set[str]:
+def _shards(
+    last: Assignment,
+    listed: Mapping[str, ShardLoad],
+    known: Mapping[str, ShardLoad],
+    needed: Collection[str],
+    split: Collection[str],
+) -> set[str]:
+    """Those that the assignment names. If there are too many, the idle ones leave room for new nodes'."""
     unused = {shard for shard, load in listed.items() if load.unused}
-    shards = (last.owners.keys() - unused).union(needed)
-    return shards.union(sorted(listed.keys() - unused - shards)[: max(0, MAX_SHARDS - len(shards))])
+    wanted = ((last.owners.keys() | listed.keys()) - unused).union(needed, split)
+    if len(wanted) <= _MOST_IDLE:
+        return wanted
+    shards = set(split)
+    busy = {shard for shard in wanted if known.get(shard, _UNKNOWN).streams}
+    for some, most in (busy, MAX_SHARDS), (wanted, _MOST_IDLE):
+        in_order = sorted(some - shards, key=lambda shard: (shard not in last.owners, shard))
+        shards.update(in_order[: max(0, most - len(shards))])
+    return shards

@@ -2,6 +2,7 @@
 
 It may be wrong, and nothing but speed depends on it: a shard's log is guarded by its head. A shard that it
 does not name goes to its default owner, which lets the nodes wait and asks for the shard in its heartbeat.
+It must fit in one transaction, so of very many clusters it leaves some to their default owners for good.
 """
 
 from collections.abc import Iterable
@@ -18,7 +19,8 @@ from switchback.wire.messages import Hello
 
 ASSIGNMENT = "assignment"
 MAX_SHARDS = 4096
-"""Past this, no shard is opened or assigned for a cluster that only a node has named."""
+"""An assignment or a heartbeat names no more. Past this, no shard is opened for a cluster that only a node
+has named."""
 
 
 class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
@@ -30,6 +32,12 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     redial_us: int = 0
     """Nodes that no server takes call this far apart. So they call about as fast as the doors can shake
     hands."""
+    overflows: bool = False
+    """Some clusters of experiments are not named, and belong to their default owners."""
+    cut_off_owners: tuple[str, ...] = ()
+    """Some of their nodes may be kept from them by a fault of the servers."""
+    door_lag_s: int = 0
+    """For how long some door has hung. Nobody knows whose nodes are calling it."""
 
     @cached_property
     def servers(self) -> dict[str, Member]:
@@ -46,6 +54,8 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return {shard: self.owner(shard) for shard in self.shards_of(cluster)}
 
     def assigned_owner(self, shard: str) -> Member | None:
+        if self.overflows and shard not in self.owners:
+            return self.default_owner(shard)
         member = self.members.get(self.owners.get(shard, ""))
         return member if member and member.worker_of else None
 

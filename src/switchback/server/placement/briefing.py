@@ -56,5 +56,7 @@ class Report(msgspec.Struct, frozen=True):
     """By code."""
     denials: list[Denial] = []
     witnesses: dict[str, int] = {}
-    """While there is no fleet time: how far some nodes put it ahead of the monotonic clock, by stream. These
-    four are a door's."""
+    """While there is no fleet time: how far some nodes put it ahead of the monotonic clock, by stream."""
+    cut_off_owners: tuple[str, ...] = ()
+    cannot_call: tuple[str, ...] = ()
+    """As in a heartbeat. These six are a door's."""

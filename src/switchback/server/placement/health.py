@@ -3,7 +3,7 @@
 There are three kinds of evidence. A server's heartbeat moves in the metadata store. It answers the direct
 call that each other server makes for its time. And its own writes of segments do not fail. Being slow is no
 evidence: moving a busy server's shards would only give the same work, and a replay, to others that are as
-busy.
+busy. While the metadata store is slow, every heartbeat is given longer.
 
 A heartbeat that stands still proves nothing while etcd chooses a leader, since none can move then. So it
 counts only if the server does not answer calls either, or for as long as our own heartbeats got through.
@@ -20,6 +20,7 @@ import msgspec
 
 from switchback.clock import SECOND_US, Clock
 from switchback.server.placement.heartbeat import Heartbeat
+from switchback.slowness import SlowCalls
 
 HEARTBEAT_US = SECOND_US
 OVERDUE_US = HEARTBEAT_US * 5 // 4
@@ -29,6 +30,7 @@ CUT_OFF_AFTER_US = 3 * SECOND_US
 _ELECTIONS_US = 5 * SECOND_US
 """The limit instead while other servers answer. A slow election must not send every node away."""
 _MISSES_OF_THE_LOST = 2
+_SLOW_HEARTBEAT_US = HEARTBEAT_US // 2
 HUNG_AFTER_US = 15 * SECOND_US
 """A worker that has not answered its server for this long is killed."""
 
@@ -60,6 +62,17 @@ class Contact(msgspec.Struct):
     """Those that do not answer this server, though their heartbeats say that they work."""
     answered_us: int | None = None
     """When any last answered."""
+    slow_us: int = 0
+    """How long heartbeats take, if the metadata store is slow."""
+    bucket_works: bool | None = None
+    """By the server's last probes of its S3 store. None if it has none."""
+    cut_off: bool = False
+    """As the server itself last judged it, for a door that is too busy to tell."""
+
+    @property
+    def slack_us(self) -> int:
+        """How much later than usual a heartbeat may then be."""
+        return 6 * max(0, self.slow_us - _SLOW_HEARTBEAT_US)
 
 
 @dataclass
@@ -85,9 +98,13 @@ class HealthMonitor:
         """By server: when it was first found not to answer."""
         self._failing_since_us: float = math.inf
         self._stored_us: float = -math.inf
+        self._slow_heartbeats = SlowCalls()
+        self._failed_probes = 0
+        self.lapses = 0
+        """For a worker: it grows while the process is paused, cut off or unable to store."""
 
     def own(self) -> Health:
-        silent_us = self.silent_us()
+        silent_us = self._late_us()
         if silent_us < DOWN_AFTER_US:
             return self.of_store()
         limit_us = _ELECTIONS_US if self.contact.misses else CUT_OFF_AFTER_US
@@ -110,6 +127,8 @@ class HealthMonitor:
     def of_store(self) -> Health:
         """A busy peer may be too slow to tell the time, and still take segments."""
         now_us = self._clock.monotonic_us()
+        if self.contact.bucket_works is False and now_us - self._stored_us >= DOWN_AFTER_US:
+            return Health.UNABLE
         has_peers = self._reaches_peers() or now_us - self._stored_us < DOWN_AFTER_US
         return Health.UP if has_peers and now_us - self._failing_since_us < DOWN_AFTER_US else Health.UNABLE
 
@@ -119,12 +138,12 @@ class HealthMonitor:
         silent = name in self.unanswering()
         if seen:
             watched_us = (self.contact.heartbeat_us or 0) - max(seen.first_us, self._in_touch_since_us)
-            still_us = max(watched_us, seen.age_us if silent else 0)
+            still_us = max(watched_us, seen.age_us if silent else 0) - self.contact.slack_us
             if seen.heartbeat.stopped or still_us >= DOWN_AFTER_US:
                 return Health.DOWN
             if still_us >= OVERDUE_US:
                 return Health.DOUBTED
-        if self.silent_us() >= (HEARTBEAT_US if silent else DOWN_AFTER_US):
+        if self._late_us() >= (HEARTBEAT_US if silent else DOWN_AFTER_US):
             return Health.DOUBTED
         return Health.UNABLE if seen and not seen.heartbeat.able else Health.UP
 
@@ -138,6 +157,9 @@ class HealthMonitor:
         sent_us = self.contact.heartbeat_us
         return math.inf if sent_us is None else self._clock.monotonic_us() - sent_us
 
+    def _late_us(self) -> float:
+        return self.silent_us() - self.contact.slack_us
+
     def unanswering(self) -> set[str]:
         return self.contact.alone | {name for name, misses in self.contact.misses.items() if misses}
 
@@ -147,14 +169,21 @@ class HealthMonitor:
 
     def follow(self, contact: Contact) -> None:
         """For a worker."""
+        self.lapses += self.own() is not Health.UP
         self.contact = contact
 
     def heartbeat_failed(self) -> None:
         self._in_touch_since_us, self.contact.heartbeat_failed = math.inf, True
 
     def heartbeat_written(self, sent_us: int) -> None:
-        if self.silent_us() >= DOWN_AFTER_US or self._in_touch_since_us == math.inf:
-            self._in_touch_since_us = self._clock.monotonic_us()
+        now_us = self._clock.monotonic_us()
+        if self._late_us() >= DOWN_AFTER_US or self._in_touch_since_us == math.inf:
+            self._in_touch_since_us = now_us
+        if now_us - sent_us > _SLOW_HEARTBEAT_US:
+            self._slow_heartbeats.note(sent_us / SECOND_US, now_us / SECOND_US)
+        else:
+            self._slow_heartbeats = SlowCalls()
+        self.contact.slow_us = int(self._slow_heartbeats.usual_s(now_us / SECOND_US) * SECOND_US)
         self.contact.heartbeat_us, self.contact.heartbeat_failed = sent_us, False
 
     def saw(self, heartbeats: dict[str, tuple[Heartbeat, int]], fleet_us: int | None) -> None:
@@ -186,6 +215,10 @@ class HealthMonitor:
         self.contact.misses = {name: count for name, count in self.contact.misses.items() if name in servers}
         self.contact.alone &= servers
         self.contact.given_up_by &= servers
+
+    def bucket_probed(self, works: bool) -> None:
+        self._failed_probes = 0 if works else self._failed_probes + 1
+        self.contact.bucket_works = self._failed_probes < _MISSES_OF_THE_LOST
 
     def store_failed(self) -> None:
         self._failing_since_us = min(self._failing_since_us, self._clock.monotonic_us())

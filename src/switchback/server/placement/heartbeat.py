@@ -73,6 +73,13 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):
     """Those that are alive."""
     reader_fails: bool = False
     """Then it cannot watch for harm, so any other server is senior to it."""
+    cannot_call: tuple[str, ...] = ()
+    """The servers that live, and take no calls from this one or its doors."""
+    cut_off_owners: tuple[str, ...] = ()
+    """Those that its doors have nodes for, and cannot reach."""
+    door_lag_s: int = 0
+    """For how long one of its doors has not answered it, if that is overdue."""
+    takes_nodes: bool = True
 
     def member(self) -> Member:
         return Member(

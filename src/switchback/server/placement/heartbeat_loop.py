@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable
+from itertools import islice
 
 import msgspec
 
@@ -23,7 +24,7 @@ from switchback.metadata.store import Outcome, WatchedStore
 from switchback.server.catalog.catalog import CATALOG, Catalog, CatalogRead
 from switchback.server.fleet_time import TIME_KEYS, FleetTime
 from switchback.server.placement.assigner import Assigner, is_sealing
-from switchback.server.placement.assignment import ASSIGNMENT, Assignment, decode_assignment
+from switchback.server.placement.assignment import ASSIGNMENT, MAX_SHARDS, Assignment, decode_assignment
 from switchback.server.placement.health import HEARTBEAT_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import SERVERS, Heartbeat, decode_heartbeat
 from switchback.server.placement.membership import Membership
@@ -80,6 +81,9 @@ class HeartbeatLoop:
                 began_us = self._clock.monotonic_us()
                 self._news.clear()
                 uneasy = await self._round(brief)
+                if self._health.contact.slow_us:  # Commits and reads need their turns at a slow store.
+                    took_us = self._clock.monotonic_us() - began_us
+                    await asyncio.sleep(min(took_us, self._health.contact.slow_us) / SECOND_US)
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(
                         self._left_s(began_us, _UNEASY_US if uneasy else HEARTBEAT_US)
@@ -106,6 +110,7 @@ class HeartbeatLoop:
     async def _pass_on(self, event: asyncio.Event, brief: Callable[[CatalogRead | None], None]) -> None:
         while await event.wait():
             event.clear()
+            self._health.contact.cut_off = self._health.is_cut_off()
             brief(None)  # The heartbeat may be waiting for a store that it cannot reach.
             self._news.set()
 
@@ -119,6 +124,7 @@ class HeartbeatLoop:
             catalog = None
         uneasy = catalog is None or self._is_uneasy()
         self._membership.follow(self._assignment)
+        self._health.contact.cut_off = self._health.is_cut_off()
         brief(catalog)
         return uneasy
 
@@ -142,7 +148,15 @@ class HeartbeatLoop:
         heartbeat = self._heartbeat()
         put = {self._key: msgspec.msgpack.encode(heartbeat), **self._time.puts()}
         asked_for = heartbeat.loads.keys() - self._assignment.owners.keys()
-        gist = heartbeat.since_revision, heartbeat.has_time, heartbeat.able, heartbeat.owners, asked_for
+        paths = heartbeat.cannot_call, heartbeat.cut_off_owners, heartbeat.door_lag_s
+        gist = (
+            heartbeat.since_revision,
+            heartbeat.has_time,
+            heartbeat.able,
+            heartbeat.owners,
+            asked_for,
+            paths,
+        )
         if gist != self._last_gist:
             put[NOTICE] = b""
         leads = self._assignment.assigner == self._membership.name
@@ -178,6 +192,8 @@ class HeartbeatLoop:
     def _heartbeat(self) -> Heartbeat:
         now, me, reports = self._time.now(), self._membership.identity, self._workers.reports().values()
         owners = tuple(report.member for report in reports if report.member)
+        loads = {shard: load for report in reports for shard, load in report.shards.items()}
+        contact = self._health.contact
         return Heartbeat(
             name=me.name,
             api_url=me.api_url,
@@ -187,11 +203,15 @@ class HeartbeatLoop:
             since_revision=self._since_revision,
             has_time=now is not None and self._since_revision > 0,
             able=any(owner.able for owner in owners),
-            loads={shard: load for report in reports for shard, load in report.shards.items()},
+            loads=dict(islice(loads.items(), MAX_SHARDS)),
             at_us=now and now.middle_us,
             bookmark=self._time.bookmark(),
             owners=owners,
-            reader_fails=self._readers.failing,
+            reader_fails=self._readers.failing or contact.bucket_works is False,
+            cannot_call=tuple(sorted(contact.apart.union(*(report.cannot_call for report in reports)))),
+            cut_off_owners=tuple(sorted({owner for report in reports for owner in report.cut_off_owners})),
+            door_lag_s=self._workers.lag_s("door"),
+            takes_nodes="door" not in self._workers.lacking(),
         )
 
     def _see(self, outcome: Outcome, asked_us: int | None) -> None:
@@ -207,6 +227,8 @@ class HeartbeatLoop:
         self._assignment = decode_assignment(entry.value) if entry else Assignment()
         self._assigned_revision = outcome.revision_of(ASSIGNMENT)
         me = self._assignment.members.get(self._membership.name)
+        if me and not me.live:  # It may not know of its own absence, if its clock stood still meanwhile.
+            self._since_revision = 0
         if me and me.able and self._time.now():
             self._starting = False
 
@@ -222,10 +244,18 @@ class HeartbeatLoop:
         }
         splits = [key.removeprefix(SPLITS) for key in outcome.entries if key.startswith(SPLITS)]
         splits = splits if self._catalog.restoration.done else []  # The restore still writes their heads.
-        needed = self._catalog.clusters().union(splits, map(cluster_of, splits))
         now = self._time.now()
         sealing = now is not None and is_sealing(self._catalog.histories.values(), now.middle_us)
-        new = self._assigner.next(last, heartbeats, down, needed, self._clock.monotonic_us(), sealing)
+        new = self._assigner.next(
+            last,
+            heartbeats,
+            down,
+            self._catalog.clusters(),
+            self._clock.monotonic_us(),
+            sealing,
+            split={*splits, *map(cluster_of, splits)},
+            in_bucket=self._health.contact.bucket_works is not None,
+        )
         if new != last:
             put = {ASSIGNMENT: msgspec.msgpack.encode(new), ASSIGNED: b""}
             expect = {ASSIGNMENT: self._assigned_revision}

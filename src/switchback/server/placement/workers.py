@@ -9,6 +9,7 @@ import asyncio
 import logging
 import math
 import os
+from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple, Protocol
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 from switchback.clock import SECOND_US, Clock
 from switchback.errors import InputError
 from switchback.server.placement.briefing import Briefing, Report
-from switchback.server.placement.health import HUNG_AFTER_US, Health, HealthMonitor
+from switchback.server.placement.health import HUNG_AFTER_US, OVERDUE_US, Health, HealthMonitor
 
 CORES_VARIABLE = "SWITCHBACK_PROCESSES"
 """How many cores to start workers for. It is unset by default, since a server counts its own, up to
@@ -32,6 +33,8 @@ _RESTART_AFTER_S = 0.5
 STEADY_AFTER_US = 10 * SECOND_US
 FAILING_AFTER_US = 30 * SECOND_US
 """With no worker that has run for `STEADY_AFTER_US`. One restart takes less."""
+_LONGEST_STEP_US = 64 * HUNG_AFTER_US
+_FORGIVEN_AFTER_US = 600 * SECOND_US
 
 log = logging.getLogger(__name__)
 
@@ -72,6 +75,8 @@ class _Running:
     told: Briefing | None = None
     asked_us: int | None = None
     """When the oldest briefing that it has not answered was sent."""
+    owes_halt: bool = False
+    """Whether those briefings had a new halt."""
 
 
 def owner_name(server: str, number: int) -> str:
@@ -104,12 +109,28 @@ class Workers:
         self._running: dict[Slot, _Running] = {}
         self._steady_us = math.inf
         """When a steady worker last answered, or else when the first was started."""
+        self._early_ends = Counter[Slot]()
+        """How many have ended since one was last ready."""
+        self._killed: dict[Slot, tuple[int, int]] = {}
+        """Of those that were last killed at work: when, and how long the next is given."""
 
     @property
     def ready(self) -> bool:
         """Whether some worker of each role is."""
         ready = {slot.role for slot, report in self.reports().items() if report.ready}
         return ready == {slot.role for slot in self.slots}
+
+    def lacking(self) -> list[Role]:
+        """The roles in which every worker has lately failed to start, or has ended at once."""
+        failing = {slot for slot, ends in self._early_ends.items() if ends > 1}
+        return sorted({slot.role for slot in failing} - {s.role for s in self.slots if s not in failing})
+
+    def lag_s(self, role: Role) -> int:
+        """The longest that any has owed an answer, be it paused or only busy. 0 unless one is overdue."""
+        now_us = self._clock.monotonic_us()
+        asked_us = (each.asked_us or now_us for slot, each in self._running.items() if slot.role == role)
+        lag_us = now_us - min(asked_us, default=now_us)
+        return math.ceil(lag_us / SECOND_US) if lag_us >= OVERDUE_US else 0
 
     @property
     def failing(self) -> bool:
@@ -128,13 +149,19 @@ class Workers:
         return [self._health_of(each) for each in self._running.values() if each.report]
 
     def brief(self, briefing: Briefing) -> None:
-        for each in self._running.values():
-            if each.report:
+        for slot, each in self._running.items():
+            if each.report and not each.patience.expired():
                 each.worker.send(_news_in(briefing, each.told))
+                each.owes_halt |= slot.role == "door" and bool(
+                    _halted(briefing) - _halted(each.told or briefing)
+                )
                 each.told = briefing
                 if each.asked_us is None:
                     each.asked_us = self._clock.monotonic_us()
-                    each.patience.reschedule(asyncio.get_running_loop().time() + HUNG_AFTER_US / SECOND_US)
+                    patience_s = self._patience_us(slot) / SECOND_US
+                    each.patience.reschedule(asyncio.get_running_loop().time() + patience_s)
+                if each.owes_halt and each.worker.is_paused():
+                    each.patience.reschedule(0)  # Its nodes hear of the halt at the next door that they call.
 
     def replace_paused(self) -> None:
         """At once, for workers whose work no other takes over meanwhile."""
@@ -151,6 +178,12 @@ class Workers:
     def _health_of(self, each: _Running) -> Health:
         return self._health.of_worker(each.asked_us, each.worker.is_paused)
 
+    def _patience_us(self, slot: Slot) -> int:
+        """The next meets the work that the last was killed at, so it gets longer, or it might never end."""
+        killed_us, patience_us = self._killed.get(slot, (0, HUNG_AFTER_US))
+        lately = self._clock.monotonic_us() - killed_us < _FORGIVEN_AFTER_US + patience_us
+        return patience_us if lately else HUNG_AFTER_US
+
     async def _keep_running(self, slot: Slot) -> None:
         while True:
             log.info("starting %s", slot)
@@ -161,6 +194,7 @@ class Workers:
                 log.warning("%s hangs, and has been killed", slot)
             except OSError as error:
                 log.warning("cannot start %s: %s", slot, error)
+            self._early_ends[slot] += 1
             await asyncio.sleep(_RESTART_AFTER_S)
 
     async def _listen(self, slot: Slot, worker: Worker) -> None:
@@ -172,14 +206,25 @@ class Workers:
                     last, was_down = running.report, self._health_of(running) is Health.DOWN
                     if last is None or was_down or report.wants_briefing or report.member != last.member:
                         self.changed.set()
-                    running.report, running.asked_us = report, None
+                    running.report, running.asked_us, running.owes_halt = report, None, False
                     patience.reschedule(None)
+                    if report.ready:
+                        del self._early_ends[slot]
                     if (now_us := self._clock.monotonic_us()) >= steady_from_us:
                         self._steady_us = now_us
+        except TimeoutError:
+            if slot.role == "owner" and not worker.is_paused():
+                patience_us = min(2 * self._patience_us(slot), _LONGEST_STEP_US)
+                self._killed[slot] = self._clock.monotonic_us(), patience_us
+            raise
         finally:
             self._running.pop(slot, None)
             self.changed.set()
             await worker.end()
+
+
+def _halted(briefing: Briefing) -> set[str]:
+    return set(briefing.admissions.halted if briefing.admissions else ())
 
 
 def _news_in(briefing: Briefing, told: Briefing | None) -> Briefing:

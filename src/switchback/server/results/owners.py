@@ -135,7 +135,6 @@ class LocalShards:
         if not self.identity.worker_of:
             folder, pids = await asyncio.to_thread(_footprint, folder)
         now, waits = self._core.time.now(), self._core.health.contact.heartbeat_us is None
-        problem = "" if self._core.healthy else "it lacks the metadata store or fleet time"
         server = ServerStatus(
             name=self.identity.name,
             up=not waits,
@@ -143,7 +142,7 @@ class LocalShards:
             dir=folder,
             pids=pids,
             api=self.identity.api_url,
-            problem=WAITS_FOR_QUORUM if waits else problem,
+            problem=WAITS_FOR_QUORUM if waits else self._core.problem,
             shards=shards,
             load_bytes_per_s=int(load),
             streams=streams,

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -20,6 +20,7 @@ from switchback.server.results.disk_forecast import Forecaster
 from switchback.server.results.owners import QUICK_PATIENCE_S, Owners, SelfReport
 from switchback.server.results.status import status_of
 from switchback.wording import concerns, states
+from switchback.wording.format import listed
 
 RECENT_US = 24 * 3600 * SECOND_US
 """An experiment that ended before this is no news."""
@@ -75,6 +76,7 @@ class Survey:
                 *self._of_verdicts(judged, briefs),
                 *chain.from_iterable(of_seals),
                 *of_fleet_time(self._wanted_jump()),
+                *of_absent_members(etcd_problems.keys() - {report.server.name for report in reports}),
             ]
         disk = None if quick else self._forecaster.as_it_stands(reports)
         return Look(status_of(self._catalog, reports, disk, found), reports, briefs)
@@ -121,6 +123,15 @@ def recent(catalog: Catalog, among: Iterable[History] | None = None) -> list[His
         for history in (catalog.histories.values() if among is None else among)
         if history.experiment.start_us <= now.middle_us < (history.halted_us or history.end_us) + RECENT_US
     ]
+
+
+def of_absent_members(names: Collection[str]) -> list[Concern]:
+    """Those that this server's bundle gives an etcd member, and that are not part of the install."""
+    text = (
+        f"etcd has no member on {listed(names)}, so the install has less to spare. Start that server. "
+        "If it was removed, copy every bundle again, and restart the servers in turn."
+    )
+    return [Concern("server", text, urgent=True)] if names else []
 
 
 def of_fleet_time(jump: Jump | None) -> list[Concern]:

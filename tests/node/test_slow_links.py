@@ -1,0 +1,64 @@
+"""A node at the end of a slow link. Time is virtual."""
+
+import asyncio
+
+import pytest
+
+from switchback.wire import messages as wire
+from switchback.wire.stamp import Status
+from tests.node.world import Pipe, World
+from tests.server.clients import CLUSTER, started
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
+from verification.simulation.rawlog import Stored
+
+
+@pytest.mark.parametrize("bytes_per_s", [30_000, 5_000])
+@simulated
+async def test_a_burst_gets_through_an_uplink_far_slower_than_a_megabit(bytes_per_s, monkeypatch):
+    loop = asyncio.get_running_loop()
+
+    def write(pipe, data):
+        pipe._written_s = max(getattr(pipe, "_written_s", 0), loop.time()) + len(data) / bytes_per_s
+        loop.call_at(pipe._written_s, pipe._carry, pipe._up, data, pipe._session.feed)
+
+    monkeypatch.setattr(Pipe, "write", write)
+    with World() as world:
+        node = await world.ready_node()
+        node.record(60_000)
+        await asyncio.sleep(4 * 600_000 / bytes_per_s)
+        assert node.stream.stats().acknowledged == 60_000
+        assert len(world.heard(wire.Hello)) < 8
+
+
+def is_confirmed(stamp):
+    return stamp.status is Status.CONFIRMED
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.9])
+@simulated
+async def test_no_measurement_is_included_that_finished_outside_the_kept_window(delay_s, monkeypatch):
+    world = await started()
+    network = world.network
+    later = network._later
+
+    def uplink_is_slow(after_s, source, *rest):
+        later(after_s + delay_s * (not source.startswith(("s1", "etcd"))), source, *rest)
+
+    fields = {"block_us": 4_000_000, "washout_us": 1_000_000, "blocks": 10}
+    await world.users.write("create", experiment := world.experiment("alpha", [CLUSTER], **fields))
+    monkeypatch.setattr(network, "_later", uplink_is_slow)
+    world.node(CLUSTER, rate=50)
+    while true_us() < experiment.end_us + 500_000:
+        await asyncio.sleep(0.01)
+    await world.settle()
+    finished_us = {n: served.finished_us for n, served in enumerate(world.evidence.requests)}
+    rows = [row for row in Stored(world.install).logs[CLUSTER].rows if any(map(is_confirmed, row.stamps))]
+
+    def into_block_us(time_us):
+        return (time_us - experiment.start_us) % experiment.block_us
+
+    kept = [row for row in rows if 1_000_000 <= into_block_us(row.time_us) < 3_800_000]
+    included = [row for row in kept if not row.clock_in_doubt]
+    assert len(included) > len(kept) / 2 if delay_s else included == kept
+    assert all(980_000 <= into_block_us(finished_us[row.n]) < 3_820_000 for row in included)

@@ -1,0 +1,174 @@
+"""Servers and doors that fail in part. None keeps a shard in vain, or gets a healthy node named."""
+
+import asyncio
+
+import pytest
+
+from switchback.clock import SECOND_US
+from switchback.server.placement.workers import Slot
+from switchback.wire.calling import Caller, caller_in, tag_of
+from switchback.wire.messages import Ack
+from tests.server.clients import CLUSTER, RawClient, started
+from verification.simulation.checkers import broken_promises
+from verification.simulation.loop import simulated
+from verification.simulation.rawlog import Stored
+from verification.simulation.workers import SimulatedDoor
+
+DOOR = Slot("door", 1)
+
+
+async def serving(servers, nodes=4, missing_after_s=5, **fields):
+    world = await started(servers)
+    for _ in range(nodes):
+        world.node(CLUSTER, rate=5)
+    fields = {"blocks": 60, "missing_after_us": missing_after_s * SECOND_US, **fields}
+    await world.users.write("create", world.experiment("alpha", [CLUSTER], **fields))
+    await asyncio.sleep(5)
+    return world
+
+
+def seals(world):
+    return Stored(world.install).logs[CLUSTER].seals
+
+
+async def assert_whole(world):
+    await world.settle()
+    assert not any(seal.missing for seal in seals(world))
+    assert not any(node.stream.stats().late for node in world.nodes)
+    assert broken_promises(world.evidence, Stored(world.install)) == {}
+
+
+def close_ports(world, patch, name, api):
+    """To the other servers and to nodes. The machine's own calls still work."""
+    network = world.network
+    call, connect = network.call, network.connect
+
+    async def call_unless_closed(caller, callee, work):
+        if api and callee.place == name != caller.place:
+            await asyncio.Event().wait()
+        return await call(caller, callee, work)
+
+    async def connect_unless_closed(caller, address, *more):
+        if address.startswith(f"{name}:") and caller.place != name:
+            await asyncio.sleep(1)
+            raise TimeoutError
+        return await connect(caller, address, *more)
+
+    patch.setattr(network, "call", call_unless_closed)
+    patch.setattr(network, "connect", connect_unless_closed)
+    for machine in world.install.machines.values():  # New doors, which have no connection from before.
+        machine.server.workers[DOOR].process.kill()
+
+
+@pytest.mark.parametrize("api", [True, False], ids=["every port", "only the owners' ports and the door's"])
+@simulated
+async def test_a_server_that_takes_no_calls_loses_its_shards_for_as_long(api, monkeypatch):
+    world = await serving(3, nodes=8)
+    deaf = world.install.owner(CLUSTER)
+    close_ports(world, monkeypatch, deaf.name, api)
+    await asyncio.sleep(35)
+    sealed = len(seals(world))
+    for _ in range(60):
+        await asyncio.sleep(1)
+        assert world.install.owner(CLUSTER) not in (deaf, None)
+    assert len(seals(world)) >= sealed + 25
+    monkeypatch.undo()
+    await assert_whole(world)
+
+
+@pytest.mark.parametrize("failing", [1, 2])
+@simulated
+async def test_a_server_without_its_bucket_has_no_shard_and_is_not_senior(failing):
+    world = await started(3)
+    clusters = [f"cache-{number}" for number in range(12)]
+    await world.users.write("create", world.experiment("alpha", clusters, start_us=2 * 10**15))
+    machines = list(world.install.machines.values())
+    await asyncio.sleep(3)
+    machines.sort(key=lambda machine: not machine.server.core.is_senior)
+    for machine in machines * 2:
+        machine.server.core.health.bucket_probed(machine not in machines[:failing])
+    await asyncio.sleep(40)
+    assert not any(each.server.shards or each.server.core.is_senior for each in machines[:failing])
+    assert all(map(world.install.owner, clusters))
+
+
+@pytest.mark.parametrize("missing_after_s", [1, 10])
+@simulated
+async def test_a_hung_door_gets_no_node_named(missing_after_s):
+    world = await serving(1, missing_after_s=missing_after_s, blocks=25)
+    world.install.machines["s1"].server.workers[DOOR].process.pause()
+    await assert_whole(world)
+
+
+@simulated
+async def test_a_dead_node_is_named_though_a_door_keeps_stalling():
+    world = await serving(1)
+    dead = await RawClient.join(world)
+    dead.socket.abort()
+    door = world.install.machines["s1"].server.workers[DOOR].process
+    for _ in range(16):
+        door.pause()
+        await asyncio.sleep(2.4)
+        door.resume()
+        await asyncio.sleep(0.1)
+    assert {gap.stream for seal in seals(world) for gap in seal.missing} == {dead.stream}
+
+
+@pytest.mark.parametrize(("waiting", "named"), [("another", True), (CLUSTER, False)])
+@simulated
+async def test_callers_in_a_queue_hold_up_only_their_own_cluster(waiting, named, monkeypatch):
+    world = await serving(1)
+    monkeypatch.setattr(SimulatedDoor, "is_crowded", lambda _: True)
+    tag = caller_in(Caller(True, 0, tag_of(waiting)).label.encode()).tag
+    monkeypatch.setattr(SimulatedDoor, "waiting_tags", lambda _: (tag,))
+    (await RawClient.join(world)).socket.abort()
+    await asyncio.sleep(20)
+    assert any(seal.missing for seal in seals(world)) is named
+
+
+@simulated
+async def test_the_nodes_of_a_paused_door_hear_of_a_halt():
+    world = await serving(3, nodes=9, block_us=3600 * SECOND_US)
+    await asyncio.sleep(15)
+    for machine in list(world.install.machines.values())[:2]:
+        machine.server.workers[DOOR].process.pause()
+    await world.users.halt("alpha")
+    await asyncio.sleep(2.5)
+    assert all(node.stream.link.grant.experiments[0].halted for node in world.nodes)
+
+
+@simulated
+async def test_a_starved_door_sends_its_nodes_away_when_its_server_is_cut_off():
+    world = await serving(3, nodes=9, block_us=3600 * SECOND_US)
+    doors = {name: machine.server.workers[DOOR] for name, machine in world.install.machines.items()}
+    name = max(doors, key=lambda name: doors[name].door._report().connections)
+    world.network.cut((name,), ("s", "etcd"))
+    for _ in range(20):
+        doors[name].process.pause()
+        await asyncio.sleep(0.62)
+        doors[name].process.resume()
+        await asyncio.sleep(0.08)
+    assert not doors[name].door.serving and not doors[name].door._report().connections
+
+
+@simulated
+async def test_a_healthy_node_that_is_marked_gone_is_not_shut_out():
+    world = await serving(1, nodes=0, missing_after_s=60, blocks=10)
+    client = await RawClient.join(world)
+    batch = client.batch(0)
+    await asyncio.sleep(8)
+    await world.install.owner(CLUSTER).server.shards[CLUSTER].mark(client.stream, True, "someone")
+    await asyncio.sleep(1)
+    again = await RawClient.join(world, stream=client.stream)
+    again.say(batch)
+    assert (await again.next(Ack)).late == ()
+
+
+@simulated
+async def test_a_node_that_registers_again_and_again_and_never_reports_is_named():
+    world = await serving(1)
+    client = await RawClient.join(world)
+    for _ in range(10):
+        await asyncio.sleep(2)
+        client = await RawClient.join(world, stream=client.stream)
+    assert {gap.stream for seal in seals(world) for gap in seal.missing} == {client.stream}

@@ -1,0 +1,145 @@
+"""Whatever has been accepted fits every step, record, grant and message."""
+
+import asyncio
+import socket
+
+import msgspec
+import pytest
+
+from switchback.clock import SECOND_US
+from switchback.ledger.ledger import Ledger
+from switchback.metadata.transaction import MAX_TRANSACTION_BYTES
+from switchback.schedule import grant_size
+from switchback.schedule.plan import BlockPlan
+from switchback.server import worker_link
+from switchback.server.ingest import owned_shards
+from switchback.server.placement import assigner, heartbeat_loop
+from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
+from switchback.server.placement.briefing import Briefing, Report
+from switchback.server.placement.health import HUNG_AFTER_US, HealthMonitor
+from switchback.server.placement.workers import Slot, Workers
+from switchback.wire.limits import MAX_EXPERIMENTS, MAX_FRAME_BYTES
+from switchback.wire.messages import ExperimentGrant, GrantedRun
+from tests.ledger import driver
+from tests.server.clients import started
+from tests.server.test_assigner import Servers
+from verification.simulation.checkers import broken_promises
+from verification.simulation.clocks import SimulatedClock, true_us
+from verification.simulation.loop import simulated
+from verification.simulation.rawlog import Stored
+
+
+def test_an_assignment_of_any_number_of_clusters_fits_one_transaction():
+    servers = Servers(3, 2, {f"{number}".ljust(128, "x"): 0 for number in range(12_000)})
+    servers.run(2)
+    assert len(msgspec.msgpack.encode(servers.assignment)) < MAX_TRANSACTION_BYTES
+    assert all(map(servers.assignment.assigned_owner, servers.streams))
+
+
+@simulated
+async def test_clusters_that_the_assignment_has_no_room_for_seal_and_fail_over(monkeypatch):
+    for module in assigner, heartbeat_loop, owned_shards:
+        monkeypatch.setattr(module, "MAX_SHARDS", 4)
+    monkeypatch.setattr(assigner, "_MOST_IDLE", 2)
+    world = await started(3)
+    clusters = [f"cache-{number:02}" for number in range(12)]
+    await world.users.write("create", world.experiment("alpha", clusters, blocks=10))
+    for cluster in clusters[6:]:
+        world.node(cluster, rate=5)
+    await asyncio.sleep(8)
+    world.install.machines["s2"].server.process.kill()
+    await world.all_seal()
+    assert len(decode_assignment(world.install.metadata.entries[ASSIGNMENT].value).owners) == 4
+    world.install.machines["s2"].start()
+    await world.settle()
+    assert not any(node.stream.stats().late for node in world.nodes)
+    assert broken_promises(world.evidence, Stored(world.install)) == {}
+
+
+async def test_a_message_between_a_server_and_its_worker_has_no_limit():
+    ours, theirs = socket.socketpair()
+    reader, closing = await asyncio.open_connection(sock=ours, limit=worker_link._LONGEST_LINE_BYTES)
+    _, writer = await asyncio.open_connection(sock=theirs)
+    report = Report(refusals={"x" * (20 << 20): 1})
+    worker_link._send(writer, report)
+    assert msgspec.json.decode(await worker_link._line(reader), type=Report) == report
+    writer.close(), closing.close()
+
+
+def test_a_backlog_is_tallied_without_a_walk_through_every_open_block(monkeypatch):
+    log, blocks, looks = driver.Driver().at(1000), 200, []
+    log.join("a", born=0)
+    for block in range(blocks):
+        log.open(block, block_us=4 * SECOND_US)
+    for block in range(blocks):
+        log.send("a", None, driver.rows([driver.stamp(block)], [4 * block + 2]))
+    start_us = BlockPlan.start_us
+    monkeypatch.setattr(
+        BlockPlan, "start_us", property(lambda plan: looks.append(1) or start_us.__get__(plan))
+    )
+    tallies = log.ledger.tallies()
+    assert len(looks) < 20 * blocks and [sum(tally.confirmed) for tally in tallies] == [1] * blocks
+    replayed = Ledger.empty("c")
+    for step in log.log:
+        replayed.replay(step)
+    assert replayed.checkpoint() == log.ledger.checkpoint()
+
+
+@simulated
+async def test_an_owner_whose_first_step_outlasts_the_patience_of_its_server_gets_through():
+    starts, finished = [], asyncio.Event()
+
+    class Busy:
+        def __init__(self):
+            starts.append(true_us())
+            self.reports = 0
+
+        def send(self, _):
+            pass
+
+        async def receive(self):
+            self.reports += 1
+            if self.reports > 1:
+                await asyncio.sleep(3 * HUNG_AFTER_US / SECOND_US)
+                finished.set()
+            return Report(ready=True)
+
+        def is_paused(self):
+            return False
+
+        async def end(self):
+            pass
+
+    async def start(_):
+        return Busy()
+
+    clock = SimulatedClock()
+    workers = Workers(health := HealthMonitor(clock, 1), clock, [Slot("owner", 1)], start)
+    running = asyncio.create_task(workers.run())
+    for _ in range(120):
+        await asyncio.sleep(1)
+        workers.brief(Briefing(health.contact, None, None, {}, None, None))
+    running.cancel()
+    assert finished.is_set() and len(starts) == 3
+
+
+def grant(name, versions, arm_bytes=0, blocks=2):
+    settings = {"x": "x" * arm_bytes}
+    runs = tuple(GrantedRun(v + 1, v * blocks, bytes(blocks), (settings, settings)) for v in range(versions))
+    return ExperimentGrant(name, 0, SECOND_US, 900 * SECOND_US, 900 * SECOND_US, False, runs)
+
+
+def test_an_experiment_that_has_ended_makes_room_in_a_full_grant():
+    running = [grant(f"e{number:02}", 1, blocks=100) for number in range(MAX_EXPERIMENTS)]
+    assert grant_size.fitted([grant("a", 1), *running], 3 * SECOND_US) == tuple(running)
+
+
+@pytest.mark.parametrize("read_s", [0, 5, 19])
+def test_a_grant_of_many_edits_is_shortened_and_expires_where_it_ends(read_s):
+    whole = [grant(f"e{number:02}", 10, 9000) for number in range(MAX_EXPERIMENTS)]
+    fitted = grant_size.fitted(whole, read_s * SECOND_US)
+    assert len(fitted) == MAX_EXPERIMENTS and len(msgspec.msgpack.encode(fitted)) < MAX_FRAME_BYTES
+    for each in fitted:
+        end_s = each.runs[-1].first_block + 2
+        assert each.runs[0].first_block <= read_s < end_s
+        assert each.expires_us == (900 if end_s == 20 else end_s) * SECOND_US

@@ -1,0 +1,40 @@
+"""One server's monotonic clock stands still or is slewed. Fleet time goes on as before."""
+
+import asyncio
+import time
+
+import pytest
+
+from switchback.clock import SECOND_US
+from switchback.server.steady_clock import SteadyClock
+from tests.server.test_fleet_time import errors_us
+from tests.server.test_time_under_faults import keeper, serving
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
+
+
+@pytest.mark.parametrize("pause_s", [0.6, 1.5, 8])
+@pytest.mark.parametrize("seed", range(3))
+@simulated
+async def test_a_keeper_whose_clock_stood_still_sets_nobody_back(pause_s, seed):
+    world = await serving(3, seed)
+    await asyncio.sleep(10 + world.random.random())
+    paused = world.install.machines[keeper(world)]
+    others = [machine.server.core for machine in world.install.machines.values() if machine is not paused]
+    paused.server.process.pause()
+    await asyncio.sleep(pause_s)
+    paused.clock.booted_us -= int(pause_s * SECOND_US)
+    paused.server.process.resume()
+    for _ in range(150):
+        await asyncio.sleep(0.1)
+        assert all(abs(core.time.now().middle_us - true_us()) < 50_000 for core in others)
+    assert max(map(abs, errors_us(world))) < 50_000
+
+
+def test_a_servers_clock_ignores_a_slew_and_counts_sleep(monkeypatch):
+    clocks_s = {time.CLOCK_MONOTONIC_RAW: 100, time.CLOCK_MONOTONIC: 90, time.CLOCK_BOOTTIME: 95}
+    monkeypatch.setattr(time, "clock_gettime_ns", lambda which: clocks_s[which] * 10**9)
+    began_us = (clock := SteadyClock()).monotonic_us()
+    for which, passed_s in zip(clocks_s, (12, 13, 13 + 60), strict=True):
+        clocks_s[which] += passed_s
+    assert clock.monotonic_us() - began_us == (12 + 60) * SECOND_US

@@ -1,0 +1,111 @@
+"""A slow store costs time, and nothing else."""
+
+import asyncio
+import time
+
+import pytest
+
+from switchback.clock import SECOND_US
+from switchback.errors import UnavailableError
+from switchback.metadata import sqlite
+from switchback.slowness import Timeout
+from tests.server.clients import CLUSTER, seals, started
+from verification.simulation import meta
+from verification.simulation.checkers import broken_promises
+from verification.simulation.loop import simulated
+from verification.simulation.rawlog import Stored
+
+
+async def seals_while_slow(world, for_s):
+    await asyncio.sleep(for_s)
+    await world.users.read()
+    assert len(seals(world)) >= for_s // 2 // 5
+    assert not any(seal.missing for seal in seals(world))
+
+
+async def serving(servers):
+    world = await started(servers)
+    node = world.node(CLUSTER, rate=5)
+    fields = {"block_us": 5 * SECOND_US, "blocks": 40, "missing_after_us": 5 * SECOND_US}
+    await world.users.write("create", world.experiment("alpha", [CLUSTER], **fields))
+    await asyncio.sleep(3)
+    return world, node
+
+
+@pytest.mark.parametrize(("servers", "sync_s"), [(1, 2.5), (3, 2.5), (3, 7)])
+@simulated
+async def test_blocks_seal_on_slow_disks(servers, sync_s):
+    world, node = await serving(servers)
+    for machine in world.install.machines.values():
+        machine.disk.sync_s = sync_s
+    await seals_while_slow(world, 180)
+    for machine in world.install.machines.values():
+        machine.disk.sync_s = 0.005
+    await world.settle()
+    assert node.stream.stats().late == 0 and broken_promises(world.evidence, Stored(world.install)) == {}
+
+
+@pytest.mark.parametrize("servers", [1, 3])
+@simulated
+async def test_blocks_seal_and_no_shard_moves_while_metadata_takes_two_seconds(servers, monkeypatch):
+    world, _ = await serving(servers)
+    transact = meta.MetaClient.transact
+
+    async def slowly(self, **asked):
+        await asyncio.sleep(2 if asked.get("put") else 0)
+        return await transact(self, **asked)
+
+    monkeypatch.setattr(meta.MetaClient, "transact", slowly)
+    await asyncio.sleep(40)
+    epoch = world.install.owner(CLUSTER).server.shards[CLUSTER].epoch
+    await seals_while_slow(world, 120)
+    assert world.install.owner(CLUSTER).server.shards[CLUSTER].epoch == epoch
+
+
+async def answers(timeout, took_s):
+    try:
+        await timeout.run(asyncio.sleep(took_s), 1)
+    except TimeoutError:
+        await asyncio.sleep(min(took_s, 70))
+        return False
+    return True
+
+
+@simulated
+async def test_a_timeout_grows_after_two_late_answers_and_shrinks_again():
+    timeout = Timeout()
+    assert [await answers(timeout, 3) for _ in range(4)] == [False, False, True, True]
+    await asyncio.sleep(60)
+    assert timeout.seconds(1) == 1
+
+
+@simulated
+async def test_an_outage_lengthens_no_timeout():
+    timeout = Timeout()
+    assert not any([await answers(timeout, 1000) for _ in range(3)]) and timeout.seconds(1) == 1
+
+
+async def test_a_busy_writer_keeps_no_other_process_out_of_a_slow_sqlite(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite, "TIMEOUT_S", 0.1)
+    write = sqlite.SqliteMeta._write
+
+    def write_slowly(self, *arguments):
+        time.sleep(0.15)
+        return write(self, *arguments)
+
+    monkeypatch.setattr(sqlite.SqliteMeta, "_write", write_slowly)
+    stores = [sqlite.SqliteMeta(tmp_path / "metadata.sqlite") for _ in range(2)]
+    written = [0, 0]
+
+    async def keep_writing(number):
+        while min(written) < 3:
+            try:
+                await stores[number].transact(put={"key": b""})
+                written[number] += 1
+            except UnavailableError:
+                await asyncio.sleep(0.1)
+
+    async with asyncio.timeout(60):
+        await asyncio.gather(keep_writing(0), keep_writing(1))
+    for store in stores:
+        await store.close()
