@@ -74,8 +74,10 @@ def exports(body, wanted, at_s=0):
 
 
 class Bench:
-    def __init__(self, *its_rules, uncounted_from_s=-600, listings=UNLISTED, possible=None, opened_s=0):
-        self.listings = listings
+    def __init__(
+        self, *its_rules, uncounted_from_s=-600, listings=UNLISTED, possible=None, opened_s=0, washout_s=0
+    ):
+        self.listings, self._washout_us = listings, washout_s * S
         self.line = object()
         """As if the exports came on one connection, straight from an SDK. None for any other way."""
         self.meter = Meter(us(uncounted_from_s), 0, set() if possible is None else possible, us(opened_s))
@@ -114,9 +116,8 @@ class Bench:
     def settle(self, final=True):
         """As a server's, the grant has only the blocks from ten seconds ago on."""
         now_us, first = us(self._now_s), max(int(self._now_s - 10) // 100, 0)
-        run = GrantedRun(
-            1, first, bytes(block % 2 for block in range(first, first + 5)), ({}, {}), self._rules
-        )
+        arms = bytes(block % 2 for block in range(first, first + 5))
+        run = GrantedRun(1, first, arms, ({}, {}), self._rules, self._washout_us)
         grant = ExperimentGrant("e", us(0), 100 * S, 200 * S, now_us + 200 * S, False, (run,))
         stamps = Stamps(
             GrantState((grant,), 0, Fix(0, Interval(now_us, now_us))), 0, self._past, self.listings

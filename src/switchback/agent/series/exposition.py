@@ -222,11 +222,17 @@ def _as_wanted(page: Page, types: dict[str, str], rules: Rules) -> None:
     """A counter answers to its name with or without `_total`, unless another metric has the other name."""
     present = {series.name for series, _ in page.points} | {series.name for series in page.refused}
     present |= {name for name, kind in types.items() if kind != "counter"}
+    histograms = {series.name for series, point in page.points if point.buckets is not None}
+    counters = {series.name for series, point in page.points if point.buckets is None}
+    present |= {name + part for name in histograms for part in _PARTS}
     answers_to: dict[str, list[str]] = {}
     for name in rules.counters:
         other = name.removesuffix(_TOTAL) if name.endswith(_TOTAL) else name + _TOTAL
         exposed = name if name in present or types.get(other) not in ("counter", None) else other
-        if (kind := types.get(exposed) or types.get(name)) not in (None, "untyped", "unknown"):
+        kind = types.get(exposed) or types.get(name)
+        if name in rules.histograms and (kind == "counter" or (not kind and exposed in counters)):
+            continue
+        if kind not in (None, "untyped", "unknown"):
             page.is_gauge[name] = kind in ("gauge", "gaugehistogram", "stateset", "info")
         if not page.is_gauge.get(name):
             answers_to.setdefault(exposed, []).append(name)

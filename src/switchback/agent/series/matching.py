@@ -59,7 +59,10 @@ class Matching:
         for term in rules.terms:
             names = {term.selector.name, term.selector.family}
             family = [
-                each for name in names if term.reads(name) for each in by_name[name, bool(term.rule.tick_us)]
+                (series, point)
+                for name in filter(term.reads, names)
+                for series, point in by_name[name, bool(term.rule.tick_us)]
+                if name == term.selector.name or point.buckets is not None
             ]
             new, old = _evidence(term, family, page, rules), before.get(term)
             replaces = old is None or new.grade >= old.grade or (whole and new.grade is Grade.WRONG)

@@ -125,9 +125,7 @@ class Meter:
         for interval in *earlier, self._ready(latest, final):
             self._make_rows(interval, stamps, earliest_us, settled)
         last_us, complete_us = self._last_span[1], self.increases.complete_us
-        if final or (
-            complete_us > last_us and stamps.period_at(complete_us)[0] != stamps.period_at(last_us)[0]
-        ):
+        if final or (complete_us > last_us and stamps.period_at(complete_us) != stamps.period_at(last_us)):
             self._drop_waiting(settled)
         self._causes |= {metric: (why, self._now_us) for metric, why in self._columns.problems.items()}
         self._columns.problems.clear()
@@ -148,7 +146,8 @@ class Meter:
     def _make_rows(self, interval: Interval, stamps: Stamps, earliest_us: int, settled: Settled) -> None:
         for its_stamps, time_us, its in self._by_stamps(interval.increases, stamps, earliest_us):
             confirmed = {stamp for stamp in its_stamps if stamp.status is Status.CONFIRMED}
-            if not confirmed.issubset(self._last_stamps):
+            has_moved_on = stamps.period_at(time_us) != stamps.period_at(self._last_span[1])
+            if confirmed and (has_moved_on or not confirmed.issubset(self._last_stamps)):
                 self._drop_waiting(settled)
             span, rules = (min(each.from_us for each in its), time_us), stamps.rules_at(time_us)
             self._last_stamps, self._last_span = its_stamps, span
@@ -159,7 +158,7 @@ class Meter:
                 settled.parts.append(Part(rows, time_us, max(time_us - span[0], 0) * bool(confirmed)))
 
     def _drop_waiting(self, settled: Settled) -> None:
-        why = "One side of the ratio grew, and the other did not within the same block"
+        why = "One side of the ratio grew, and the other did not within the same washout or kept window"
         settled.uncertain += (
             self._doubt(each, self._last_span, why) for each in self._columns.drop_waiting()
         )

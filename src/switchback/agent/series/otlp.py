@@ -192,6 +192,8 @@ def _by_time(export: Export) -> list[Export]:
 def _add(page: Page, family: Series, metric: proto.Metric, rules: Rules, wall_us: int) -> None:
     kind = str(metric.WhichOneof("data"))
     data, name = getattr(metric, kind), family.name
+    if kind == "sum" and data.is_monotonic and name in rules.histograms:
+        return
     is_gauge = page.is_gauge[name] = kind == "gauge" or (kind == "sum" and not data.is_monotonic)
     if name not in (rules.gauges if is_gauge else rules.counters):
         return

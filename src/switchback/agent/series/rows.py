@@ -33,10 +33,13 @@ class Sum:
     buckets: Counter[Bucket] = field(default_factory=Counter)
     waited: bool = False
     """It has a total from an interval in which only other labels had rows."""
+    share: float = 0.0
+    """The part of earlier totals that belongs to a fraction of `count`, which had no row."""
 
     def absorb(self, other: "Sum") -> None:
         self.totals += other.totals
         self.count += other.count
+        self.share += other.share
         self.waited |= other.waited
 
 
@@ -52,17 +55,15 @@ class Columns:
 
     def drop_waiting(self) -> set[str]:
         """Return the metrics that had a total waiting."""
-        dropped = set()
-        for rule, by_labels in self._sums.items():
-            for each in by_labels.values():
-                dropped |= {rule.metric} if any(each.totals) else set()
-                each.totals = []
-        return dropped
+        sums, self._sums = self._sums, {}
+        return {rule.metric for rule, its in sums.items() if any(any(each.totals) for each in its.values())}
 
     def take(self, increases: Iterable[tuple[Series, Point]], rules: Rules) -> Table:
         sums = self._sums = {rule: self._sums.get(rule) or defaultdict(Sum) for rule in rules.rules}
         for series, point in increases:
             for rule, is_per, suffix, labels in rules.uses(series):
+                if suffix and point.buckets is None:  # The counter x has no x_count.
+                    continue
                 each = sums[rule][labels]
                 if rule.per:
                     # A histogram with no suffix stands for its sum above the line, and its count below.
@@ -102,10 +103,13 @@ class Columns:
         busy = any(each.count >= 1 for each in merged.values())
         for labels, each in merged.items():
             total, count = _total(each.totals), max(int(each.count), 0)
+            fraction, share = each.count - count, each.share
             if count:
-                table[labels][rule.metric], total = _shared(total * rule.scale, count), 0.0
-            if total or each.count != count:
-                self._sums[rule][labels] = Sum([total], each.count - count, waited=busy and bool(total))
+                total += share
+                share = total * fraction / each.count if fraction and math.isfinite(total) else 0.0
+                table[labels][rule.metric], total = _shared((total - share) * rule.scale, count), 0.0
+            if total or fraction:
+                self._sums[rule][labels] = Sum([total], fraction, waited=busy and bool(total), share=share)
 
 
 def row_count(table: Table) -> int:

@@ -48,6 +48,8 @@ class Rules:
         counted = [selector for rule, _, selector in self.terms if not rule.tick_us]
         self.counters = frozenset(name for each in counted for name in (each.name, each.family))
         """With histograms and summaries."""
+        self.histograms = self.counters - {each.name for each in counted}
+        """Wanted only for their count or sum. A counter with such a name is another metric."""
         self.gauges = frozenset(selector.name for rule, _, selector in self.terms if rule.tick_us)
         self.names = self.counters | self.gauges
         named = {matcher.label for term in self.terms for matcher in term.selector.matchers}
