@@ -85,6 +85,7 @@ class Bench:
         self.watermark_us, self._now_s, self._rules = 0, 0, its_rules
         self.values = defaultdict(lambda: defaultdict(list))
         """Of the confirmed rows, by metric and block."""
+        self.ticks_s = defaultdict(list)
         self.stored, self.unread, self.uncertain = Counter(), [], defaultdict(list)
 
     @property
@@ -131,6 +132,7 @@ class Bench:
                     assert {(at_us - us(0)) // (100 * S) for at_us in rows.times_us} == {stamp.block}
                     assert stamp.arm == stamp.block % 2
                     self.values[metric][stamp.block] += values
+                    self.ticks_s[metric] += [at_us / S - T for at_us in rows.times_us]
         self.watermark_us = max(self.watermark_us, settled.watermark_us)
         self.unread += settled.unread
         for span in settled.uncertain:

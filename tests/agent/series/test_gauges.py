@@ -6,7 +6,7 @@ import pytest
 from switchback.analysis.from_series import _over_time
 from switchback.analysis.table import Series, Totals
 from switchback.schedule.experiment import Metric
-from tests.agent.series.meters import Bench, gauge, level, us
+from tests.agent.series.meters import Bench, counter, gauge, level, ratio, us
 
 MEMORY = gauge("memory", "memory_bytes")
 
@@ -16,7 +16,11 @@ def test_a_gauge_is_weighed_by_time_and_not_by_readings():
     for at_s in [*range(50), *range(50, 120, 10)]:
         bench.scrape(at_s, f'memory_bytes{{pool="a"}} {at_s}\nmemory_bytes{{pool="b"}} -1')
     count, total = bench.included("memory", 0)
-    assert count == 100 and total / count == pytest.approx(48.5, abs=1)
+    # Each tick has the nearest sample of its own block, and the earlier of two that are as near.
+    nearest = [
+        min([*range(50), *range(50, 100, 10)], key=lambda at_s: abs(at_s - tick)) for tick in range(100)
+    ]
+    assert (count, total) == (100, sum(nearest) - 100)
     assert bench.included("replicas", 0) == (100, 100) and not bench.named("memory")
 
 
@@ -60,6 +64,8 @@ def test_a_gauge_is_not_guessed_while_it_is_absent_or_unread():
     bench = Bench(MEMORY)
     for at_s in 0, 10, 20, 30, 40, 80, 90:
         bench.scrape(at_s, "memory_bytes 5" * (at_s != 20))
+    # As in Prometheus, a value stands until the first scrape that lacks it.
+    assert bench.ticks_s["memory"] == [*range(20), *range(30, 40), *range(80, 90)]
     assert bench.included("memory") == (40, 200) and bench.named("memory") == [(40, 80)]
 
 
@@ -71,3 +77,56 @@ def test_excluded_ticks_do_not_lower_a_gauge(how, value):
     excluded = Totals(np.array([[0.0, 105.0]]), np.array([[0.0, 1050.0]]))
     found = _over_time(Series(counts, 10 * counts, Metric("lower", gauge=how), excluded=excluded), ticks)
     assert found.sums == pytest.approx(value * found.counts) and found.counts.sum() == 22 * 20
+
+
+@pytest.mark.parametrize("value", [10, 0])
+def test_a_gauge_that_a_live_source_no_longer_exports_is_named_until_it_is_back(value):
+    """One that is set on change still has its value, and one that is observed has gone. 0 is 0 either way."""
+    bench = Bench(MEMORY)
+    for at_s in range(0, 400, 5):
+        set_now = at_s <= 10 or at_s >= 300
+        bench.export(counter("other", (-9, at_s, 1)), *[level("memory.bytes", at_s, value)] * set_now)
+    assert bench.settle().named("memory") == [(15, 300)] * bool(value)
+    assert ("every export" in bench.said("memory")) == bool(value)
+
+
+def test_a_point_with_no_value_is_not_zero():
+    bench = Bench(MEMORY, ratio("one", "asked", "asked"))
+    for at_s in 10, 20, 30:
+        asked = counter("asked", (-900, at_s, None if at_s == 20 else at_s))
+        bench.export(level("memory.bytes", at_s, None), asked)
+    assert bench.settle().stored["memory"] == 20 and bench.included("memory") == (0, 0)
+    assert "no counter can have" in bench.said("one") and not bench.stored["one"]
+
+
+def test_a_gauge_that_is_refused_is_named():
+    bench = Bench(MEMORY)
+    for at_s in 0, 10, 20, 30:
+        bench.scrape(at_s, "memory_bytes 5" if at_s != 20 else "memory_bytes five")
+    assert bench.named("memory") == [(10, 30)] and "text format" in bench.said("memory")
+
+
+@pytest.mark.parametrize("started_s", [-50.5, None])
+def test_a_dead_process_is_in_no_gauge_and_its_death_is_named(started_s):
+    bench = Bench(gauge("replicas", "up"))
+    for at_s in 0, 10:
+        bench.scrape(at_s, "", started_s)
+    bench.meter.note_refusal(us(12))
+    for at_s in 30, 40:
+        bench.scrape(at_s, "", started_s and 28.5)
+    assert bench.included("replicas") == (22, 22) and bench.unread == [(us(10), us(30) + 1)]
+
+
+def test_a_restart_between_two_scrapes_is_named_though_only_gauges_are_read():
+    bench = Bench(MEMORY)
+    for at_s in 0, 10, 20, 30:
+        bench.scrape(at_s, "memory_bytes 5", -50.5 if at_s < 20 else 18.5)
+    assert bench.included("memory") == (21, 105) and bench.unread == [(us(10), us(20) + 1)]
+
+
+@pytest.mark.parametrize("shown", ["", "cache_bytes 5"], ids=["hidden", "stale"])
+def test_a_dead_server_behind_an_exporter_is_in_no_gauge_and_is_named(shown):
+    bench = Bench(gauge("memory", "cache_bytes"))
+    for at_s in range(0, 100, 10):
+        bench.scrape(at_s, f"cache_up 0\n{shown}" if 10 < at_s < 80 else "cache_up 1\ncache_bytes 5")
+    assert bench.included("memory") == (21, 105) and bench.named("memory") == [(10, 80)] and bench.unread

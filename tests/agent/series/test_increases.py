@@ -59,7 +59,8 @@ def test_a_relabelled_target_does_not_bring_its_past_to_its_new_labels():
 def test_a_slight_doubt_does_not_cost_the_rest_of_its_interval():
     bench = Bench(ERROR)
     for at_s in range(10, 100, 10):
-        bench.scrape(at_s, page({"200": 100 * at_s} | {str(300 + each): 1 for each in range(at_s // 10)}))
+        counts = {"200": 100 * at_s} | {str(300 + each): 1 for each in range(at_s // 10)}
+        bench.scrape(at_s, f"asked_up 1\n{page(counts)}")
     assert bench.included("error") == (8000, 0) and bench.named("error")[-1][1] == 90
 
 
@@ -125,7 +126,7 @@ def test_an_exporter_that_hides_its_counters_is_named_for_as_long():
 def test_every_block_has_all_that_was_served_outside_its_named_spans_and_no_more(seed, tells):
     """Through restarts, exporters with a past, late and hidden series, and falls."""
     chance, bench, served, stored = random.Random(seed), Bench(ONE), {}, {}
-    counts, created, started_s, hidden = Counter(), {}, -500, set()
+    counts, created, started_s, hidden, last_shown = Counter(), {}, -500, set(), None
     for at_s in range(5, 3000, 10):
         event, served[at_s] = chance.random(), 0
         if event < 0.02:
@@ -142,7 +143,9 @@ def test_every_block_has_all_that_was_served_outside_its_named_spans_and_no_more
             counts[code] += 1
             served[at_s] += 1
         shown = {code: count for code, count in counts.items() if code not in hidden}
-        before = bench.stored["one"]
+        if tells == "nothing" and event < 0.02 and shown == last_shown:
+            served[at_s] = 0  # It restarted, and its page is byte for byte that of an idle process.
+        before, last_shown = bench.stored["one"], shown
         bench.scrape(
             at_s,
             page(shown, {code: created[code] for code in shown} if tells == "created" else None),
@@ -150,7 +153,7 @@ def test_every_block_has_all_that_was_served_outside_its_named_spans_and_no_more
         )
         stored[at_s] = bench.stored["one"] - before
         assert bench.stored["one"] <= sum(served.values())
-    named = bench.named("one")
+    named = bench.settle().named("one")
     for at_s, count in served.items():
         assert stored[at_s] >= count or any(start <= at_s - 5 < end for start, end in named)
     for block in range(30):

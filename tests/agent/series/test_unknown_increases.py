@@ -72,7 +72,7 @@ def test_a_swap_to_a_process_with_a_longer_past_is_not_counted():
 
 @pytest.mark.parametrize(
     "increases",
-    [[50] * 5 + [5000] * 5, [0, 700, 0, 0, 900, 0, 0, 0, 0, 0], [200] * 4 + [750] + [200] * 5, [9000] * 10],
+    [[50] * 5 + [5000] * 5, [0, 700, 0, 0, 900, 0, 0, 0, 0, 0], [200] * 4 + [1500] + [200] * 5, [9000] * 10],
     ids=["surge", "bursts", "spike", "busy"],
 )
 def test_real_traffic_is_all_counted_in_its_own_block(increases):
@@ -158,14 +158,14 @@ def test_a_process_with_no_start_time_is_seen_to_die(after, refused):
 
 @pytest.mark.parametrize("tells", ["nothing", "start", "created"])
 @pytest.mark.parametrize("seed", range(30))
-def test_scrapes_count_exactly_and_name_only_restarts_and_first_values_of_unknown_age(seed, tells):
+def test_scrapes_count_exactly_and_name_only_restarts(seed, tells):
     chance, bench, counts, created, started_s = random.Random(seed), Bench(ONE), Counter(), {}, 95
     for at_s in range(100, 1000, 10):
         restarts, fails, lost = at_s > 100 and chance.random() < 0.1, chance.random() > 0.8, 0
         if restarts := restarts and at_s - started_s > 100:
             counts, created, started_s = Counter(), {}, at_s - 5
         for code in (codes := ["200"] * (1 if restarts else 30) + ["500"] * fails):
-            lost += code not in counts and tells != "created"
+            lost += restarts and code not in counts and tells != "created"
             created.setdefault(code, at_s - 1)
             counts[code] += 1
         before, text = bench.stored["one"], page(counts, created if tells == "created" else None)
@@ -241,3 +241,19 @@ def test_one_process_under_several_resources_is_one_source():
     assert names((30, {"pod": "p", "via": "x"}), (30, {"pod": "p", "via": "y"})) == own, "two copies"
     assert names((41, {"pod": "q"})).keys().isdisjoint(own), "another process that shares its id"
     assert names((30, {"service.instance.id": "b"})).keys().isdisjoint(own)
+
+
+@pytest.mark.parametrize(("failed_s", "back_s", "named"), [(20, 40, [(10, 40)]), (12, 14, [])])
+def test_a_hang_is_named_when_the_same_process_answers_again(failed_s, back_s, named):
+    bench = Bench(ONE)
+    bench.scrape(10, page({"200": 0}), started_s=-50.5)
+    bench.meter.note_silence(us(failed_s), 15_000_000)
+    bench.scrape(back_s, page({"200": 5}), started_s=-50.5)
+    assert bench.stored["one"] == 5 and bench.named("one") == named and len(bench.unread) == len(named)
+
+
+def test_a_target_that_is_listed_before_it_listens_has_not_died():
+    bench = Bench(ONE)
+    bench.meter.note_refusal(us(10))
+    bench.scrape(60, page({"200": 0}), started_s=8.5)
+    assert not bench.unread

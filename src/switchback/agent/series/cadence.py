@@ -10,7 +10,7 @@ import statistics
 from collections import deque
 
 from switchback.agent.series.otlp import Export
-from switchback.agent.series.points import Point, Series
+from switchback.agent.series.points import UP, Point, Series
 from switchback.agent.series.source import Ending
 from switchback.clock import SECOND_US
 from switchback.spans import Span
@@ -25,6 +25,13 @@ BUSY = 8
 REMEMBERED = 16
 _DRIFT_US = SECOND_US // 4
 """Of an export timer, in one turn."""
+_AT_ONCE_US = SECOND_US // 20
+"""Exports so close together are flushes, or of several providers, and not a timer's."""
+
+
+def _series_of(export: Export) -> set[Series]:
+    """Every request is given `up`."""
+    return {series for series, _ in export.page.points + export.page.levels if series.name != UP.name}
 
 
 class Cadence:
@@ -34,7 +41,11 @@ class Cadence:
         """Of the latest export, by the source's clock."""
         self._peers_us = peers_us
         self._gaps_us: deque[int] = deque(maxlen=REMEMBERED)
+        self._paces_us: deque[int] = deque(maxlen=REMEMBERED)
+        """The gaps that may be its timer's."""
         self._names: set[str] = set()
+        self._series: set[Series] = set()
+        """Of the latest export."""
         self._has_deltas = self._is_steady = self._splits = self._chains = False
         self._in_a_row = self._unbroken_from_us = 0
         self._line: object = None
@@ -50,13 +61,21 @@ class Cadence:
 
     @property
     def patience_us(self) -> int:
-        return MISSED_EXPORTS * self.every_us + EXPORT_TIMEOUT_US
+        paces_us = (
+            [each for each in self._paces_us if each >= SECOND_US] or self._paces_us or [USUAL_EVERY_US]
+        )
+        return MISSED_EXPORTS * statistics.median_high(paces_us) + EXPORT_TIMEOUT_US
 
     def is_next(self, export: Export) -> bool:
         """Or else it is a part of the latest, whose metrics may be timed a moment apart, or is older."""
         later_us = export.end_us - self.end_us
-        follows = export.start_us >= self.end_us - 1000 or bool(export.names & self._names)
-        return later_us > SECOND_US or (later_us > 0 and follows)
+        if not 0 < later_us <= SECOND_US:
+            return later_us > 0
+        if export.start_us >= self.end_us - 1000:
+            return True
+        if (series := _series_of(export)) and self._series:  # A request may end in the middle of a metric.
+            return not series.isdisjoint(self._series)
+        return later_us >= _AT_ONCE_US and not export.names.isdisjoint(self._names) and not self._splits
 
     def take(self, export: Export, line: object = None) -> Span | None:
         """Return the span, by the source's clock, of any deltas that may have been lost before this export.
@@ -78,16 +97,18 @@ class Cadence:
                 )
                 self._in_a_row, self._ends_us = 0, {}
             self._peers_us.extend(list(self._gaps_us)[-1:])
-            self._gaps_us.append(export.end_us - (export.start_us or last_us))
+            self._gaps_us.append(gap_us := export.end_us - (export.start_us or last_us))
+            self._paces_us.extend([gap_us] * (gap_us >= _AT_ONCE_US))
         if is_next:
             self.end_us, self._names, self._in_a_row = export.end_us, set(), self._in_a_row + 1
-            self._earlier_ends_us, self._ends_us = self._ends_us, {}
+            self._earlier_ends_us, self._ends_us, self._series = self._ends_us, {}, set()
         if export.end_us >= self.end_us - SECOND_US:
             self._splits |= not is_next and bool(
                 export.names - self._names or deltas.keys() - self._ends_us.keys()
             )
             gaps += self._short_gaps(deltas) + self._lost_parts(deltas, every_us)
         self._names |= export.names
+        self._series |= _series_of(export)
         self._has_deltas |= bool(deltas)
         return (min(gaps)[0], max(to_us for _, to_us in gaps)) if gaps else None
 

@@ -25,7 +25,7 @@ _LINE = re.compile(
 )
 """The series, its value and its time. An exemplar may follow."""
 _RUN_ID = re.compile(rb'run_id="([0-9a-f]{40})"')
-_DOWN = re.compile(rb"_up(?:\{\})? 0(?:\.0)?(?=\s|\Z)")
+_UP = re.compile(rb"_up(?:\{\})? ([01])(?:\.0)?(?=\s|\Z)")
 _MOST = 1e100
 _MOST_SECONDS = 1e11
 _PARTS = "_bucket", "_count", "_sum", "_created"
@@ -158,8 +158,9 @@ def _read_server(body: bytes, page: Page) -> None:
     """By convention, `NAME_up` is 0 while an exporter cannot reach the server of its series `NAME_...`."""
     ids = [found[1] for found in _RUN_ID.finditer(body) if b"_instance_info{" in _line_before(body, found)]
     page.server = ids[0].decode() if len(ids) == 1 else ""
-    stems = (_line_before(body, found) for found in _DOWN.finditer(body))
-    page.down = tuple(f"{stem.decode()}_" for stem in stems if stem.isalnum())
+    stems = ((_line_before(body, found), found[1]) for found in _UP.finditer(body))
+    values = {f"{stem.decode()}_": value for stem, value in stems if stem.isalnum()}
+    page.exported, page.down = tuple(values), tuple(stem for stem, value in values.items() if value == b"0")
 
 
 def _line_before(body: bytes, found: re.Match[bytes]) -> bytes:

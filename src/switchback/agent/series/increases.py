@@ -1,9 +1,9 @@
 """From one source's readings to increases. No I/O, and no clock.
 
 There is one rule. An increase is the difference between two values of one series, in one life of one process,
-each with a known time. A series that says when it began also has the value 0 at that time. Whatever else may
-have been counted is a doubt, with its span and its cause. So a total is never too high, and is too low only
-in spans that are named.
+each with a known time. A series has the value 0 when it says that it began, or when its process's own page
+last lacked it, unless `firsts` finds otherwise. Whatever else may have been counted is a doubt, with its span
+and its cause. So a total is too low only in spans that are named.
 
 A process's start says when a life ends, but nothing of where its counters began: an exporter's counters are
 those of the server behind it.
@@ -15,6 +15,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from switchback.agent.series.deltas import FORGOTTEN, Deltas
+from switchback.agent.series.firsts import PLAUSIBLE_UNDATED, exported_first
+from switchback.agent.series.intervals import DOWN, LATE, Doubt, First, Increase
 from switchback.agent.series.lives import Lives
 from switchback.agent.series.points import CLOCK_SLACK_US, MAX_SERIES, MEMORY, Page, Point, Reading, Series
 from switchback.agent.series.rules import Rules
@@ -39,11 +42,10 @@ _FASTER = 3
 """Times its mean pace since it began."""
 _REGROWN = 2
 """A new process may have so small a count again by its first reading."""
-_DELTAS_KEPT = 1024
+_DELTAS_KEPT = 5
+"""Times the longest interval, which is over three exports."""
 
-LATE = "has a series that was first seen with a count of unknown age. It counts from then on"
 HIDDEN = "has a series that went away, so what it counted meanwhile is unknown"
-DOWN = "is of a server that its exporter cannot reach"
 FELL = "fell, or came from another process. It counts again from its new value"
 RESTARTED = "began again, so what it counted just before is unknown"
 TURNS = (
@@ -51,25 +53,6 @@ TURNS = (
     'use the multiprocess mode of its client. If it is a gauge, add gauge = "mean"'
 )
 TWICE = "has several series with the same labels. Keep the attribute that tells them apart"
-
-
-class Increase(NamedTuple):
-    series: Series
-    point: Point
-    from_us: int
-    to_us: int
-    low_us: int
-    """The earliest that it can have ended."""
-
-
-class Doubt(NamedTuple):
-    series: Series
-    from_us: int
-    to_us: int
-    why: str
-    most: float = math.inf
-    """That it can have counted, beside the increases that come with it."""
-    died: bool = False
 
 
 class Standing(NamedTuple):
@@ -88,6 +71,8 @@ class _Track(msgspec.Struct, gc=False):
     why: str = LATE
     grown: Point | None = None
     """From `base` to `last`."""
+    first: First | None = None
+    """Set if `base` is a zero that may be untrue."""
     low_us: int = 0
     high_us: int = 0
     end_us: int = 0
@@ -111,6 +96,10 @@ class _Track(msgspec.Struct, gc=False):
     """When it was first seen, if that was with a count of unknown age."""
     came_back: bool = False
     """After a fall, it leapt to where it had been."""
+
+    def count_from_zero(self, point: Point, from_us: int, first: First | None) -> None:
+        self.base, self.grown, self.last = Point(0.0, None if point.buckets is None else {}), point, point
+        self.from_us, self.first = from_us, first
 
 
 def _outruns_its_past(track: _Track) -> bool:
@@ -142,15 +131,18 @@ class Increases:
         """An export's by their start too, since processes that do not tell themselves apart share series."""
         self._latest_starts_us: dict[Series, int] = {}
         self._fallen: set[Series | tuple[Series, int]] = set()
-        self._deltas: dict[int, int] = {}
-        """The ends of the latest, by a hash of all that they say."""
-        self._forgotten_us = 0
+        self._deltas = Deltas()
+        self._forgotten: set[Series] = set()
+        """Scraped series whose tracks were dropped. They would not be new if they came back."""
+        self._unclear_in = self._changed_in = 0
+        """The last rounds in which a page may have hidden a series, and in which the process changed."""
         self._rules: Rules | None = None
         self._selected_us = 0
         """When the rules or the target's labels last changed. What came before was under other labels."""
         self._flips: deque[int] = deque([-MEMORY] * 2, maxlen=2)
         """The last rounds in which an earlier process answered again."""
-        self._down: tuple[str, ...] = ()
+        self.down: tuple[str, ...] = ()
+        """How the names begin of the series of a server that the latest page shows to be dead."""
         self._resets: list[Doubt] = []
         self._checked_in, self._checked_us = -MEMORY, 0
         """When several readings at once last agreed on counts that were not all zero."""
@@ -196,10 +188,9 @@ class Increases:
     def note_counted_until(self, time_us: int) -> None:
         """What began before this may have been counted under another name, or under other labels."""
         self._selected_us = max(self._selected_us, time_us)
-        self._forgotten_us = max([self._forgotten_us, *self._deltas.values()])
 
-    def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
-        """Readings are no more than `longest_us` apart, unless one is missed."""
+    def see(self, reading: Reading, rules: Rules, longest_us: int) -> bool:
+        """Readings are no more than `longest_us` apart, unless one is missed. True if it has restarted."""
         self._reading, self._longest_us = reading, longest_us
         page, whole, tracks = reading.page, reading.whole, self._tracks
         self._probe_if(self.read_us is None)
@@ -207,20 +198,22 @@ class Increases:
             self._rules, self._selected_us = rules, max(self._selected_us, self.read_us or 0)
         if change := self.lives.see(reading, self.read_us or 0):
             self._change(reading, restarted=change == "restarted")
-        present, deltas = set[Series](), 0
-        down = self._down = tuple(each for each in page.down if self._is_stale(page, each, rules))
+        has_turned = any(tracks[key].falls > 1 for key in self._fallen)
+        if page.refused or page.down or has_turned or len(self._forgotten) >= MAX_SERIES:
+            self._unclear_in = self._round
+        present = set[Series]()
+        down = self.down = tuple(each for each in page.down if self._is_stale(page, each, rules))
         for series, point in page.points:
             if not rules.uses(series) or (down and series.name.startswith(down)):
                 continue
             present.add(series)
             if point.delta:
-                deltas += 1
                 self._see_delta(series, point, reading)
                 continue
             key = series if whole else (series, point.start_us)
             if (track := tracks.get(key)) is None:
                 track = tracks[key] = _Track(series, point, self._unseen_from_us(point, reading))
-                if not self._begin(track, point, reading) and point:
+                if not self._begin(track, point, reading, was_lacking=True) and point:
                     track.late_in = self._round
                 self._latest_starts_us[series] = max(self._latest_starts_us.get(series, 0), point.start_us)
             elif (
@@ -238,8 +231,7 @@ class Increases:
             track.seen, track.absent = self._round, False
             if point.end_us > track.latest_end_us:
                 track.latest_end_us = point.end_us
-        while len(self._deltas) > max(_DELTAS_KEPT, 16 * deltas) and deltas:
-            self._forgotten_us = max(self._forgotten_us, self._deltas.pop(next(iter(self._deltas))))
+        self._deltas.forget_before(reading.high_us - reading.shifts_us[1] - _DELTAS_KEPT * longest_us)
         refused = {series: why for series, why in page.refused.items() if rules.uses(series)}
         from_us = self._unseen_from_us(Point(), reading)
         self._doubts += (Doubt(series, from_us, reading.high_us, why) for series, why in refused.items())
@@ -252,6 +244,7 @@ class Increases:
         every = MEMORY if (is_fine := page.started_us % SECOND_US) else _CHECKED_EVERY
         if whole and self._round - self._checked_in >= every and any(each.grown for each in tracks.values()):
             self.probes = max(self.probes, _CHECKS if self._checked_us or is_fine else _PROBES)
+        return change == "restarted"
 
     def settle(self) -> tuple[list[Increase], list[Doubt]]:
         if (reading := self._reading) is None:
@@ -278,7 +271,7 @@ class Increases:
         for key in gone:
             track = self._tracks[key]
             span = self.read_us or track.low_us, reading.high_us
-            if track.series.name.startswith(self._down):
+            if track.series.name.startswith(self.down):
                 doubts.append(Doubt(track.series, *span, DOWN, died=True))
                 continue
             if reading.whole and track.series.name not in shown:  # One idle series may expire, but not all.
@@ -286,13 +279,15 @@ class Increases:
             if round_ - track.seen > MEMORY:
                 self.uncounted_from_us = max(self.uncounted_from_us, track.high_us)
                 self._fallen.discard(key)
+                if reading.whole and len(self._forgotten) < MAX_SERIES:
+                    self._forgotten.add(track.series)
                 if self._latest_starts_us.get(track.series, 0) <= track.newest_start_us:
                     self._latest_starts_us.pop(track.series, None)
                 del self._tracks[key]
         if self._resets and self.lives.is_anonymous and not (kept_count or taking_turns):
             doubts += self._resets  # All its counters began again, so the process did.
             for track in (each for each in self._tracks.values() if each.absent):
-                track.last = Point()
+                track.last, track.why = Point(), RESTARTED
         if self.probes and (increases or taking_turns):
             self._checked_in, self._checked_us = round_, reading.low_us
         self.read_us, self.probes, self._resets = max(self.read_us or 0, reading.low_us), 0, []
@@ -304,7 +299,7 @@ class Increases:
         if track.base is not None:
             if track.grown:
                 self._increases.append(
-                    Increase(series, track.grown, track.from_us, track.high_us, track.low_us)
+                    Increase(series, track.grown, track.from_us, track.high_us, track.low_us, track.first)
                 )
                 track.moved, track.moved_in = True, self._round
                 track.most = max(track.most, track.grown.count)
@@ -315,7 +310,7 @@ class Increases:
         if track.base is not None and track.end_us:  # Its own pace may be slower than that of the readings.
             self.usual_us = max(self.usual_us, min(2 * track.gap_us, MAX_WAIT_US))
             track.gap_us = track.low_us - track.from_us
-        track.base, track.grown, track.from_us = track.last, None, track.low_us
+        track.base, track.grown, track.first, track.from_us = track.last, None, None, track.low_us
 
     def _await(self, track: _Track, reading: Reading) -> None:
         """Blocks wait for the next sample of a series that has its own times, until it is overdue."""
@@ -350,6 +345,7 @@ class Increases:
                 self._fall(key, track, 0.0, 0.0)
                 track.came_back = True
         self._flips.extend([] if restarted else [self._round])
+        self._changed_in = self._round
         self._probe_if(True)
 
     def _probe_if(self, is_surprising: bool) -> None:
@@ -364,8 +360,13 @@ class Increases:
         born_us = started_us and started_us + reading.shifts_us[0] - CLOCK_SLACK_US * reading.whole
         return min(max(self.uncounted_from_us, born_us or self._listed_us), reading.span_of(point)[0])
 
-    def _begin(self, track: _Track, point: Point, reading: Reading) -> bool:
-        """Count it from 0, if it says that it began lately, and nobody can have counted it yet."""
+    def _begin(self, track: _Track, point: Point, reading: Reading, was_lacking: bool = False) -> bool:
+        """Count it from 0, if it began lately, and nobody can have counted it yet."""
+        if was_lacking and self.read_us and self._is_undated_and_new(track.series, point, reading):
+            track.count_from_zero(
+                point, self.read_us, First(reading.high_us - self.read_us, PLAUSIBLE_UNDATED)
+            )
+            return True
         born_us = point.start_us + reading.shifts_us[0]
         earliest_us = born_us - CLOCK_SLACK_US * reading.whole
         is_old = reading.high_us - born_us > max(self._longest_us, _YOUNG_US)
@@ -373,9 +374,20 @@ class Increases:
         track.newest_start_us = max(track.newest_start_us, point.start_us)
         if not is_new or earliest_us < max(self.uncounted_from_us, self._selected_us) or is_old:
             return False
-        track.base, track.grown, track.last = Point(0.0, None if point.buckets is None else {}), point, point
-        track.from_us = min(born_us, self.read_us or earliest_us)
+        is_sdks = not self.read_us or born_us < self.read_us or track.series in self._latest_starts_us
+        first = None if reading.whole else exported_first(track.series, point, is_sdks)
+        track.count_from_zero(point, min(born_us, self.read_us or earliest_us), first)
         return True
+
+    def _is_undated_and_new(self, series: Series, point: Point, reading: Reading) -> bool:
+        """The last page would have shown it. An exporter's may not, since its series are another's."""
+        return (
+            reading.whole
+            and not (point.start_us or point.end_us or series.name.startswith(reading.page.exported))
+            and series not in self._forgotten
+            and self._selected_us < (self.read_us or 0)
+            and self._round > max(self._unclear_in + 1, self._changed_in)
+        )
 
     def _follow(
         self, key: Series | tuple[Series, int], track: _Track, point: Point, reading: Reading
@@ -383,11 +395,13 @@ class Increases:
         last = track.last
         if track.base is None and track.absent and (track.why == RESTARTED or not last):
             track.last = point
-            self._begin(track, point, reading)
+            self._begin(track, point, reading, was_lacking=track.why == RESTARTED)
             return
         if point.start_us != last.start_us and point.start_us and last.start_us:
             from_us = track.from_us
             if self._begin(track, point, reading):
+                if track.absent and track.why == HIDDEN:  # It had expired. If it was moving, that is named.
+                    return
                 self._doubts.append(doubt := Doubt(track.series, from_us, reading.high_us, RESTARTED))
                 self._resets.append(doubt._replace(died=True))
                 return
@@ -440,11 +454,15 @@ class Increases:
     def _see_delta(self, series: Series, point: Point, reading: Reading) -> None:
         low_us, high_us = reading.span_of(point)
         from_us = point.start_us + reading.shifts_us[0] if point.start_us else self.read_us or 0
-        mark = hash((series, point.start_us, point.end_us, point.count, repr(point.total)))
-        if not point or mark in self._deltas or point.end_us <= self._forgotten_us:
+        from_us, deltas = min(from_us, low_us), self._deltas
+        if point and deltas.is_repeated(series, point):
             return
-        self._deltas[mark] = point.end_us
-        if from_us >= self.uncounted_from_us:
-            self._increases.append(Increase(series, point, min(from_us, low_us), high_us, low_us))
-        elif low_us > self.uncounted_from_us:
+        if point and deltas.may_be_forgotten(point):
+            self._doubts.append(Doubt(series, from_us, high_us, FORGOTTEN, point.count))
+            return
+        first = None if deltas.follows(series, point) else exported_first(series, point, not self.read_us)
+        deltas.note(series, point)
+        if point and from_us >= self.uncounted_from_us:
+            self._increases.append(Increase(series, point, from_us, high_us, low_us, first))
+        elif point and low_us > self.uncounted_from_us:
             self._doubts.append(Doubt(series, self.uncounted_from_us, high_us, LATE, point.count))

@@ -12,13 +12,19 @@ from dataclasses import dataclass, field
 from functools import cache
 from typing import NamedTuple
 
-from switchback.agent.series.points import Reading, Series
+from switchback.agent.series.intervals import DOWN, Doubt
+from switchback.agent.series.points import MAX_SERIES, Page, Reading, Series
 from switchback.agent.series.rules import Rules
 from switchback.clock import SECOND_US
 from switchback.wire.series import SeriesRule
 
 STALE_US = 300 * SECOND_US
 """As in Prometheus, a sample stands for no longer than this."""
+
+UNSAID = (
+    "is no longer given by a source that lives, so it may have gone, or kept its value. Have it in every "
+    "export, as an observable gauge is"
+)
 
 Period = tuple[tuple[int, ...], tuple[bool, ...]]
 """For each experiment, the block, and whether it is in its washout."""
@@ -45,6 +51,16 @@ class _Samples:
     longest_us: int = 0
     """Between two samples, for the time between them to be counted."""
     ended: bool = False
+    ends_us: set[int] = field(default_factory=set)
+    """Those of the times at which it ended. It had no value from there to the next."""
+
+    def end(self, stood_us: int) -> None:
+        """Its last value stood for so long."""
+        if not self.ended:
+            self.times_us.append(self.times_us[-1] + max(stood_us, 1))
+            self.values.append(self.values[-1])
+            self.ends_us.add(self.times_us[-1])
+        self.ended = True
 
 
 class Levels:
@@ -53,31 +69,83 @@ class Levels:
         """Every tick before this has been given."""
         self._samples: dict[Series, _Samples] = {}
         self._now_us = 0
+        self._shown: set[str] = set()
+        """The names of all the gauges that it has had."""
+        self._unsaid: dict[Series, tuple[int, str]] = {}
+        """Those that may still have a value, with the time since which that is not named, and the cause."""
+        self._doubts: list[Doubt] = []
+        self._dead: set[str] = set()
+        self._last_values: dict[Series, float] = {}
+        """On an exporter's last page."""
 
-    def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
+    @property
+    def has_shown_any(self) -> bool:
+        return bool(self._shown)
+
+    def interrupt(self, at_us: int = 0) -> None:
+        """Its process was gone by this time, or else at some time since its last reading."""
+        for samples in self._samples.values():
+            samples.end(at_us - samples.heard_us)
+
+    def see(self, reading: Reading, rules: Rules, longest_us: int, down: tuple[str, ...] = ()) -> None:
+        """`down` are the prefixes of servers that are dead, as far as the page's counters show."""
+        page, present, last_us = reading.page, set[Series](), self._now_us or reading.low_us
         self._now_us = max(self._now_us, reading.low_us)
-        page, present = reading.page, set[Series]()
+        were_dead, dead = self._dead, self._dead_names(page, down)
+        self._dead = dead
         for series, point in page.levels:
-            if rules.gauge_uses(series) and page.is_gauge.get(series.name, True):
+            if rules.gauge_uses(series) and page.is_gauge.get(series.name, True) and series.name not in dead:
                 present.add(series)
-                samples, (time_us, high_us) = (
-                    self._samples.setdefault(series, _Samples()),
-                    reading.span_of(point),
-                )
+                samples = self._samples.get(series) or self._samples.setdefault(series, _Samples())
+                time_us, high_us = reading.span_of(point)
                 if not samples.times_us or time_us > samples.times_us[-1] + 1000:
                     samples.gap_us = time_us - samples.times_us[-1] if samples.times_us else 0
+                    if samples.gap_us > samples.longest_us and not samples.ended:
+                        self._unsaid[series] = samples.times_us[-1], UNSAID
+                    if unsaid := self._unsaid.pop(series, None):
+                        self._doubts.append(Doubt(series, unsaid[0], time_us, unsaid[1]))
                     samples.times_us.append(time_us)
                     samples.values.append((point.total, high_us))
                     samples.heard_us, samples.ended = reading.low_us, False
                     samples.longest_us = STALE_US if point.end_us and reading.whole else longest_us
+                    self._shown.add(series.name)
+        self._doubts += (Doubt(each, last_us, reading.high_us, why) for each, why in page.refused.items())
         for series, samples in self._samples.items():
-            overdue = self._now_us - samples.heard_us > samples.longest_us
-            ended = overdue or series in page.refused or (reading.whole and series not in present)
-            if ended and not samples.ended:  # As in Prometheus, its last value stands until the next was due.
-                since_us = samples.gap_us if overdue else reading.low_us - samples.heard_us
-                samples.times_us.append(samples.times_us[-1] + since_us)
-                samples.values.append(samples.values[-1])
-            samples.ended = ended
+            if series.name in dead:
+                samples.end(0)
+            elif series in page.refused or (reading.whole and series not in present):
+                if why := page.refused.get(series) or page.refused.get(Series(series.name, frozenset())):
+                    self._unsaid.setdefault(series, (samples.times_us[-1], why))
+                samples.end(reading.low_us - samples.heard_us)  # As in Prometheus.
+            elif self._now_us - samples.heard_us > samples.longest_us and not samples.ended:
+                samples.end(samples.gap_us)
+                if samples.values[-1][0] != 0 and len(self._unsaid) < MAX_SERIES:
+                    self._unsaid[series] = samples.times_us[-1], UNSAID
+        if reading.whole and not page.refused:  # What a scrape lacks has gone.
+            self._unsaid = {series: each for series, each in self._unsaid.items() if series in present}
+        self._doubts += (
+            Doubt(Series(name, frozenset()), last_us, reading.high_us, DOWN, died=True)
+            for name in dead | were_dead
+        )
+
+    def _dead_names(self, page: Page, down: tuple[str, ...]) -> set[str]:
+        """The names of their gauges. An app's own gauges of a server may still move."""
+        names = {
+            name for name in self._shown for each in down if name.startswith(each) and name != f"{each}up"
+        }
+        for series, point in page.levels if names else ():
+            if series.name in names and self._last_values.get(series) != point.total:
+                names.remove(series.name)
+        self._last_values = {series: point.total for series, point in page.levels} if page.exported else {}
+        return names
+
+    def doubts(self) -> list[Doubt]:
+        """Since the last call."""
+        doubts, self._doubts = self._doubts, []
+        for series, (from_us, why) in self._unsaid.items():
+            doubts.append(Doubt(series, from_us, self._now_us, why))
+            self._unsaid[series] = self._now_us, why
+        return doubts
 
     def settle(
         self,
@@ -98,6 +166,7 @@ class Levels:
         self.complete_us = max(self.complete_us, to_us)
         for series, samples in list(self._samples.items()):
             used = max(bisect_left(samples.times_us, to_us) - 1, 0)
+            samples.ends_us.difference_update(samples.times_us[:used])
             del samples.times_us[:used], samples.values[:used]
             if samples.ended and samples.times_us[-1] <= to_us:
                 del self._samples[series]
@@ -114,7 +183,8 @@ class Levels:
             after = bisect_left(times_us, time_us + 1)
             if not 0 < after < len(times_us):
                 continue
-            if times_us[after] - times_us[after - 1] > samples.longest_us:
+            before_us = times_us[after - 1]
+            if times_us[after] - before_us > samples.longest_us or before_us in samples.ends_us:
                 continue
             # The nearer of the samples on either side, unless only the other is under the same stamp.
             other_block, _, _, index = min(

@@ -9,7 +9,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from switchback.agent.series.increases import Doubt, Increase, Increases
+from switchback.agent.series.firsts import Firsts
+from switchback.agent.series.increases import Increases
+from switchback.agent.series.intervals import Doubt, Increase, Interval
 from switchback.agent.series.levels import Level, Levels
 from switchback.agent.series.matching import Finding, Matching
 from switchback.agent.series.points import Reading
@@ -24,11 +26,11 @@ from switchback.agent.series.rows import (
     to_rows,
 )
 from switchback.agent.series.rules import Rules
-from switchback.agent.series.spikes import Interval, Spikes
+from switchback.agent.series.spikes import Spikes
 from switchback.agent.series.stamps import Stamps
 from switchback.clock import SECOND_US
 from switchback.schedule.selectors import Selector
-from switchback.spans import Span
+from switchback.spans import Span, union
 from switchback.wire.batch import Rows
 from switchback.wire.series import MAX_PROBLEM_CHARACTERS, MAX_UNCERTAIN, SourceProblem, Uncertain
 from switchback.wire.stamp import Stamp, Status
@@ -71,18 +73,25 @@ class Meter:
         self._matched: set[tuple[object, ...]] = set()
         self._causes: dict[str, tuple[str, int]] = {}
         """By metric, the latest, with its time."""
-        self._spikes, self._ahead = Spikes(self.increases), Interval([], set())
+        self._spikes, self._firsts, self._ahead = Spikes(self.increases), Firsts(), Interval([], set())
         self._last_stamps: tuple[Stamp, ...] = ()
         self._last_span = 0, 0
         """Of the latest increases to have gone into rows."""
         self._readings = self._longest_us = self._now_us = 0
+        self._silence: tuple[int, int] | None = None
+        """Since when it has not answered, and from when an answer is too late for that to go unnamed."""
+        self._unread: list[Span] = []
 
     @property
     def withheld(self) -> Span | None:
         """Of the increases that are settled, and not yet in rows."""
         from_us = min((each.from_us for each in self._ahead.increases), default=None)
-        times_us = [each for each in (from_us, self._spikes.held_from_us) if each is not None]
+        times_us = [each for each in (from_us, *self._held_from_us) if each is not None]
         return (min(times_us), self._now_us) if times_us else None
+
+    @property
+    def _held_from_us(self) -> list[int]:
+        return [each for each in (self._spikes.held_from_us, self._firsts.held_from_us) if each is not None]
 
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         """An interval over `longest_us` has missed a reading, and is excluded."""
@@ -91,8 +100,13 @@ class Meter:
             longest_us,
             max(self._now_us, reading.high_us),
         )
-        self.increases.see(reading, rules, longest_us)
-        self._levels.see(reading, rules, longest_us)
+        silence, self._silence, read_us = self._silence, None, self.increases.read_us
+        if silence and reading.high_us >= silence[1]:
+            self._unread.append((silence[0], reading.high_us))
+        if self.increases.see(reading, rules, longest_us) and self._levels.has_shown_any:
+            self._levels.interrupt()
+            self._unread = [*union(self._unread, [(read_us or reading.low_us, reading.high_us)])]
+        self._levels.see(reading, rules, longest_us, self.increases.down)
         self._readings, page = self._readings + 1, reading.page
         if self._readings % _MATCHED_EVERY == 0 or self._readings.bit_count() == 1:
             self._matched.clear()
@@ -100,6 +114,18 @@ class Meter:
         if (size := (rules, len(page.points), len(page.levels), page.started_us)) not in self._matched:
             self._matched.add(size)
             self._matching.see(page, rules, reading.whole)
+
+    def note_refusal(self, at_us: int) -> None:
+        """Nothing listens at its address. One that has never answered may only be starting."""
+        self.increases.lives.was_refused = True
+        self._levels.interrupt(at_us)
+        if read_us := self.increases.read_us:
+            self._silence = read_us, 0
+
+    def note_silence(self, at_us: int, patience_us: int) -> None:
+        """It has failed to answer in some other way."""
+        since_us = self.increases.read_us or at_us
+        self._silence = self._silence or (since_us, since_us + patience_us)
 
     def problems(self) -> Iterator[SourceProblem]:
         for metric, (kind, text, _) in sorted(self._findings.items()):
@@ -115,13 +141,17 @@ class Meter:
     def settle(self, stamps: Stamps, earliest_us: int, final: bool = False) -> Settled:
         """No row is timed before `earliest_us`. Nothing is held back from a `final` call."""
         read_us, settled = self.increases.read_us, Settled(0)
+        settled.unread, self._unread = self._unread, []
         increases, doubts = self.increases.settle()
         self.is_settled, self._findings = True, self._matching.findings()
         invalid = self._name(doubts, increases, read_us, stamps, settled)
-        (*earlier, latest), doubts = self._spikes.sift(
+        self._firsts.weigh(increases, final)
+        intervals, doubts = self._spikes.sift(
             Interval(increases, invalid), stamps.rules_at(self._now_us), self._now_us, final
         )
         self._name(doubts, [], read_us, stamps, settled)
+        waited, self._firsts.held = self._firsts.held, []
+        *earlier, latest = (self._proven(each, stamps, settled) for each in waited + intervals)
         for interval in *earlier, self._ready(latest, final):
             self._make_rows(interval, stamps, earliest_us, settled)
         last_us, complete_us = self._last_span[1], self.increases.complete_us
@@ -131,8 +161,12 @@ class Meter:
         self._columns.problems.clear()
         self._settle_gauges(stamps, earliest_us, read_us, settled)
         self.complete_us = min(complete_us, self._levels.complete_us)
-        settled.watermark_us = min(self.complete_us, self._spikes.held_from_us or self.complete_us)
+        settled.watermark_us = min([self.complete_us, *self._held_from_us])
         return settled
+
+    def _proven(self, interval: Interval, stamps: Stamps, settled: Settled) -> Interval:
+        (increases, invalid), doubts = self._firsts.sift(interval)
+        return Interval(increases, invalid | self._name(doubts, increases, None, stamps, settled))
 
     def _ready(self, interval: Interval, final: bool) -> Interval:
         """A request waits one reading for its error, if that is in a series whose samples come later."""
@@ -247,6 +281,15 @@ class Meter:
         if rows:
             last = settled.parts.pop() if settled.parts else Part([], 0, 0)
             settled.parts.append(last._replace(rows=last.rows + rows))
+        for series, from_us, to_us, why, _, died in self._levels.doubts():
+            its_rules = stamps.rules_at(from_us), stamps.rules_at(to_us)
+            if died:
+                named = {t.rule for each in its_rules for t in each.terms if t.selector.name == series.name}
+            else:
+                named = {use.rule for each in its_rules for use in each.gauge_uses(series)}
+            spans = [self._doubt(rule.metric, (from_us, to_us), f"{series.name} {why}") for rule in named]
+            settled.unread += [(from_us, to_us)] * (died and bool(spans))
+            settled.uncertain += spans * (not died)
         span = read_us or max(self._opened_us, self.increases.uncounted_from_us), self._now_us
         for rule in stamps.rules_at(self._now_us).rules:
             if rule.tick_us and self.increases.is_shared:

@@ -31,6 +31,7 @@ from switchback.agent.series.points import (
     is_timely,
 )
 from switchback.agent.series.rules import Rules
+from switchback.agent.series.skew import latest_us
 from switchback.errors import InputError
 from switchback.schedule.selectors import plain_name
 
@@ -134,7 +135,7 @@ def exports_of(resource: Resource, rules: Rules, wall_us: int) -> list[Export]:
     for part in resource.parts:
         export = _export(part, _resource_labels(resource.labels), rules, wall_us)
         keys.update((series, p.start_us, p.end_us) for series, p in export.page.points if not p.delta)
-        exports += _by_time(export)
+        exports += _by_time(export, wall_us)
     twice = {series: TWICE for (series, *_), count in keys.items() if count > 1}
     for page in (each.page for each in exports):
         page.refused |= {series: TWICE for series, _ in page.points if series in twice} if twice else {}
@@ -144,7 +145,7 @@ def exports_of(resource: Resource, rules: Rules, wall_us: int) -> list[Export]:
 
 
 def _export(resource: proto.ResourceMetrics, of_resource: Labels, rules: Rules, wall_us: int) -> Export:
-    page, end_us, start_us, is_steady = Page(), 0, 0, False
+    page, times_us, start_us, is_steady = Page(), list[int](), 0, False
     metrics = [(scope.scope, metric) for scope in resource.scope_metrics for metric in scope.metrics]
     names = frozenset(plain_name(metric.name) for _, metric in metrics)
     for scope, metric in metrics:
@@ -153,19 +154,19 @@ def _export(resource: proto.ResourceMetrics, of_resource: Labels, rules: Rules, 
         is_delta = getattr(getattr(metric, kind), "aggregation_temporality", 0) == _DELTA
         is_steady |= not is_delta
         if is_timely(at_us := points[0].time_unix_nano // 1000, wall_us):
-            end_us = max(end_us, at_us)
+            times_us.append(at_us)
             if is_delta and 0 < (from_us := points[0].start_time_unix_nano // 1000) < at_us:
                 start_us = min(start_us or from_us, from_us)
         own, *others = _spellings(metric.name, metric.unit)
         for name in rules.names.intersection((own, *(each for each in others if each not in names))):
             _add(page, Series(name, frozenset(), of_resource | _scope_labels(scope)), metric, rules, wall_us)
-    end_us = max(end_us, max((point.end_us for _, point in page.points + page.levels), default=0))
+    end_us = latest_us(times_us + [point.end_us for _, point in page.points + page.levels], wall_us)
     if UP.name in rules.gauges and UP.name not in names and end_us:
         page.levels.append((Series(UP.name, frozenset(), of_resource), Point(1.0, end_us=end_us)))
     return Export(page, end_us, start_us, names, is_steady)
 
 
-def _by_time(export: Export) -> list[Export]:
+def _by_time(export: Export, wall_us: int) -> list[Export]:
     """A series may have points of several times, which are then of several exports."""
     page = export.page
     if all(len({series for series, _ in each}) == len(each) for each in (page.points, page.levels)):
@@ -182,7 +183,7 @@ def _by_time(export: Export) -> list[Export]:
     return [
         export._replace(
             page=each,
-            end_us=max(point.end_us for _, point in each.points + each.levels),
+            end_us=latest_us([point.end_us for _, point in each.points + each.levels], wall_us),
             start_us=min((point.start_us for _, point in each.points if point.delta), default=0),
         )
         for each in pages
@@ -230,10 +231,10 @@ def _point(each: Any, kind: str, is_gauge: bool, temporality: int, wall_us: int)
     if is_gauge:
         if temporality == _DELTA:
             raise InputError("has changes but no level. Export it as cumulative")
-        return Point(each.as_double + each.as_int, end_us=end_us)
+        return Point(_number(each), end_us=end_us)
     buckets: dict[Bucket, int] | None = None
     if kind == "sum":
-        if not 0 <= (total := each.as_double + each.as_int) < 1e100:
+        if not 0 <= (total := _number(each)) < 1e100:
             raise InputError("has a value that no counter can have")
     else:
         total = each.sum if kind == "summary" or each.HasField("sum") else math.nan
@@ -241,6 +242,11 @@ def _point(each: Any, kind: str, is_gauge: bool, temporality: int, wall_us: int)
         if sum(buckets.values()) != each.count:
             raise InputError("has buckets that do not add up to its count")
     return Point(total, buckets, start_us, end_us, temporality == _DELTA)
+
+
+def _number(point: proto.NumberDataPoint) -> float:
+    """JavaScript's JSON has null for NaN, which leaves a point with no value."""
+    return point.as_double + point.as_int if point.HasField("value") else math.nan
 
 
 def _resource_labels(labels: dict[str, str]) -> Labels:

@@ -106,6 +106,8 @@ class Page:
     """When the process began, by its own clock, if it says."""
     server: str = ""
     """What names this run of the server behind an exporter, if it says."""
+    exported: tuple[str, ...] = ()
+    """How the names begin of the series that an exporter has from a server."""
     down: tuple[str, ...] = ()
     """How the names begin of the series of a server that its exporter cannot reach."""
 

@@ -17,6 +17,7 @@ from switchback.agent.series.cadence import EXPORT_TIMEOUT_US, REMEMBERED, Caden
 from switchback.agent.series.otlp import Export, Resource, by_source, exports_of, parse_export
 from switchback.agent.series.points import Page, Reading
 from switchback.agent.series.rules import Rules
+from switchback.agent.series.skew import Skew, latest_us
 from switchback.agent.series.source import MAX_SOURCES, NOT_OWNER, Source, Sources, warn_once
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Interval
@@ -59,8 +60,7 @@ class _Exporter:
     """When it last had anything new, on the monotonic clock. Blocks wait for it until its patience ends."""
     arrived_us: int = 0
     """When it last sent anything."""
-    delays_us: deque[int] = field(default_factory=lambda: deque(maxlen=REMEMBERED))
-    """From a point's own time to its arrival. Its clock is behind fleet time by no more than the least."""
+    skew: Skew = field(default_factory=Skew)
     line: _Line | None = None
     labels: dict[str, str] | None = None
     connected_us: int = 0
@@ -211,21 +211,21 @@ class Receiver:
         if self._exporters.get(name) is not exporter or not source.rules.names <= rules.names:
             raise UnavailableError("The agent is stopping, or is just learning of an experiment.")
         cadence, exporter.arrived_us = exporter.cadence, self._clock.monotonic_us()
-        if not (end_us := exports[-1].end_us) or end_us > cadence.end_us:
+        end_us = latest_us([each.end_us for each in exports if each.end_us], arrived.middle_us - offset_us)
+        if not end_us or end_us > cadence.end_us:
             exporter.heard_us = exporter.arrived_us
-            exporter.delays_us.extend([arrived.high_us - end_us] if end_us else [])
         if source.is_anothers:
             raise _NotTakenError(NOT_OWNER)
         if source.meter and exporter.labels not in (None, resource.labels):
             source.meter.increases.note_counted_until(arrived.low_us)
         exporter.line, exporter.labels = line, resource.labels
-        # Its clock may agree with the agent's, and the rest be delay. Or the least delay is all its clock's.
-        most_us = min([arrived.high_us - end_us, *exporter.delays_us])
-        least_us = min(offset_us, most_us)
+        delay_us = arrived.high_us - end_us if end_us else offset_us
+        least_us, most_us = exporter.skew.shifts_us(delay_us, offset_us)
         for export in exports:
             if cadence.is_next(export) or not export.end_us:
                 source.settle()
-            span = (export.end_us + least_us, export.end_us + most_us) if export.end_us else arrived
+            at_us = min(export.end_us, end_us)
+            span = (at_us + least_us, at_us + most_us) if at_us else arrived
             source.see(
                 Reading(export.page, *span, (least_us, most_us), False), source.rules, cadence.patience_us
             )

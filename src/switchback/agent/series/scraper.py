@@ -189,8 +189,11 @@ class Scraper:
                     source.rest(patience_us=None)
                 return True
         except SwitchbackError as error:
-            if source.meter and isinstance(error, RefusedError):
-                source.meter.increases.lives.was_refused = True
+            if source.meter and (now := source.now()):
+                if isinstance(error, RefusedError):
+                    source.meter.note_refusal(now.low_us)
+                else:
+                    source.meter.note_silence(now.low_us, self._patience_us(followed))
             source.say(
                 NOT_OWNER if source.is_anothers else f"It is not read, since {str(error).rstrip('.')}."
             )

@@ -7,7 +7,8 @@ apart: traffic goes on, or at least never falls back. So a spike waits, and its 
 from collections import defaultdict, deque
 from typing import NamedTuple
 
-from switchback.agent.series.increases import Doubt, Increase, Increases, Standing
+from switchback.agent.series.increases import Increases, Standing
+from switchback.agent.series.intervals import Doubt, Interval, earliest_us
 from switchback.agent.series.points import MEMORY, Series
 from switchback.agent.series.rows import MAX_ROWS
 from switchback.agent.series.rules import Rules
@@ -17,9 +18,8 @@ SCRAPED_WAIT_US, EXPORTED_WAIT_US = 30 * SECOND_US, 65 * SECOND_US
 """Or `MEMORY` readings, if they come sooner. In the second, each process exports again by default."""
 _LEAST = 100
 """No interval of so few measurements is a spike."""
-_SPIKE, _FREAK, _STEADY_FREAK = 2, 10, 4
-"""Times the most of any recent interval. A freak, or a spike after a fall, needs more like it to count. The
-last is for traffic that never pauses."""
+_SPIKE, _FREAK = 2, 10
+"""Times the most of any recent interval. A freak, or a spike after a fall, needs more like it to count."""
 _ALIKE = 4
 """So many spikes of about one size are the target's new pace."""
 
@@ -27,12 +27,6 @@ SPIKE = (
     "leapt as it would if it came from another process. Give each process its own address and "
     "process_start_time_seconds, or its own service.instance.id"
 )
-
-
-class Interval(NamedTuple):
-    increases: list[Increase]
-    invalid: set[str]
-    """The ratios that would be misleading in it."""
 
 
 class _Held(NamedTuple):
@@ -62,7 +56,7 @@ class Spikes:
 
     @property
     def held_from_us(self) -> int | None:
-        return min((each.from_us for held in self._held for each in held.interval.increases), default=None)
+        return earliest_us(held.interval for held in self._held)
 
     def sift(
         self, interval: Interval, rules: Rules, now_us: int, final: bool
@@ -103,6 +97,7 @@ class Spikes:
             for each in interval.increases
             if any(use.is_per or not use.rule.per for use in rules.uses(each.series))
             and each.point.count <= MAX_ROWS
+            and not each.is_unproven
         }
         size = sum(counts.values()) * (usual_us / gap_us if was_unread else 1)
         by_name: dict[str, float] = defaultdict(float)
@@ -141,5 +136,5 @@ class Spikes:
         sizes = [*self._freaks, *(each.size for each in self._held)]
         is_rare = sum(_SPIKE * size >= held.size for size in sizes) < _ALIKE
         usual, is_steady = max(self._sizes, default=min(sizes)), self._emptied < held.reading < self._reading
-        most = _STEADY_FREAK * usual if is_steady else _FREAK * max(usual, _LEAST)
+        most = _FREAK * (usual if is_steady else max(usual, _LEAST))
         return held.is_general and is_rare and (held.size > most or held.before.fell_lately)

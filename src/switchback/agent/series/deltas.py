@@ -1,0 +1,52 @@
+"""Which of a source's deltas have come before, as an exporter's retries do. No I/O, and no clock."""
+
+from collections import OrderedDict
+from functools import lru_cache
+
+from switchback.agent.series.points import MAX_SERIES, Labels, Point, Series
+
+FORGOTTEN = "has a delta that came too late to be told from a retry, so it is not counted"
+_LEAST_KEPT, _MOST_KEPT = 1024, 16 * MAX_SERIES
+_CHAINED_US = 1000
+
+
+class Deltas:
+    def __init__(self) -> None:
+        self._marks: OrderedDict[int, int] = OrderedDict()
+        """The ends of the latest, by a hash of all that they say."""
+        self._forgotten_us = 0
+        self._ends_us: dict[Series, int] = {}
+
+    def is_repeated(self, series: Series, point: Point) -> bool:
+        return _mark(series, point) in self._marks
+
+    def may_be_forgotten(self, point: Point) -> bool:
+        return point.end_us <= self._forgotten_us
+
+    def follows(self, series: Series, point: Point) -> bool:
+        """It begins where the series' last delta ended."""
+        return abs(point.start_us - self._ends_us.get(series, 0)) <= _CHAINED_US
+
+    def note(self, series: Series, point: Point) -> None:
+        self._ends_us[series] = point.end_us
+        if point:
+            self._marks[_mark(series, point)] = point.end_us
+
+    def forget_before(self, time_us: int) -> None:
+        """By the source's clock. Going by number would forget the first parts of an export that is split."""
+        marks = self._marks
+        while len(marks) > _MOST_KEPT or (len(marks) > _LEAST_KEPT and next(iter(marks.values())) < time_us):
+            self._forgotten_us = max(self._forgotten_us, marks.popitem(last=False)[1])
+        if len(self._ends_us) > 2 * MAX_SERIES:
+            self._ends_us.clear()
+
+
+def _mark(series: Series, point: Point) -> int:
+    own = series.name, series.labels, _scope_of(series.shared)
+    return hash((*own, point.start_us, point.end_us, point.count, repr(point.total)))
+
+
+@lru_cache(4096)
+def _scope_of(shared: Labels) -> Labels:
+    """A Collector may add to a resource's labels between a delta and its retry."""
+    return frozenset(pair for pair in shared if pair[0].startswith("otel_scope_"))
