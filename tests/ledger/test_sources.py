@@ -14,7 +14,8 @@ from switchback.ledger.seal import Missing
 from switchback.ledger.sources import check_owner, uncounted_from_us
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Rows, decode_batch, encode_batch
-from switchback.wire.series import SourceReport, Uncertain
+from switchback.wire.series import UNTIL_READ_US, SourceReport, SourceState, Uncertain
+from switchback.wire.source_names import on_machine
 from switchback.wire.stamp import Arm
 from switchback.wire.vouch import CacheReport, Vouch
 
@@ -95,3 +96,45 @@ def test_a_doubt_reaches_as_far_as_an_interval_that_touched_it():
     story.report(100, C, CacheReport(tuple(sure)))
     (doubt,) = story.ledger.seal("e", 0).doubts
     assert (doubt.from_us, doubt.to_us) == (START + 20 * S, START + 31 * S)
+
+
+def stopped_agent(joins_first=()):
+    """The agent "p" stops at second 10, while its source "u" lives."""
+    story, until_read = Story(), Uncertain("x", START + 20 * S, UNTIL_READ_US)
+    story.at(1, Leave(A, None), Leave(B, None), Join(C, "u", "source", START), *joins_first)
+    report = SourceReport(uncertain=(until_read,), state=SourceState(left_by="p"))
+    story.report(10, C, CacheReport(source=report))
+    story.at(10, Leave(C, None))
+    return story
+
+
+def named_in(story, block):
+    end_us = START + (block + 1) * 100 * S
+    following = BlockPlan("e", block + 1, 1, Arm.CONTROL, end_us, end_us + 100 * S, 0, S, 1800 * S, ("x",))
+    story.at(100 * block + 100, Open(following))
+    gaps = story.ledger.seal("e", block).missing
+    return [((gap.from_us - START) // S, (gap.to_us - START) // S) for gap in gaps if gap.node == "u"]
+
+
+@pytest.mark.parametrize(("node", "role"), [("u", "source"), ("p", "reader"), ("p", "app")])
+def test_a_stopped_agents_source_is_named_until_it_has_an_owner_or_the_agent_is_back(node, role):
+    story = stopped_agent()
+    assert [named_in(story, block) for block in range(9)][::8] == [[(20, 100)], [(800, 900)]]
+    story.at(920, Join("d" * 32, "another", "app", START + 920 * S), Leave("d" * 32, None))
+    story.at(950, Join("e" * 32, node, role, START + 950 * S))
+    assert uncounted_from_us(story.ledger.state, node, "e" * 32)
+    story.at(951, Leave("e" * 32, None))
+    assert [named_in(story, block) for block in (9, 10)] == [[(900, 950)], []]
+
+
+def test_a_last_report_that_comes_after_the_next_agent_leaves_nothing_open():
+    story = stopped_agent([Join("d" * 32, "p", "reader", START + 10 * S), Leave("d" * 32, None)])
+    assert named_in(story, 0) == []
+
+
+@pytest.mark.parametrize(("host", "network", "owns"), [("h", "1" * 12, True), ("other", "0" * 12, False)])
+def test_a_local_address_is_one_source_for_each_network(host, network, owns):
+    story, names = Story(), [on_machine("t", "h", "0" * 12), on_machine("t", host, network)]
+    story.at(1, Join(C, names[0], "source", START), Join("d" * 32, names[1], "source", START))
+    assert uncounted_from_us(story.ledger.state, names[0], C)
+    assert bool(uncounted_from_us(story.ledger.state, names[1], "d" * 32)) == owns

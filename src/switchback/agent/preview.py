@@ -61,11 +61,9 @@ class Previewer:
             await asyncio.sleep(BETWEEN_SCRAPES_S)
             span_s, after = now_s() - began_s, await self._scraper.sample(rules)
         sample = after + exported
-        return Preview(
-            question.id,
-            len(sample),
-            previews(question.rules, sample, [] if exported else before, int(span_s * SECOND_US)),
-        )
+        before, span_us = [] if exported else before, int(span_s * SECOND_US)
+        found = await asyncio.to_thread(previews, question.rules, sample, before, span_us)
+        return Preview(question.id, len(sample), found)
 
 
 def previews(

@@ -140,8 +140,8 @@ async def _serve(
         raise InputError(f"The agent cannot write in {spools}. Make room, or give another --state-dir.")
     role: Role = "agent" if target else "app" if options.listen else "reader"
     stream = open_stream(link_config, folder, stream_id, options.name, role)
-    sources = Sources(link_config, spools)
-    scraper = Scraper(options.scraping, sources, options.name) if options.scraping else None
+    sources = Sources(link_config, spools, options.name)
+    scraper = Scraper(options.scraping, sources) if options.scraping else None
     receiver = Receiver(stream, sources) if options.otlp else None
     readers = [each for each in (scraper, receiver) if each]
 

@@ -46,6 +46,11 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
     def takes_questions(self) -> bool:
         return self.role == "agent" or bool(self.report and self.report.reads_series)
 
+    @property
+    def left_by(self) -> str:
+        """The agent that stopped reading this source while it lived, until somebody answers for it again."""
+        return self.source.left_by if self.source else ""
+
     def owes(self, plan: BlockPlan) -> bool:
         return self.ended_us is None and self.watermark_us < plan.end_us
 
@@ -177,7 +182,11 @@ class Roster(msgspec.Struct, array_like=True):
                     for metric, spans in stream.uncertain.items()
                     if (later := [span for span in spans if span.to_us > time_us])
                 }
-            if stream.ended_us is not None and stream.ended_us < time_us and not stream.gaps:
+            if (
+                stream.ended_us is not None
+                and stream.ended_us < time_us
+                and not (stream.gaps or stream.left_by)
+            ):
                 del self.streams[stream_id]
         for name, owner in list(self.owners.items()):
             if owner.ended_us is not None and owner.ended_us < time_us - OWNER_KEPT_US:

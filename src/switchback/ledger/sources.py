@@ -4,6 +4,9 @@ Any agent that is told of a source opens a stream under the source's name. The f
 until that stream ends. An owner counts only while its grant lasts, and a silent stream is ended only after
 that, so no two owners overlap. Exporters of one server have different names, so an owner that says which
 server it reads must own that too.
+
+A source that lived when its agent stopped is named missing until it has an owner again, or until that agent
+comes back or is retired, which both begin a stream under the agent's name.
 """
 
 import msgspec
@@ -12,14 +15,49 @@ from switchback.errors import FormatError
 from switchback.ledger.roster import OWNER_KEPT_US, Owner, RosterEntry
 from switchback.ledger.state import State
 from switchback.wire.batch import Batch
-from switchback.wire.series import SourceReport
+from switchback.wire.series import UNTIL_READ_US, SourceReport
+from switchback.wire.source_names import identity_of
 
 
 def claim(state: State, stream_id: str) -> None:
     stream = state.roster.streams[stream_id]
-    _claim(state, stream_id, stream.node)
-    if state.roster.owners[stream.node].stream == stream_id and (server := _server_of(stream)):
+    _claim(state, stream_id, name := identity_of(stream.node))
+    if state.roster.owners[name].stream == stream_id and (server := _server_of(stream)):
         _claim(state, stream_id, server)
+
+
+def take_back(state: State, stream_id: str) -> None:
+    """The stream may be of an agent that left sources. It will read again those that it still has."""
+    stream = state.roster.streams[stream_id]
+    key = _left_by(stream.node)
+    if (last := state.roster.owners.get(key)) and last.ended_us is None and stream.born_us >= last.from_us:
+        _close(state, [each for each in _left(state) if each.left_by == stream.node])
+        state.roster.owners[key] = Owner(stream_id, state.at_us, None, state.at_us)
+
+
+def _left_by(agent: str) -> str:
+    """The key of the owner of all that an agent has left."""
+    return f" left by {agent}"
+
+
+def _left(state: State) -> list[RosterEntry]:
+    return [each for each in state.roster.streams.values() if each.left_by]
+
+
+def _close(state: State, streams: list[RosterEntry]) -> None:
+    agents = {each.left_by for each in streams}
+    for stream in streams:
+        stream.source = stream.source and msgspec.structs.replace(stream.source, left_by="")
+        stream.uncertain = {
+            metric: [
+                msgspec.structs.replace(span, to_us=min(span.to_us, state.at_us))
+                for span in spans
+                if span.from_us < state.at_us
+            ]
+            for metric, spans in (stream.uncertain or {}).items()
+        }
+    for agent in sorted(agents and agents - {each.left_by for each in _left(state)}):
+        state.roster.owners.pop(_left_by(agent), None)
 
 
 def _server_of(stream: RosterEntry) -> str:
@@ -30,6 +68,8 @@ def _server_of(stream: RosterEntry) -> str:
 def _claim(state: State, stream_id: str, name: str) -> None:
     roster = state.roster
     last = roster.owners.get(name)
+    if last is None or (last.stream != stream_id and last.ended_us is not None):
+        _close(state, [each for each in _left(state) if name in (identity_of(each.node), _server_of(each))])
     if last is None:
         from_us = min((tally.plan.start_us for tally in state.tallies), default=state.at_us) - OWNER_KEPT_US
         roster.owners[name] = Owner(stream_id, max(from_us, state.restored_us or 0), None)
@@ -42,30 +82,33 @@ def _claim(state: State, stream_id: str, name: str) -> None:
 def release(state: State, stream_id: str) -> None:
     """The stream has ended."""
     stream = state.roster.streams[stream_id]
-    for name in stream.node, _server_of(stream):
+    for name in identity_of(stream.node), _server_of(stream):
         if (owner := state.roster.owners.get(name)) and owner.stream == stream_id:
             owner.ended_us = stream.ended_us
 
 
 def uncounted_from_us(state: State, name: str, stream_id: str) -> int | None:
-    """No other stream has counted an increase after this. None unless this one is the owner."""
+    """No other stream has counted an increase after this. None unless this one is the owner.
+
+    An agent's own stream is the owner if it has taken back what that agent had left.
+    """
     owners, stream = state.roster.owners, state.roster.streams.get(stream_id)
     if stream and (its := owners.get(_server_of(stream))) and its.stream != stream_id:
         return None
-    owner = owners.get(name)
+    owner = owners.get(identity_of(name)) or owners.get(_left_by(name))
     return owner.from_us if owner and owner.stream == stream_id else None
 
 
 def check_owner(state: State, name: str, batch: Batch) -> None:
     """An operator can mark a stream as gone while its grant lasts. Its heir then counts in its place."""
-    owner = state.roster.owners.get(name)
+    owner = state.roster.owners.get(identity_of(name))
     if owner and any(owner.stream != batch.stream or each.last_us < owner.from_us for each in batch.groups):
         raise FormatError("another agent has taken this source over")
 
 
 def take(state: State, stream_id: str, report: SourceReport) -> None:
     roster, stream = state.roster, state.roster.streams[stream_id]
-    owner = roster.owners.get(stream.node)
+    owner = roster.owners.get(identity_of(stream.node))
     if owner and owner.before and owner.stream == stream_id:
         if before := roster.streams.get(owner.before):
             before.gaps = tuple(
@@ -77,8 +120,10 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
         if stream.gaps and (last := stream.gaps[-1]).reason == "unread" and last.to_us == from_us:
             from_us, stream.gaps = last.from_us, stream.gaps[:-1]
         roster.add_gap(stream_id, from_us, to_us, "unread")
+    agent = report.state.left_by if report.state else ""
     for span in report.uncertain:
-        roster.add_uncertain(stream_id, msgspec.structs.replace(span, to_us=min(span.to_us, state.at_us)))
+        to_us = span.to_us if agent and span.to_us == UNTIL_READ_US else min(span.to_us, state.at_us)
+        roster.add_uncertain(stream_id, msgspec.structs.replace(span, to_us=to_us))
     if report.state:
         before_server, stream.source = _server_of(stream), report.state
         if before_server != _server_of(stream):
@@ -86,6 +131,19 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
                 del roster.owners[before_server]
             if stream.role == "source" and stream.ended_us is None:
                 claim(state, stream_id)
+    if agent:
+        _leave_open(state, stream_id, agent)
     for tally in state.tallies:
         if tally.plan.start_us <= report.time_us < tally.plan.end_us:
             state.caches.note_interval(tally.plan, report.interval_us)
+
+
+def _leave_open(state: State, stream_id: str, agent: str) -> None:
+    """A last report may be delivered only after the next agent, or the next owner, has begun."""
+    roster, stream = state.roster, state.roster.streams[stream_id]
+    owner, left_us = roster.owners.get(identity_of(stream.node)), stream.watermark_us
+    is_back = any(each.node == agent and each.born_us >= left_us for each in roster.streams.values())
+    if is_back or (owner and owner.stream != stream_id):
+        _close(state, [stream])
+    else:
+        roster.owners[_left_by(agent)] = Owner(stream_id, left_us, None)

@@ -12,6 +12,7 @@ from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS, Count, Inst
 MAX_PROBLEMS = 24
 MAX_UNCERTAIN = 1 << 40
 MAX_PROBLEM_CHARACTERS = 300
+UNTIL_READ_US = (1 << 53) - 1
 
 
 class SeriesRule(msgspec.Struct, frozen=True, array_like=True):
@@ -48,6 +49,8 @@ class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     problems: Annotated[tuple[SourceProblem, ...], Meta(max_length=MAX_PROBLEMS)] = ()
     server: Annotated[str, Meta(max_length=MAX_LABEL_CHARACTERS)] = ""
     """The run id of the server behind an exporter, which the stream claims as it does its own name."""
+    left_by: Annotated[str, Meta(max_length=MAX_LABEL_CHARACTERS)] = ""
+    """The agent that stopped reading it while it lived. Spans that end at `UNTIL_READ_US` stay open."""
 
 
 class Uncertain(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -6,6 +6,7 @@ import re
 from switchback.wire.limits import MAX_LABEL_CHARACTERS
 
 HIDDEN = "*"
+_MAX_NAME_BESIDE_HOST = MAX_LABEL_CHARACTERS - 38
 _SHOWN = re.compile(r"(target|module)=[\w.\-]+((:|%3A)\d+)?", re.ASCII)
 """The parameters by which an exporter is told which server to read, when they are just a name and a port."""
 
@@ -29,3 +30,16 @@ def name_of(url: str, prefix: str = "") -> str:
     if (name := without_secrets(whole)) == whole and len(name) <= MAX_LABEL_CHARACTERS:
         return name
     return f"{name[: MAX_LABEL_CHARACTERS - 17]} {hashlib.sha256(whole.encode()).hexdigest()[:16]}"
+
+
+def on_machine(name: str, host: str, network: str) -> str:
+    """For a source that is another on each machine. `network` is 12 hexadecimal digits that say which."""
+    if len(name) > _MAX_NAME_BESIDE_HOST:
+        name = f"{name[: _MAX_NAME_BESIDE_HOST - 17]} {hashlib.sha256(name.encode()).hexdigest()[:16]}"
+    shown = re.sub(r"[^\w.-]", "_", host, flags=re.ASCII) or "_"
+    return f"{name} on {shown[: MAX_LABEL_CHARACTERS - len(name) - 18]} #{network}"
+
+
+def identity_of(name: str) -> str:
+    """The host's name is only for people. Containers that share a network may each have their own."""
+    return re.sub(r" on \S+(?= #[0-9a-f]{12}\Z)", "", name)

@@ -90,6 +90,13 @@ def test_a_gauge_that_a_live_source_no_longer_exports_is_named_until_it_is_back(
     assert ("every export" in bench.said("memory")) == bool(value)
 
 
+def test_a_gauge_that_was_only_in_a_first_export_is_named():
+    bench = Bench(MEMORY)
+    for at_s in range(60):
+        bench.export(counter("other", (-9, at_s, 1)), *[level("memory.bytes", at_s, 10)] * (at_s % 20 == 0))
+    assert bench.settle().named("memory")[:2] == [(0, 20), (20, 40)]
+
+
 def test_a_point_with_no_value_is_not_zero():
     bench = Bench(MEMORY, ratio("one", "asked", "asked"))
     for at_s in 10, 20, 30:

@@ -219,3 +219,22 @@ def test_a_stock_sdk_with_only_deltas_may_idle_for_long_and_its_end_is_named(rig
     finally:
         provider.shutdown()
     assert {gap["reason"] for gap in until(lambda: sealed(rig)[1])} == {"uncertain"}
+
+
+def test_another_agents_exporter_takes_over_from_one_that_has_died(rig, serve):
+    cache = Cache(rig)
+    dying, heir = (exporter(rig, serve, cache) for _ in range(2))
+    scraper(rig, dying)
+    create(rig, "redis_keyspace_misses_total")
+    wait_for(dying)
+    cache.client.mget(["absent"] * 100)
+    wait_for(dying)
+    second = scraper(rig, heir, name="y")
+    until(lambda: "Another agent owns it" in second.said())
+    dying.server.shutdown()
+    dying.server.server_close()
+    until(lambda: "being read again" in second.said())
+    wait_for(heir)
+    cache.client.mget(["absent"] * 100)
+    wait_for(heir)
+    assert sealed(rig)[0] == 200

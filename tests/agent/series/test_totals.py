@@ -13,6 +13,7 @@ from pathlib import Path
 import pyarrow.parquet
 import pytest
 
+from switchback.agent.series.machine import here
 from switchback.spans import union
 from tests.agent.rig import Agent, Cache, call, free_port
 from tests.waiting import until
@@ -144,7 +145,7 @@ def test_a_target_that_stops_answering_is_named_and_then_counted(rig):
     service.process.send_signal(signal.SIGSTOP)
     named = rig.sealed_past("e", "a", time.time() + 3)[-1]["missing"]
     assert [(gap["node"], gap["reason"]) for gap in named] == [
-        (f"http://{service.address}/metrics", "unread")
+        (here(f"http://{service.address}/metrics"), "unread")
     ]
     health = call(re.search(r"Serving (\S+)", agent.said())[1] + "/health")[1]
     assert "did not answer" in health["sources"][named[0]["node"]]

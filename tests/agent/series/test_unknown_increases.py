@@ -7,6 +7,7 @@ from collections import Counter
 import pytest
 
 from switchback.agent.series.aliases import Aliases
+from switchback.agent.series.census import Likeness, counts_of, twins_among
 from switchback.agent.series.otlp import by_source, parse_export
 from tests.agent.series.meters import ERROR, Bench, T, counter, gauge, level, ratio, request, us
 from tests.agent.series.test_increases import ONE, page
@@ -257,3 +258,18 @@ def test_a_target_that_is_listed_before_it_listens_has_not_died():
     bench.meter.note_refusal(us(10))
     bench.scrape(60, page({"200": 0}), started_s=8.5)
     assert not bench.unread
+
+
+@pytest.mark.parametrize(("next_s", "named"), [(105, []), (350, [(95, 350)])])
+def test_blocks_that_a_missed_reading_passes_over_are_named(next_s, named):
+    bench = Bench(ONE)
+    for at_s, count in (95, 0), (next_s, 30):
+        bench.scrape(at_s, page({"200": count}))
+    assert bench.stored["one"] == 30 and not bench.included("one")[0] and bench.named("one") == named
+
+
+@pytest.mark.parametrize(("cpu_s", "is_sure"), [(0.02, False), (37.21, True)])
+def test_workers_that_were_forked_together_are_not_surely_one_process(cpu_s, is_sure):
+    body = "".join(f"c{each}_total {each}\n" for each in range(9)) + f"process_cpu_seconds_total {cpu_s}\n"
+    pages = dict.fromkeys("ab", counts_of(body.encode(), Likeness("", 1)))
+    assert list(twins_among(pages, pages, "a")) == [("b", is_sure)]

@@ -42,7 +42,8 @@ async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> N
         stream.cut((), Observations(report), now.low_us)
     if not (await stream.close(sending, TIMEOUT_S if now else 0) and now):
         raise UnavailableError(f"No server confirmed it: {stream.link.dialer.problem}. Try again.")
-    if not stream.first_state:
+    had_left_sources = bool(stream.link.grant and stream.link.grant.uncounted_from_us)
+    if not (stream.first_state or (retire and had_left_sources)):
         raise NotFoundError(
             f"{cache.cluster} has had no agent named {cache.name!r}, so nothing was retired. "
             "`switchback status` names each that is absent."

@@ -29,11 +29,13 @@ class Aliases:
     def merged(self, resources: dict[str, Resource]) -> dict[str, Resource]:
         """Each process under its first name, and with each export once."""
         found: dict[str, Resource] = {}
+        taken = set(resources)
         for name, resource in resources.items():
             if not resource.labels.get(_IDENTITY[-1]):
                 found[name] = resource
                 continue
-            process = self._process(name, resource, taken=found.keys() | resources.keys())
+            process = self._process(name, resource, taken)
+            taken.add(process.name)
             process.labels = resource.labels | process.labels
             parts = found[process.name].parts if process.name in found else []
             earlier = [each.scope_metrics for each in parts]

@@ -15,9 +15,11 @@ Counts = dict[bytes, float]
 
 _SURE = 4
 """So many different counts do not agree by chance."""
+_CPU, _OWN_CPU_S = b"process_cpu_seconds_total", 1.0
+"""Forked workers begin with the same counts, and no CPU time. So much of it has set them apart."""
 _DECLARED = re.compile(rb"^# TYPE (\S+) counter", re.MULTILINE)
 _SAMPLE = re.compile(rb"^(([\w:]+)(?:\{.*?\})?) (\d+\.?\d*(?:[eE][+-]?\d+)?)(?=\s|\Z)", re.MULTILINE)
-_COUNTING = b"_total", b"_count", b"_created"
+_COUNTING = b"_total", b"_count", b"_sum", b"_created"
 _EXPORTERS_OWN = re.compile(rb"exporter|scrape")
 
 
@@ -63,4 +65,4 @@ def twins_among(
                 values.add(own)
         else:
             if count := len(values - {0}):
-                yield other, count >= _SURE
+                yield other, count >= _SURE and first[url].get(_CPU, _OWN_CPU_S) >= _OWN_CPU_S

@@ -6,15 +6,16 @@ name and labels are known. After that a line costs a look-up, and the reading of
 
 import math
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator
 from functools import lru_cache
-from itertools import compress, pairwise
+from itertools import chain, compress, pairwise
 from operator import sub
 from typing import Any, NamedTuple
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from switchback.agent.series.points import MAX_SERIES, UP, Bucket, Page, Point, Series
+from switchback.agent.series.points import MAX_SERIES, TOO_MANY, UP, Bucket, Page, Point, Series
 from switchback.agent.series.rules import Rules
 
 ACCEPT = "application/openmetrics-text;version=1.0.0,text/plain;version=0.0.4;q=0.5,*/*;q=0.1"
@@ -24,6 +25,9 @@ _LINE = re.compile(
     rb'([\w:]+(?:[ \t]*\{(?:[^"}]|"(?:[^"\\]|\\.)*")*\}|(?=[ \t])))[ \t]*(\S+)(?:[ \t]+([^#\s]+))?\s*(?:#.*)?'
 )
 """The series, its value and its time. An exemplar may follow."""
+_EDGE = re.compile(r'(?<=[{,])le="([-+.\w]+)"(?:,|(?=\}))')
+_NAME = re.compile(rb"\A[\w:]*")
+_SLICE_BYTES = 1 << 20
 _RUN_ID = re.compile(rb'run_id="([0-9a-f]{40})"')
 _UP = re.compile(rb"_up(?:\{\})? ([01])(?:\.0)?(?=\s|\Z)")
 _MOST = 1e100
@@ -45,6 +49,21 @@ _series = lru_cache(MAX_SERIES)(Series)
 """A histogram's lines share one object, which a dictionary can then find without comparing labels."""
 
 
+def _name_and_labels(head: str) -> tuple[str, dict[str, str]]:
+    """The lines of one histogram differ only in their name and `le`, so the parser sees the rest once."""
+    name, brace, rest = head.partition("{")
+    edge = _EDGE.search(rest := brace + rest)
+    labels = dict(_labels(rest[: edge.start()] + rest[edge.end() :] if edge else rest))
+    return name.strip(), labels | ({"le": edge[1]} if edge else {})
+
+
+@lru_cache(MAX_SERIES)
+def _labels(text: str) -> tuple[tuple[str, str], ...]:
+    (family,) = text_string_to_metric_families(f"a{text} 0")
+    (sample,) = family.samples
+    return tuple((label, value) for label, value in sample.labels.items() if value)
+
+
 class _Lines:
     """For one set of wanted names. Targets run the same program, so they share it."""
 
@@ -62,11 +81,9 @@ class _Lines:
             raise ValueError(text)
         head, value, time = found.groups()
         if (line := self.known.get(head)) is None:
-            (family,) = text_string_to_metric_families(f"{head.decode()} 0")
-            (sample,) = family.samples
             if len(self.known) >= 4 * MAX_SERIES:
                 self.known.clear()
-            line = self.known[head] = self._line(sample.name, {k: v for k, v in sample.labels.items() if v})
+            line = self.known[head] = self._line(*_name_and_labels(head.decode()))
         return line, float(value), float(time or 0)
 
     def family_of(self, name: str) -> tuple[str, str]:
@@ -107,7 +124,7 @@ def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Pa
     known, parts, buckets, unit_us = lines.known, samples.parts, samples.buckets, 1e6 if openmetrics else 1e3
     levels: dict[Series, Point] = {}
     broken: dict[str, str] = {}
-    for text in lines.pattern.findall(b"\n" + body.removeprefix(b"\xef\xbb\xbf")):
+    for text in chain.from_iterable(_slices(body, lines, samples, levels, broken)):
         head, _, number = text.rpartition(b" ")
         line, time = known.get(head), b""
         if line is None:
@@ -152,6 +169,23 @@ def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Pa
     _read_server(body, page)
     page.keep_within_limit()
     return page
+
+
+def _slices(
+    body: bytes, lines: _Lines, samples: _Samples, levels: dict[Series, Point], broken: dict[str, str]
+) -> Iterator[list[bytes]]:
+    """The wanted lines, a part at a time. A name with too many series is `broken`, and read no further."""
+    body, start, crowded = b"\n" + body.removeprefix(b"\xef\xbb\xbf"), 0, set[bytes]()
+    while start < len(body):
+        end = found if (found := body.find(b"\n", start + _SLICE_BYTES)) > 0 else len(body)
+        texts, start = lines.pattern.findall(body, start, end), end
+        yield [each for each in texts if _NAME.findall(each)[0] not in crowded] if crowded else texts
+        for each in list[Collection[Series]]([levels, samples.buckets, *samples.parts.values()]):
+            if len(each) > MAX_SERIES * (1 + len(broken)):
+                for name, count in Counter(series.name for series in each).items():
+                    if count > MAX_SERIES:
+                        broken[name] = TOO_MANY
+                        crowded |= {(name + part).encode() for part in ("", *_PARTS)}
 
 
 def _read_server(body: bytes, page: Page) -> None:

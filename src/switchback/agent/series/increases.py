@@ -152,6 +152,10 @@ class Increases:
         self._doubts: list[Doubt] = []
 
     @property
+    def series(self) -> int:
+        return len(self._tracks)
+
+    @property
     def is_full(self) -> bool:
         return len(self._tracks) > 2 * MAX_SERIES
 

@@ -79,6 +79,10 @@ class Levels:
         """On an exporter's last page."""
 
     @property
+    def series(self) -> int:
+        return len(self._samples) + len(self._unsaid)
+
+    @property
     def has_shown_any(self) -> bool:
         return bool(self._shown)
 
@@ -100,17 +104,19 @@ class Levels:
                 time_us, high_us = reading.span_of(point)
                 if not samples.times_us or time_us > samples.times_us[-1] + 1000:
                     samples.gap_us = time_us - samples.times_us[-1] if samples.times_us else 0
-                    if samples.gap_us > samples.longest_us and not samples.ended:
+                    samples.longest_us = STALE_US if point.end_us and reading.whole else longest_us
+                    if samples.gap_us > samples.longest_us and not samples.ended and samples.values[-1][0]:
                         self._unsaid[series] = samples.times_us[-1], UNSAID
                     if unsaid := self._unsaid.pop(series, None):
                         self._doubts.append(Doubt(series, unsaid[0], time_us, unsaid[1]))
                     samples.times_us.append(time_us)
                     samples.values.append((point.total, high_us))
                     samples.heard_us, samples.ended = reading.low_us, False
-                    samples.longest_us = STALE_US if point.end_us and reading.whole else longest_us
                     self._shown.add(series.name)
         self._doubts += (Doubt(each, last_us, reading.high_us, why) for each, why in page.refused.items())
         for series, samples in self._samples.items():
+            if not reading.whole:  # An exporter's pace was not known at its first export.
+                samples.longest_us = longest_us
             if series.name in dead:
                 samples.end(0)
             elif series in page.refused or (reading.whole and series not in present):
@@ -119,7 +125,7 @@ class Levels:
                 samples.end(reading.low_us - samples.heard_us)  # As in Prometheus.
             elif self._now_us - samples.heard_us > samples.longest_us and not samples.ended:
                 samples.end(samples.gap_us)
-                if samples.values[-1][0] != 0 and len(self._unsaid) < MAX_SERIES:
+                if samples.values[-1][0] and len(self._unsaid) < MAX_SERIES:
                     self._unsaid[series] = samples.times_us[-1], UNSAID
         if reading.whole and not page.refused:  # What a scrape lacks has gone.
             self._unsaid = {series: each for series, each in self._unsaid.items() if series in present}

@@ -7,6 +7,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from operator import sub
 from typing import NamedTuple
 
 from switchback.agent.series.firsts import Firsts
@@ -40,6 +41,8 @@ TOLD_FOR_US = 300 * SECOND_US
 SLIGHT = 0.1
 """A ratio of what is known stands, if no more than this share of its measurements can be unknown."""
 SHARED = "Several processes answer at this address by turns. Give each its own"
+UNREAD = "The source was not read for a while"
+_STALL_US = 3 * SECOND_US
 _MATCHED_EVERY = 16
 
 
@@ -81,6 +84,12 @@ class Meter:
         self._silence: tuple[int, int] | None = None
         """Since when it has not answered, and from when an answer is too late for that to go unnamed."""
         self._unread: list[Span] = []
+        self._unsettled = 0
+
+    @property
+    def series(self) -> int:
+        """About how many its work goes through."""
+        return max(self.increases.series + self._levels.series, self._unsettled)
 
     @property
     def withheld(self) -> Span | None:
@@ -108,6 +117,7 @@ class Meter:
             self._unread = [*union(self._unread, [(read_us or reading.low_us, reading.high_us)])]
         self._levels.see(reading, rules, longest_us, self.increases.down)
         self._readings, page = self._readings + 1, reading.page
+        self._unsettled += len(page.points) + len(page.refused)
         if self._readings % _MATCHED_EVERY == 0 or self._readings.bit_count() == 1:
             self._matched.clear()
         # A page of the same size nearly always has the same series.
@@ -138,10 +148,16 @@ class Meter:
         metrics = {rule.metric for at_us in span for rule in stamps.rules_at(at_us).rules}
         return [self._doubt(metric, span, why) for metric in sorted(metrics)]
 
+    def doubt_gauges(self, span: Span, stamps: Stamps) -> list[Uncertain]:
+        """For a time in which the source was idle. It gave no gauge, and so no `up`."""
+        rules = {rule for at_us in span for rule in stamps.rules_at(at_us).rules if rule.tick_us}
+        metrics = sorted({rule.metric for rule in rules if self._levels.has_shown_any})
+        return [self._doubt(metric, span, UNREAD) for metric in metrics]
+
     def settle(self, stamps: Stamps, earliest_us: int, final: bool = False) -> Settled:
         """No row is timed before `earliest_us`. Nothing is held back from a `final` call."""
         read_us, settled = self.increases.read_us, Settled(0)
-        settled.unread, self._unread = self._unread, []
+        settled.unread, self._unread, self._unsettled = self._unread, [], 0
         increases, doubts = self.increases.settle()
         self.is_settled, self._findings = True, self._matching.findings()
         invalid = self._name(doubts, increases, read_us, stamps, settled)
@@ -188,8 +204,17 @@ class Meter:
             table = self._columns.take(((each.series, each.point) for each in its), rules)
             self._mark(table, rules, interval.invalid)
             self._limit(table, rules, span, settled)
+            if not confirmed and self._is_out_of_place(span, stamps):
+                metrics = {use.rule.metric for each in its for use in rules.uses(each.series)}
+                settled.uncertain += (self._doubt(metric, span, UNREAD) for metric in sorted(metrics))
             if rows := to_rows(table, its_stamps, time_us):
                 settled.parts.append(Part(rows, time_us, max(time_us - span[0], 0) * bool(confirmed)))
+
+    def _is_out_of_place(self, span: Span, stamps: Stamps) -> bool:
+        """Its rows are excluded in its last block. After a missed reading, earlier blocks must say so too."""
+        first, last = (stamps.blocks_at(at_us) for at_us in span)
+        crossed, took_us = max(map(sub, last, first), default=0), span[1] - span[0]
+        return (crossed > 0 and took_us > self.increases.usual_us) or (crossed > 1 and took_us > _STALL_US)
 
     def _drop_waiting(self, settled: Settled) -> None:
         why = "One side of the ratio grew, and the other did not within the same washout or kept window"
@@ -295,6 +320,4 @@ class Meter:
             if rule.tick_us and self.increases.is_shared:
                 settled.uncertain.append(self._doubt(rule.metric, span, SHARED))
             elif rule.tick_us and span[1] - span[0] > (self._longest_us if read_us else rule.tick_us):
-                settled.uncertain.append(
-                    self._doubt(rule.metric, span, "The source was not read for a while")
-                )
+                settled.uncertain.append(self._doubt(rule.metric, span, UNREAD))

@@ -67,6 +67,11 @@ class Resource(NamedTuple):
     labels: dict[str, str]
     parts: list[proto.ResourceMetrics]
 
+    @property
+    def says_where(self) -> bool:
+        """Or else the same service on another machine has the same labels."""
+        return any(self.labels.get(key) for key in _INSTANCE_KEYS)
+
 
 def parse_export(body: bytes, is_json: bool, names: frozenset[str]) -> ExportMetricsServiceRequest:
     """Of metrics that do not answer to `names`, only the kind and the times may be left."""
@@ -118,7 +123,7 @@ def _spellings(name: str, unit: str) -> tuple[str, ...]:
 def by_source(request: ExportMetricsServiceRequest) -> dict[str, Resource]:
     """A source is a resource: one set of attributes."""
     found: dict[str, Resource] = {}
-    for each in request.resource_metrics:
+    for each in filter(attrgetter("scope_metrics"), request.resource_metrics):
         labels = dict(_labels(each.resource.attributes))
         digest = hashlib.sha256(msgspec.json.encode(labels, order="sorted")).hexdigest()[:12]
         instance = next((labels[key] for key in _INSTANCE_KEYS if key in labels), "")
@@ -127,6 +132,11 @@ def by_source(request: ExportMetricsServiceRequest) -> dict[str, Resource]:
         name = "".join(c if c.isprintable() else "?" for c in " ".join(filter(None, words)))
         found.setdefault(name, Resource(service, labels, [])).parts.append(each)
     return found
+
+
+def is_wanted(resource: Resource, names: frozenset[str]) -> bool:
+    metrics = (metric for part in resource.parts for scope in part.scope_metrics for metric in scope.metrics)
+    return UP.name in names or any(not names.isdisjoint(_spellings(each.name, each.unit)) for each in metrics)
 
 
 def exports_of(resource: Resource, rules: Rules, wall_us: int) -> list[Export]:

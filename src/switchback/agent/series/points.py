@@ -17,6 +17,7 @@ MAX_AGE_US, MAX_AHEAD_US = 3600 * SECOND_US, 60 * SECOND_US
 UNTIMELY = "has a sample that is over an hour old, or over a minute ahead of the agent's clock"
 MAX_SERIES = 100_000
 """Of one source, among those that some rule reads."""
+TOO_MANY = f"has too many series. A source may have {MAX_SERIES:,} in all"
 CLOCK_SLACK_US = 2 * SECOND_US
 """How far a scraped account of when something began may be off, by rounding or by the clock."""
 MEMORY = 64
@@ -115,7 +116,7 @@ class Page:
         """By refusing the names that have the most series, so that the others are still read."""
         while len(self.points) + len(self.levels) > MAX_SERIES:
             ((name, _),) = Counter(series.name for series, _ in self.points + self.levels).most_common(1)
-            self.refuse_all(name, f"has too many series. A source may have {MAX_SERIES:,} in all")
+            self.refuse_all(name, TOO_MANY)
 
     def keep_timely(self, wall_us: int) -> None:
         """`wall_us` is the time by the source's clock. Blocks would wait for ever for a much older sample."""

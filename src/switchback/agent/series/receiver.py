@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from weakref import WeakKeyDictionary
 
 from aiohttp import web
@@ -14,7 +16,8 @@ from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportM
 
 from switchback.agent.series.aliases import Aliases
 from switchback.agent.series.cadence import EXPORT_TIMEOUT_US, REMEMBERED, Cadence
-from switchback.agent.series.otlp import Export, Resource, by_source, exports_of, parse_export
+from switchback.agent.series.machine import here, is_local
+from switchback.agent.series.otlp import Export, Resource, by_source, exports_of, is_wanted, parse_export
 from switchback.agent.series.points import Page, Reading
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.skew import Skew, latest_us
@@ -23,6 +26,7 @@ from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import InputError, UnavailableError
 from switchback.service.bodies import read_body
+from switchback.wire.source_names import name_of
 
 MAX_BODY_BYTES = 20 << 20
 """What the protocol recommends, after decompression."""
@@ -36,13 +40,26 @@ LOST = (
 )
 _EXIT_WITHIN_US = 2 * SECOND_US
 """A process that is connected for longer after its last export may have gone on serving."""
-_GRANT_WITHIN_S = 5.0
+_GRANT_WITHIN_S, _VOUCHED_EVERY_S = 5.0, 0.25
 _PROTOBUF, _JSON = "application/x-protobuf", "application/json"
 _SAMPLED = 8
+_JSON_COST = 8
+"""A byte of it takes about as long to parse as so many of protobuf."""
+_YIELD_EVERY_US = SECOND_US // 20
+
+Resources = dict[str, Resource]
 
 
 class _NotTakenError(UnavailableError):
     """It will not pass soon, so it must not hold up the other sources in a request."""
+
+
+class _LostError(UnavailableError):
+    """No stream has taken it, or will name its time."""
+
+
+class _FullError(_NotTakenError, _LostError):
+    pass
 
 
 @dataclass(eq=False)
@@ -60,6 +77,8 @@ class _Exporter:
     """When it last had anything new, on the monotonic clock. Blocks wait for it until its patience ends."""
     arrived_us: int = 0
     """When it last sent anything."""
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """For any work on its source, which may go on in a thread."""
     skew: Skew = field(default_factory=Skew)
     line: _Line | None = None
     labels: dict[str, str] | None = None
@@ -85,6 +104,8 @@ class Receiver:
         self._aliases = Aliases()
         self._lines: WeakKeyDictionary[object, _Line] = WeakKeyDictionary()
         self._tasks: asyncio.TaskGroup | None = None
+        self._port: Source | None = None
+        """A stream with no series, which names what is lost before an exporter has a stream to name it."""
         self._stopping = asyncio.Event()
 
     def routes(self) -> list[web.RouteDef]:
@@ -95,18 +116,26 @@ class Receiver:
 
     async def run(self) -> None:
         """Return once stopped, and every source is closed."""
-        async with asyncio.TaskGroup() as self._tasks:
-            await self._stopping.wait()
+        name = name_of("OTLP port", f"{self._sources.agent}'s ")
+        async with asyncio.TaskGroup() as self._tasks, self._sources.opened(name, "reader") as port:
+            self._port, port.needs_schedule = port, True
+            while not self._stopping.is_set():
+                if all(
+                    each.opened.done() and each.opened.result().ready for each in self._exporters.values()
+                ):
+                    port.vouch(was_unread=False)
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._stopping.wait(), _VOUCHED_EVERY_S)
+            self._port = None
+            port.end("complete")
 
     async def sample(self, rules: Rules) -> list[tuple[Page, Rules]]:
         """What the sources in the latest requests have for these rules."""
-        pages, wall_us = {}, self._clock.wall_us()
+        pages, wall_us = dict[tuple[str, frozenset[str]], Page](), self._clock.wall_us()
         for body, is_json in list(self._latest):
-            async with self._sources.turn():
-                with contextlib.suppress(InputError):
-                    for name, resource in by_source(parse_export(body, is_json, rules.names)).items():
-                        for export in exports_of(resource, rules, wall_us):
-                            pages[name, export.names] = export.page
+            with contextlib.suppress(InputError):
+                _, exports = await self._parsed(body, is_json, rules, wall_us, lambda resources: resources)
+                pages |= {(name, each.names): each.page for name, its in exports.items() for each in its}
         by_name: dict[str, Page] = {}
         for (name, _), page in pages.items():
             whole = by_name.setdefault(name, Page())
@@ -116,24 +145,37 @@ class Receiver:
             whole.is_gauge |= page.is_gauge
         return [(page, rules) for page in by_name.values()]
 
+    async def _parsed(
+        self, body: bytes, is_json: bool, rules: Rules, wall_us: int, named: Callable[[Resources], Resources]
+    ) -> tuple[Resources, dict[str, list[Export]]]:
+        size_bytes = len(body) * (_JSON_COST if is_json else 1)
+        found = await self._sources.parsed(size_bytes, partial(_resources, body, is_json, rules))
+        resources = named(found)
+        return resources, await self._sources.parsed(
+            size_bytes, lambda: {name: exports_of(each, rules, wall_us) for name, each in resources.items()}
+        )
+
     async def _keep(self, name: str, exporter: _Exporter) -> None:
         cadence, now_us = exporter.cadence, self._clock.monotonic_us
         async with self._sources.opened(name) as source:
             exporter.opened.set_result(source)
             while not self._stopping.is_set():
                 exporter.connected_us = now_us() if exporter.is_connected else exporter.connected_us
-                if now_us() - exporter.heard_us >= cadence.patience_us:
-                    if not (exporter.is_connected and cadence.may_idle and source.owns):
-                        break
-                    source.idle(cadence.patience_us)
+                async with exporter.turn:
+                    if now_us() - exporter.heard_us >= cadence.patience_us:
+                        if not (exporter.is_connected and cadence.may_idle and source.owns):
+                            break
+                        source.idle(cadence.patience_us)
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._stopping.wait(), REST_WITHIN_US / SECOND_US)
-                if (meter := source.meter) and not meter.is_settled:
-                    wait_us = EXPORT_TIMEOUT_US if meter.increases.lacks_series else REST_WITHIN_US
-                    if now_us() - exporter.arrived_us >= wait_us:
-                        source.settle()
-                source.rest(patience_us=None)
-            del self._exporters[name]
+                async with exporter.turn:
+                    if (meter := source.meter) and not meter.is_settled:
+                        wait_us = EXPORT_TIMEOUT_US if meter.increases.lacks_series else REST_WITHIN_US
+                        if now_us() - exporter.arrived_us >= wait_us:
+                            await source.settle()
+                    source.rest(patience_us=None)
+            async with exporter.turn:
+                del self._exporters[name]
             self._quiet[name] = cadence
             for kept in self._quiet, self._gaps_us:
                 if len(kept) > MAX_SOURCES:
@@ -147,7 +189,8 @@ class Receiver:
             return refusal(request, 415, f"Send {_PROTOBUF} or {_JSON}.")
         line = self._lines.pop(request.protocol, None) or _line_of(request)
         try:
-            response = await self._take_all(await read_body(request, MAX_BODY_BYTES), kind == _JSON, line)
+            body = await read_body(request, MAX_BODY_BYTES)
+            response = await self._take_all(body, kind == _JSON, line, is_local(request.remote or ""))
         except web.HTTPError as error:
             return refusal(request, error.status, error.text or "")
         except InputError as error:
@@ -157,13 +200,18 @@ class Receiver:
             self._lines[request.protocol] = line
         return _answer(kind, 200, response)
 
-    async def _take_all(self, body: bytes, is_json: bool, line: _Line | None) -> ExportMetricsServiceResponse:
+    async def _take_all(
+        self, body: bytes, is_json: bool, line: _Line | None, is_near: bool
+    ) -> ExportMetricsServiceResponse:
         if self._stopping.is_set() or not (self._stream.ready and (arrived := self._stream.now())):
             raise UnavailableError("The agent is stopping, or has not reached a Switchback server yet.")
         wall_us, rules = self._clock.wall_us(), self._sources.past.wanted(self._stream.grant_state, 0)
-        async with self._sources.turn():
-            resources = self._aliases.merged(by_source(parse_export(body, is_json, rules.names)))
-            exports = {name: exports_of(each, rules, wall_us) for name, each in resources.items()}
+
+        def named(found: Resources) -> Resources:
+            merged = self._aliases.merged(found).items()
+            return {here(name) if is_near and not each.says_where else name: each for name, each in merged}
+
+        resources, exports = await self._parsed(body, is_json, rules, wall_us, named)
         self._latest.append((body, is_json))
         wanted = {name: its for name, its in exports.items() if any(_is_wanted(each.page) for each in its)}
         if rules.names and not wanted and self._exporters.keys().isdisjoint(exports):
@@ -178,6 +226,9 @@ class Receiver:
             self._take(n, resources[n], its, rules, arrived, offset_us, line) for n, its in taken.items()
         )
         outcomes = await asyncio.gather(*takes, return_exceptions=True)
+        for its, outcome in zip(taken.values(), outcomes, strict=True):
+            if isinstance(outcome, _LostError):
+                self._name_lost(its, arrived, offset_us)
         accepted, refused = 0, list[str]()
         for its, outcome in zip(taken.values(), outcomes, strict=True):
             if outcome and not (isinstance(outcome, _NotTakenError) and not all(outcomes)):
@@ -194,6 +245,15 @@ class Receiver:
             response.partial_success.error_message = refused[0]
         return response
 
+    def _name_lost(self, exports: list[Export], arrived: Interval, offset_us: int) -> None:
+        """An SDK soon gives up on an export, and its deltas are then in no other."""
+        starts_us = [point.start_us for each in exports for _, point in each.page.points if point.delta]
+        from_us = min(
+            [*filter(None, starts_us), *(each.end_us for each in exports if each.end_us)], default=0
+        )
+        if self._port and from_us:
+            self._port.doubt((min(from_us + offset_us, arrived.low_us), arrived.high_us), "")
+
     async def _take(
         self,
         name: str,
@@ -208,42 +268,73 @@ class Receiver:
         exporter = self._exporters.get(name) or self._open(name, resource.service)
         source = await asyncio.shield(exporter.opened)
         await source.until_ready(_GRANT_WITHIN_S)
-        if self._exporters.get(name) is not exporter or not source.rules.names <= rules.names:
-            raise UnavailableError("The agent is stopping, or is just learning of an experiment.")
+        async with exporter.turn:
+            if self._exporters.get(name) is not exporter or not source.rules.names <= rules.names:
+                raise UnavailableError("The agent is stopping, or is just learning of an experiment.")
+            await self._count(exporter, resource, exports, arrived, offset_us, line)
+
+    async def _count(
+        self,
+        exporter: _Exporter,
+        resource: Resource,
+        exports: list[Export],
+        arrived: Interval,
+        offset_us: int,
+        line: _Line | None,
+    ) -> None:
+        source = exporter.opened.result()
         cadence, exporter.arrived_us = exporter.cadence, self._clock.monotonic_us()
         end_us = latest_us([each.end_us for each in exports if each.end_us], arrived.middle_us - offset_us)
         if not end_us or end_us > cadence.end_us:
             exporter.heard_us = exporter.arrived_us
         if source.is_anothers:
             raise _NotTakenError(NOT_OWNER)
+        if not (source.ready and (cadence.end_us or (source.owns and source.has_room))):
+            raise _LostError("No server answers.")
         if source.meter and exporter.labels not in (None, resource.labels):
             source.meter.increases.note_counted_until(arrived.low_us)
         exporter.line, exporter.labels = line, resource.labels
         delay_us = arrived.high_us - end_us if end_us else offset_us
         least_us, most_us = exporter.skew.shifts_us(delay_us, offset_us)
+        yielded_us = self._clock.monotonic_us()
         for export in exports:
+            if self._clock.monotonic_us() - yielded_us > _YIELD_EVERY_US:
+                await asyncio.sleep(0)
+                yielded_us = self._clock.monotonic_us()
             if cadence.is_next(export) or not export.end_us:
-                source.settle()
+                await source.settle()
             at_us = min(export.end_us, end_us)
             span = (at_us + least_us, at_us + most_us) if at_us else arrived
-            source.see(
+            await source.see(
                 Reading(export.page, *span, (least_us, most_us), False), source.rules, cadence.patience_us
             )
             if export.end_us and (lost := cadence.take(export, line)):
                 source.doubt((lost[0] + least_us, lost[1] + most_us), LOST)
+        was_news, exporter.arrived_us = exporter.heard_us == exporter.arrived_us, self._clock.monotonic_us()
+        exporter.heard_us = exporter.arrived_us if was_news else exporter.heard_us
 
     def _open(self, name: str, service: str) -> _Exporter:
         if not self._tasks or self._stopping.is_set():
             raise UnavailableError("The agent is stopping.")
         if len(self._exporters) >= MAX_SOURCES:
             warn_once(limit := f"The agent has its limit of {MAX_SOURCES:,} sources.")
-            raise _NotTakenError(limit)
+            raise _FullError(limit)
         peers_us = self._gaps_us.setdefault(service, deque(maxlen=4 * REMEMBERED))
         cadence = self._quiet.pop(name, None) or Cadence(peers_us)
         exporter = _Exporter(asyncio.get_running_loop().create_future(), cadence, self._clock.monotonic_us())
         self._exporters[name] = exporter
         self._tasks.create_task(self._keep(name, exporter))
         return exporter
+
+
+def _resources(body: bytes, is_json: bool, rules: Rules) -> Resources:
+    """A Collector may pass on any number of resources that no rule reads."""
+    resources = by_source(parse_export(body, is_json, rules.names))
+    if len(resources) > MAX_SOURCES:
+        resources = {name: each for name, each in resources.items() if is_wanted(each, rules.names)}
+    if len(resources) > 2 * MAX_SOURCES:
+        raise InputError(f"It has {len(resources):,} exporters, and an agent reads up to {MAX_SOURCES:,}.")
+    return resources
 
 
 def _line_of(request: web.Request) -> _Line | None:

@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 import socket
 from dataclasses import dataclass, field
+from functools import partial
 from urllib.parse import urlsplit
 
 import aiohttp
 
 from switchback.agent.options import Scraping
-from switchback.agent.series.census import Counts, counts_of, likeness_of, twins_among
+from switchback.agent.series.census import Counts, Likeness, counts_of, likeness_of, twins_among
 from switchback.agent.series.discovery import Discovery, Target, Targets, given, merged
 from switchback.agent.series.exposition import ACCEPT, parse_exposition
 from switchback.agent.series.fetch import TIMEOUT_S, Answer, RefusedError, fetch, new_session
+from switchback.agent.series.machine import here, is_local
 from switchback.agent.series.points import Page, Reading
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.share import Share
@@ -38,16 +40,17 @@ class _Followed:
     url: str
     target: Target
     unlisted: bool = False
+    is_known: bool = False
+    """A server has heard of its stream, so that blocks wait for it."""
     changed: asyncio.Event = field(default_factory=asyncio.Event)
     share: Share = field(init=False, repr=False)
     """Once its source is open."""
 
 
 class Scraper:
-    def __init__(self, scraping: Scraping, sources: Sources, agent: str) -> None:
+    def __init__(self, scraping: Scraping, sources: Sources) -> None:
         self._scraping = scraping
         self._sources = sources
-        self._agent = agent
         self._every_s = scraping.every_us / SECOND_US
         self._listed: dict[str, Targets] = {"": {url: given(url) for url in scraping.urls}}
         """By discovery."""
@@ -79,7 +82,9 @@ class Scraper:
             answers = await asyncio.gather(*(_sample(session, each, SAMPLED_WITHIN_S) for each in followed))
         for each, answer in zip(followed, answers, strict=True):
             with contextlib.suppress(InputError):
-                found += [(_page(answer, rules), rules.under(each.target.listings))] if answer else []
+                if answer:
+                    page = await self._sources.parsed(len(answer.body), partial(_page, answer, rules))
+                    found.append((page, rules.under(each.target.listings)))
         return found
 
     def _follow(self, tasks: asyncio.TaskGroup, session: aiohttp.ClientSession, listed_us: int) -> None:
@@ -97,11 +102,12 @@ class Scraper:
     ) -> None:
         """It is a source too, with no series. It is named missing while a target could have come unseen."""
         every_s = self._every_s if "://" in discovery.place else min(self._every_s, FILES_EVERY_S)
-        listed_us, failure = 0, ""
-        async with self._sources.opened(name_of(discovery.place, f"{self._agent}'s list "), "reader") as own:
+        listed_us, failure, had_failed = 0, "", False
+        name = name_of(discovery.place, f"{self._sources.agent}'s list ")
+        async with self._sources.opened(name, "reader") as own:
             self._lists.append(own)
             while not self._stopping.is_set():
-                began, had_failed = own.now(), bool(failure)
+                began, had_failed = own.now(), had_failed or bool(failure)
                 try:
                     self._listed[discovery.place] = await discovery.targets(session, every_s)
                     failure = discovery.failure
@@ -113,22 +119,28 @@ class Scraper:
                     own.rest(patience_us=0)
                 else:
                     own.say(discovery.skipped and f"{discovery.skipped}.")
-                    own.vouch(was_unread=had_failed)
+                    if all(each.is_known for each in self._followed.values()):
+                        own.vouch(was_unread=had_failed)
+                        had_failed = False
                     listed_us = began.low_us if began else 0
                 await _wait(self._stopping, every_s)
             self._lists.remove(own)
-            own.end("unread" if failure else "complete")
+            own.end("unread" if failure or had_failed else "complete")
 
     async def _read(self, session: aiohttp.ClientSession, followed: _Followed, listed_us: int) -> None:
         url, loop = followed.url, asyncio.get_running_loop()
-        async with self._sources.opened(name_of(url)) as source:
+        places, name = await _places(url), name_of(url)
+        if is_local(urlsplit(url).hostname or "", (address for address, *_ in places)):
+            name = here(name)
+        async with self._sources.opened(name) as source:
             source.listed_us, source.listings = listed_us, followed.target.listings
             followed.share = Share(url, source, self._twins)
-            self._twins.add(url, await _places(url))
+            self._twins.add(url, places)
             while not (source.ready or followed.unlisted):
                 await source.until_ready(FILES_EVERY_S)
             for own in () if source.ready else self._lists:  # It came and went while no server answered.
                 own.name_unread(listed_us)
+            followed.is_known = True
             if listed_us and (died_us := self._paired(source, arrives=True)):
                 for own in self._lists[:1]:  # The stream of the target that it replaces has ended.
                     own.name_unread(died_us)
@@ -197,8 +209,9 @@ class Scraper:
             source.say(
                 NOT_OWNER if source.is_anothers else f"It is not read, since {str(error).rstrip('.')}."
             )
-        followed.share.note_silence()
-        source.rest(patience_us=self._patience_us(followed))
+        patience_us = self._patience_us(followed)
+        followed.share.note_silence(is_overdue=bool(source.rules.rules) and source.silent_us >= patience_us)
+        source.rest(patience_us=patience_us)
         return False
 
     async def _count(self, session: aiohttp.ClientSession, followed: _Followed, source: Source) -> bool:
@@ -212,16 +225,20 @@ class Scraper:
             answer = await _get(session, followed, afresh)
             ended = source.now() or began
             shift_us = _shift_us(answer, began, ended, ended.middle_us - clock.wall_us())
-            async with self._sources.turn():
+
+            def parse() -> tuple[Page, Likeness | None]:
                 (page := _page(answer, rules)).keep_timely(ended.middle_us - shift_us)
-                reading = Reading(page, began.low_us, ended.high_us, (shift_us,) * 2, True)
-                self._twins.see(url, reading, likeness_of(page, answer.body))
+                return page, likeness_of(page, answer.body)
+
+            page, likeness = await self._sources.parsed(len(answer.body), parse)
+            reading = Reading(page, began.low_us, ended.high_us, (shift_us,) * 2, True)
+            self._twins.see(url, reading, likeness)
             if self._twins.census_for(url):
                 await self._hold_census(
                     session, url, SAMPLED_WITHIN_S + 2 * (ended.high_us - began.low_us) / SECOND_US
                 )
             if own := followed.share.of(reading):
-                source.see(own, rules, longest_us)
+                await source.see(own, rules, longest_us)
             return True
 
         increases = source.meter.increases if source.meter else None
@@ -237,7 +254,7 @@ class Scraper:
             ):
                 probes += 1
                 await read(afresh=True)
-        source.settle()
+        await source.settle()
         followed.share.claim()
         return True
 
@@ -249,8 +266,9 @@ class Scraper:
             answers = await asyncio.gather(*(_sample(session, each, within_s) for each in followed))
             counts: dict[str, Counts] = {}
             for each, answer in zip(followed, answers, strict=True):
-                async with self._sources.turn():
-                    counts |= {each.url: counts_of(answer.body, likeness)} if answer else {}
+                if answer:
+                    count = partial(counts_of, answer.body, likeness)
+                    counts[each.url] = await self._sources.parsed(len(answer.body), count)
             return counts
 
         async with self._census:

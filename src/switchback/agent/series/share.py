@@ -42,10 +42,11 @@ class Share:
         if self._server:
             self._source.claim(self._server)
 
-    def note_silence(self) -> None:
-        """Another name may count until it is read again."""
+    def note_silence(self, *, is_overdue: bool) -> None:
+        """Another name may count until it is read again. So may another agent's, once it `is_overdue`."""
         self._twins.retire(self._url)
-        if self._twins.of(self._url) and (now := self._source.now()):
+        has_heirs = self._twins.of(self._url) or (is_overdue and self._source.server)
+        if has_heirs and (now := self._source.now()):
             self._aside_since_us = self._aside_since_us or now.low_us - self._source.silent_us
             self._source.claim("")
 

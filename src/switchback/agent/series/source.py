@@ -1,25 +1,27 @@
 """One source's stream: whether this agent owns it, and what each reading or silence adds to it.
 
-The watermark stands at the last reading, so a block waits for the reading that completes it.
+The watermark stands at the last reading, so a block waits for the reading that completes it. The one that
+is sent passes no time for which the stream may have lacked a grant, until a new grant shows what to name.
 """
 
 import asyncio
 import contextlib
 import logging
 import os
-from collections import defaultdict
-from collections.abc import AsyncIterator, Sequence
-from functools import lru_cache, reduce
+from collections import defaultdict, deque
+from collections.abc import AsyncIterator, Callable, Sequence
+from functools import lru_cache, partial, reduce
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 from switchback.agent.cache.observer import Observations
-from switchback.agent.series.meter import Meter, Part
+from switchback.agent.series.meter import Meter, Part, Settled
 from switchback.agent.series.points import Reading
 from switchback.agent.series.rules import UNLISTED, Rules
 from switchback.agent.series.stamps import Past, Stamps, blocks_at
+from switchback.agent.series.unscheduled import scheduled_until_us, unscheduled
 from switchback.agent.stream import CLOSE_TIMEOUT_S, AgentStream, new_spool
-from switchback.clock import drift_us
+from switchback.clock import SECOND_US, drift_us
 from switchback.errors import UnavailableError
 from switchback.node.link.config import LinkConfig
 from switchback.node.spool.orphans import new_folder
@@ -29,10 +31,11 @@ from switchback.schedule.selectors import Selector
 from switchback.spans import Span, union
 from switchback.wire.batch import Rows
 from switchback.wire.limits import MAX_GROUPS
-from switchback.wire.messages import Grant, Role
+from switchback.wire.messages import ExperimentGrant, Grant, Role
 from switchback.wire.series import (
     MAX_PROBLEM_CHARACTERS,
     MAX_PROBLEMS,
+    UNTIL_READ_US,
     SourceProblem,
     SourceReport,
     SourceState,
@@ -47,6 +50,10 @@ Ending = Literal["complete", "uncertain", "unread", "handed_over"]
 """What is named of the time since the last reading. The last names the time to come as well."""
 
 _NO_ROWS = Part([], 0, 0)
+_ANSWERED_WITHIN_US = SECOND_US
+_LARGE_BYTES, _MANY_SERIES = 512 << 10, 3000
+
+Result = TypeVar("Result")
 
 log = logging.getLogger("switchback")
 
@@ -75,6 +82,15 @@ class Source(AgentStream):
         self._ever_owned = False
         self._told = SourceState()
         self._owned_until_us = self._watermark_us = self._named_until_us = self._cut_us = 0
+        self.needs_schedule = spool.origin.role == "source"
+        """Series go uncounted while it has none."""
+        self._sent_us = 0
+        """The latest watermark that it has let go."""
+        self._unanswered: deque[tuple[int, int]] = deque()
+        """The last batch of each report, and when it was cut."""
+        self._may_be_cut_off = False
+        """An answer has been overdue since the last grant, so an experiment may have begun unheard of."""
+        self._left_by = ""
 
     @property
     def rules(self) -> Rules:
@@ -90,7 +106,9 @@ class Source(AgentStream):
         return self.ready and self.meter is None
 
     def on_grant(self, grant: Grant) -> None:
-        lapsed = not self.owns
+        lapsed, missed, unheard = not self.owns, self._missed(grant.experiments), self._unheard(grant)
+        self._may_be_cut_off = False
+        self._unanswered.clear()
         if self._committed_seq > self._claim_seq:
             self._send_unsent(with_rows=grant.uncounted_from_us is not None)
         super().on_grant(grant)
@@ -103,9 +121,28 @@ class Source(AgentStream):
         elif lapsed:  # Another agent may have owned it in between.
             self._begin(max(grant.uncounted_from_us, self._watermark_us if self._ever_owned else 0))
             self._ever_owned = True
+        if now := self.now():
+            self._sources.past.remember(self.grant_state, now.middle_us)
+        if (missed or unheard or (self.meter and self._holds_a_block)) and not self.spool.progress.ended:
+            self._report(self._watermark_us, unheard, missed, asks=False)
+
+    def _missed(self, grants: Sequence[ExperimentGrant]) -> list[Uncertain]:
+        """Before these are taken: the spans in which it had no rules to count their metrics by."""
+        if not (self.needs_schedule and self.meter and (now := self.now())):
+            return []
+        return list(unscheduled(self.grant_state.experiments, self._granted_us, grants, now.high_us))
+
+    def _unheard(self, grant: Grant) -> list[Span]:
+        """A whole experiment may have run while it was cut off. If none did, no block has this span."""
+        is_idle = not (self.grant_state.experiments or grant.experiments)
+        if self.needs_schedule and self.meter and self._may_be_cut_off and is_idle and (now := self.now()):
+            return [(self._granted_us, now.low_us)]
+        return []
 
     def on_ack(self, next_seq: int) -> None:
         super().on_ack(next_seq)
+        while self._unanswered and self._unanswered[0][0] < next_seq:
+            self._unanswered.popleft()
         if self._unsent is not None and next_seq > self._claim_seq:
             self.link.renew()
 
@@ -116,7 +153,7 @@ class Source(AgentStream):
             self.server = server
             self._report(self._watermark_us)
             self._unsent = [] if server else None
-            self._claim_seq, self._claimed_us = self.spool.progress.next_seq - 1, self._watermark_us
+            self._claim_seq, self._claimed_us = self.spool.progress.next_seq - 1, self._sent_us
             self.link.poke(hurry=True)
 
     def _give_up_claim(self) -> None:
@@ -150,7 +187,7 @@ class Source(AgentStream):
             log.warning("%s: %s", self.name, problem or "It is being read again.")
         self.problem = problem
 
-    def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
+    async def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         """It was read for `rules`. Nothing is sent until `settle`."""
         if not (self.owns and self.meter and self.ready):
             raise UnavailableError(NOT_OWNER if self.is_anothers else "No server answers.")
@@ -158,14 +195,34 @@ class Source(AgentStream):
             raise UnavailableError("The agent's spool is full.")
         if self.meter.increases.is_full and self.meter.is_settled:
             self._begin(0)
-        self.meter.see(reading, rules, longest_us)
+        meter, series = (
+            self.meter,
+            len(reading.page.points) + len(reading.page.levels) + len(reading.page.refused),
+        )
+        await self._sources.metered(series + meter.series, partial(meter.see, reading, rules, longest_us))
+        if meter is not self.meter:
+            raise UnavailableError("No server answers.")
 
-    def settle(self, *, final: bool = False) -> None:
-        """The readings since the last call make a whole."""
-        if not (meter := self.meter) or (meter.is_settled and not final) or not self.owns:
+    async def settle(self) -> None:
+        """The readings since the last call make a whole. No other call may overlap this, or `see`."""
+        if not (meter := self.meter) or meter.is_settled or not self.owns:
             return
+        from_us = self._watermark_us or self._born_us
+        settled = await self._sources.metered(meter.series, self._settling(meter, final=False))
+        if meter is self.meter:
+            self._send(settled)
+        elif now := self.now():  # Its lease lapsed meanwhile.
+            self.doubt((from_us, now.high_us), "")
+
+    def _settle_last(self) -> None:
+        if self.meter and self.owns:
+            self._send(self._settling(self.meter, final=True)())
+
+    def _settling(self, meter: Meter, *, final: bool) -> Callable[[], Settled]:
         earliest_us = max(self._watermark_us, self._born_us, meter.increases.uncounted_from_us)
-        settled = meter.settle(self._stamps(), earliest_us, final)
+        return partial(meter.settle, self._stamps(), earliest_us, final)
+
+    def _send(self, settled: Settled) -> None:
         *earlier, last = settled.parts or [_NO_ROWS]
         for part in earlier:
             self._report(self._watermark_us, part=part)
@@ -186,14 +243,16 @@ class Source(AgentStream):
         """There is no reading just now. After `patience_us` of that, no block waits, but names the span."""
         if not (self.ready and self.has_room and (now := self.now())):
             return
+        self._watch_link()
         monotonic_us = self._clock.monotonic_us()
         if not self.meter:  # As of its last grant, the source was another's.
-            self._watermark_us = now.low_us - (monotonic_us - self.link.granted_us)
+            self._watermark_us = self._sent_us = self._granted_us
             if self.link.caught_up and self._unsent is None:
                 self.cut([], Observations(), self._watermark_us)
                 self.link.renew()
         elif not self.rules.rules:
-            self.settle(final=self.meter.withheld is not None or not self.meter.is_settled)
+            if self.meter.withheld or not self.meter.is_settled:
+                self._settle_last()
             self.stand_aside()
         elif patience_us is not None and self.silent_us >= patience_us and self._has_ended_block(now.low_us):
             self._report(now.low_us, [(self._unread_from_us, now.low_us)])
@@ -202,6 +261,7 @@ class Source(AgentStream):
 
     def vouch(self, *, was_unread: bool) -> None:
         """For a stream that has no series: it has been read just now."""
+        self._watch_link()
         if self.meter and (now := self.now()):
             unread = [(self._unread_from_us, now.low_us)] if was_unread and self.rules.rules else []
             if unread or self._is_due(now.low_us):
@@ -213,7 +273,8 @@ class Source(AgentStream):
         if self.owns and self.meter and self.meter.is_settled and (now := self.now()):
             self.meter.complete_us = max(self.meter.complete_us, now.low_us - lag_us)
             if self._is_due(self.meter.complete_us):
-                self._report(self.meter.complete_us)
+                span = self._watermark_us, self.meter.complete_us
+                self._report(span[1], uncertain=self.meter.doubt_gauges(span, self._stamps()))
 
     def name_unread(self, from_us: int) -> None:
         if now := self.now():
@@ -221,11 +282,13 @@ class Source(AgentStream):
 
     def end(self, ending: Ending) -> None:
         if self.spool.origin.role == "source":
-            self.settle(final=True)
+            self._settle_last()
             self._give_up_claim()
         if not (self.meter and (now := self.now())):
             return
-        from_us, unread, uncertain = self._unread_from_us, [], []
+        if missed := self._missed(()):
+            self._report(self._watermark_us, uncertain=missed)
+        from_us, unread, uncertain, self.needs_schedule = self._unread_from_us, [], [], False
         if ending in ("complete", "uncertain"):
             # Series that lag behind the readings have not told of the time since.
             to_us = now.high_us if ending == "uncertain" else self.meter.increases.read_us or 0
@@ -233,6 +296,9 @@ class Source(AgentStream):
         elif self.rules.rules:
             ahead_us = max((each.lease_us for each in self.grant_state.experiments), default=0)
             unread = [(from_us, now.high_us + ahead_us * (ending == "handed_over"))]
+            if ending == "handed_over" and not self.meter.increases.lives.was_refused:
+                metrics, self._left_by = {rule.metric for rule in self.rules.rules}, self._sources.agent
+                uncertain = [Uncertain(each, unread[0][1], UNTIL_READ_US) for each in sorted(metrics)]
         self._report(now.high_us, unread, uncertain)
 
     @property
@@ -252,6 +318,28 @@ class Source(AgentStream):
     def _born_us(self) -> int:
         return self.spool.origin.born_us + (self.spool.progress.offset_us or 0)
 
+    @property
+    def _granted_us(self) -> int:
+        """When its grant came."""
+        now = self.now()
+        return now.low_us - (self._clock.monotonic_us() - self.grant_state.granted_us) if now else 0
+
+    @property
+    def _sure_until_us(self) -> int:
+        """It knows of every block until then. Rows with no stamp for a new experiment are excluded there."""
+        if not self.needs_schedule:
+            return FOREVER_US
+        until_us = scheduled_until_us(self.grant_state.experiments)
+        return min(until_us, self._granted_us) if self._may_be_cut_off or not self.rules.rules else until_us
+
+    @property
+    def _holds_a_block(self) -> bool:
+        return blocks_at(self.grant_state, self._sent_us) != blocks_at(self.grant_state, self._watermark_us)
+
+    def _watch_link(self) -> None:
+        waited_us = self._clock.monotonic_us() - self._unanswered[0][1] if self._unanswered else 0
+        self._may_be_cut_off |= waited_us > _ANSWERED_WITHIN_US or not self.link.connected
+
     def _stamps(self) -> Stamps:
         return Stamps(self.grant_state, self._clock.monotonic_us(), self._sources.past, self.listings)
 
@@ -266,7 +354,7 @@ class Source(AgentStream):
     def _new_state(self) -> SourceState | None:
         problems = [SourceProblem("unread", self.problem[:MAX_PROBLEM_CHARACTERS])] if self.problem else []
         problems += self.meter.problems() if self.meter else ()
-        told, self._told = self._told, SourceState(tuple(problems[:MAX_PROBLEMS]), self.server)
+        told, self._told = self._told, SourceState(tuple(problems[:MAX_PROBLEMS]), self.server, self._left_by)
         for each in set(self._told.problems) - set(told.problems):
             if each.metric:
                 warn_once(f"The metric {each.metric}, at one source or more: {each.text}.")
@@ -278,7 +366,9 @@ class Source(AgentStream):
         unread: Sequence[Span] = (),
         uncertain: Sequence[Uncertain] = (),
         part: Part = _NO_ROWS,
+        asks: bool = True,
     ) -> None:
+        """It `asks` for a grant if a block waits for one."""
         spans = union((max(from_us, self._named_until_us), to_us) for from_us, to_us in unread)
         self._named_until_us = spans[-1][1] if spans else self._named_until_us
         self._watermark_us, self._cut_us = max(self._watermark_us, watermark_us), self._clock.monotonic_us()
@@ -287,23 +377,28 @@ class Source(AgentStream):
             by_metric[each.metric].append(each)
         named = tuple(reduce(Uncertain.joined, each) for each in by_metric.values())[:MAX_GROUPS]
         report = SourceReport(part.interval_us, part.time_us, spans, named, self._new_state())
+        self._watch_link()
+        self._sent_us = max(self._sent_us, min(self._watermark_us, self._sure_until_us))
         if self._unsent is None:
-            self.cut(part.rows, Observations(CacheReport(source=report)), self._watermark_us)
+            self.cut(part.rows, Observations(CacheReport(source=report)), self._sent_us)
+            self._unanswered.append((self.spool.progress.next_seq - 1, self._cut_us))
         else:
-            self._unsent.append((part.rows, report, self._watermark_us))
+            self._unsent.append((part.rows, report, self._sent_us))
+        if self._holds_a_block and asks:
+            self.link.renew()
 
 
 class Sources:
     """An agent's open sources, and what they share."""
 
-    def __init__(self, link_config: LinkConfig, spools: Path) -> None:
-        self.link_config = link_config
+    def __init__(self, link_config: LinkConfig, spools: Path, agent: str) -> None:
+        self.link_config, self.agent = link_config, agent
         self.open: set[Source] = set()
         self.past = Past()
         self.possible: set[Selector] = set()
         """Those that some source has shown it could match."""
         self._spools = spools
-        self._turn = asyncio.Lock()
+        self._turn, self._large_turn = asyncio.Lock(), asyncio.Lock()
 
     @property
     def owns_any(self) -> bool:
@@ -315,6 +410,20 @@ class Sources:
         async with self._turn:
             await asyncio.sleep(0)
             yield
+
+    async def parsed(self, size_bytes: int, parse: Callable[[], Result]) -> Result:
+        if size_bytes >= _LARGE_BYTES:
+            return await self._in_thread(parse)
+        async with self.turn():
+            return parse()
+
+    async def metered(self, series: int, work: Callable[[], Result]) -> Result:
+        return await self._in_thread(work) if series >= _MANY_SERIES else work()
+
+    async def _in_thread(self, work: Callable[[], Result]) -> Result:
+        """For one large source at a time, while the others and the cache are still served."""
+        async with self._large_turn:
+            return await asyncio.to_thread(work)
 
     @contextlib.asynccontextmanager
     async def opened(self, name: str, role: Role = "source") -> AsyncIterator[Source]:

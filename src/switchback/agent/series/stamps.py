@@ -95,6 +95,10 @@ class Stamps:
             self._rules[key] = rules_of(frozenset(by_metric.values())).under(self._listings)
         return self._rules[key]
 
+    def blocks_at(self, time_us: int) -> list[int]:
+        """Of each experiment that is remembered. Any time before its start is in block -1."""
+        return [max((time_us - grant.start_us) // grant.block_us, -1) for grant in self._grants]
+
     def period_at(self, time_us: int) -> Period:
         running = list(self._running(time_us))
         in_washout = (

@@ -1,5 +1,6 @@
 """Why sources are not counted, in their agents' words, gathered for `status`."""
 
+import shlex
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -8,7 +9,7 @@ import msgspec
 from switchback.api.status import Concern
 from switchback.ledger.state import State
 from switchback.schedule.experiment import Experiment
-from switchback.wire.series import SourceProblem
+from switchback.wire.series import MAX_PROBLEM_CHARACTERS, SourceProblem
 from switchback.wire.source_names import without_secrets
 from switchback.wording.format import count, listed
 
@@ -41,6 +42,9 @@ def troubles_of(state: State) -> list[SourceTrouble]:
         for problem in stream.source.problems if stream.source else ():
             by_problem[problem].append(stream.node)
             blind[problem.metric] |= {stream.node} if problem.kind != "uncertain" else set()
+    for stream in state.roster.streams.values():
+        if stream.left_by:
+            by_problem[_left(state.cluster, stream.left_by)].append(stream.node)
     found = []
     for problem, names in by_problem.items():
         everywhere = (
@@ -51,6 +55,12 @@ def troubles_of(state: State) -> list[SourceTrouble]:
                 SourceTrouble(state.cluster, problem, without_secrets(min(names)), len(names), everywhere)
             )
     return sorted(found, key=lambda each: (_RANK.index(each.problem.kind), -each.sources))[:MAX_TROUBLES]
+
+
+def _left(cluster: str, agent: str) -> SourceProblem:
+    retire = shlex.join(["switchback", "agent", "--cluster", cluster, "--name", agent, "--retire"])
+    text = f"Its agent has stopped, so it is named missing. If both are gone for good, run `{retire}`."
+    return SourceProblem("unread", text[:MAX_PROBLEM_CHARACTERS])
 
 
 def of_sources(experiment: Experiment, troubles: Iterable[SourceTrouble]) -> Iterator[Concern]:

@@ -1,0 +1,28 @@
+# Agents that each scraped their own 127.0.0.1 counted one machine
+
+## Found by
+
+A model tester of the connectors that measure.
+
+## How it showed
+
+Three machines with `--scrape 127.0.0.1:9100` gave 600 of 1,800 requests and 0 of 600 errors, with nothing named.
+
+## Cause
+
+A source's name was its URL, and the ledger gives a name to one stream in a cluster. The others stood by in silence.
+
+## Fix
+
+A target at a loopback, link-local or unspecified address, or at a name that resolves to one, is named with its machine:
+the host's name, and a digest of the boot and the network namespace. The ledger goes by the digest alone, so two agents
+in one namespace still count a target once. An OTLP resource with no instance, pod or host that comes over loopback is
+named so too.
+
+The host's name alone was rejected, since clones share one. The price of the boot is that after a reboot the old name
+stays missing for the rest of its lease.
+
+## Test
+
+`tests/agent/series/test_machines.py`, and `test_a_local_address_is_one_source_for_each_network` in
+`tests/ledger/test_sources.py`.

@@ -1,0 +1,169 @@
+"""A source's watermark passes a time only if that is counted, excluded or named. The test is its server."""
+
+import asyncio
+import json
+from random import Random
+
+import pytest
+
+from switchback.agent.series import receiver
+from switchback.agent.series.exposition import parse_exposition
+from switchback.agent.series.points import Reading
+from switchback.agent.series.source import Source, Sources
+from switchback.agent.stream import new_spool
+from switchback.clock import Fix, Interval
+from switchback.errors import UnavailableError
+from switchback.node.link.config import LinkConfig
+from switchback.node.link.link import Link
+from switchback.node.spool.folder import MemoryFolder
+from switchback.spans import union
+from switchback.wire.messages import ExperimentGrant, Grant, GrantedRun
+from switchback.wire.series import UNTIL_READ_US
+from tests.agent.series.meters import S, T, counter, ratio, request, us
+from tests.agent.series.test_increases import ONE
+
+OTHER = ratio("other", "other", "other")
+
+
+def experiment(name, rule, at_s, until_s):
+    """Its blocks last 10 s from second 0. A grant at `at_s` reaches to `until_s`."""
+    first = max(at_s - 10, 0) // 10
+    run = GrantedRun(1, first, bytes(until_s // 10 - first), ({}, {}), (rule,) if rule else ())
+    return ExperimentGrant(name, us(0), 10 * S, 900 * S, us(until_s), False, (run,))
+
+
+class Line:
+    """Between an agent's sources and their server. It is their clock too."""
+
+    def __init__(self, monkeypatch, folder):
+        self.now_s, self.sent, cut = -20, [], Source.cut
+
+        def record(source, rows, seen, watermark_us):
+            self.sent.append((watermark_us, seen.report.source if seen.report else None))
+            cut(source, rows, seen, watermark_us)
+
+        async def never(*_):
+            await asyncio.Event().wait()
+
+        self.is_up = True
+        monkeypatch.setattr(Source, "cut", record)
+        monkeypatch.setattr(Link, "connected", property(lambda _: self.is_up))
+        self.sources = Sources(
+            LinkConfig("c", "token", ("127.0.0.1:1",), never, self, Random(0)), folder, "p"
+        )
+
+    def monotonic_us(self):
+        return round((self.now_s + 1000) * S)
+
+    def wall_us(self):
+        return us(self.now_s)
+
+    def source(self):
+        return Source(
+            self.sources, new_spool(self.sources.link_config, MemoryFolder(), "0" * 32, "t", "source")
+        )
+
+    def grant(self, source, *experiments):
+        self.is_up = True
+        source.on_fix(Fix(self.monotonic_us(), Interval(self.wall_us(), self.wall_us()), 0))
+        grant = Grant(source.spool.origin.stream, 1, experiments, uncounted_from_us=us(-600))
+        source.link.take_grant(grant, self.monotonic_us())
+
+    def scrape(self, source, until_s, is_answered):
+        """If it is not answered, it finds the connection broken after 10 s."""
+        began_s = self.now_s
+        while self.now_s < until_s:
+            self.is_up = is_answered or self.now_s < began_s + 10
+            self.now_s += 1
+            if (rules := source.rules).rules:
+                page = parse_exposition(f"asked_total {self.now_s + 20}".encode(), rules)
+                asyncio.run(source.see(Reading(page, *[self.wall_us()] * 2, (0, 0), True), rules, 30 * S))
+                asyncio.run(source.settle())
+            else:
+                source.rest(patience_us=0)
+            if is_answered:
+                source.on_ack(source.spool.progress.next_seq)
+
+    @property
+    def watermark_s(self):
+        return round(max((watermark_us for watermark_us, _ in self.sent), default=0) / S - T)
+
+    def named(self, metric):
+        reports = [report for _, report in self.sent if report]
+        uncertain = [(e.from_us, e.to_us) for each in reports for e in each.uncertain if e.metric == metric]
+        spans = union(uncertain, *(each.unread for each in reports))
+        return [(max(round(start / S - T), 0), round(end / S - T)) for start, end in spans if end > us(0)]
+
+
+@pytest.fixture
+def line(monkeypatch, tmp_path):
+    return Line(monkeypatch, tmp_path)
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_the_time_past_a_stale_grant_is_waited_for_and_then_named(line, has_ended):
+    line.grant(source := line.source(), experiment("e", ONE, 0, 30))
+    line.scrape(source, 55, is_answered=True)
+    assert line.watermark_s == 30
+    line.grant(source, *[experiment("e", ONE, 55, 90)] * (not has_ended))
+    assert line.watermark_s == 55 or has_ended
+    assert line.named("one") == [(30, 55)]
+
+
+@pytest.mark.parametrize("before", ["nothing", "no series", "other series"])
+def test_an_experiment_that_begins_while_it_is_cut_off_waits_and_then_names_it(line, before):
+    rule = OTHER if before == "other series" else None
+    old = [experiment("old", rule, 0, 900)] * (before != "nothing")
+    line.grant(source := line.source(), *old)
+    line.scrape(source, -5, is_answered=True)
+    line.scrape(source, 45, is_answered=False)
+    assert line.watermark_s < 0
+    line.grant(source, *old, experiment("e", ONE, 45, 90))
+    assert line.named("one") == [(0, 45)] and not line.named("other")
+    line.scrape(source, 50, is_answered=True)
+    assert line.watermark_s == 50
+
+
+def test_an_experiment_that_begins_and_ends_while_it_is_cut_off_names_it(line):
+    line.grant(source := line.source())
+    line.scrape(source, 45, is_answered=False)
+    line.grant(source)
+    assert line.named("one") == [(0, 45)]
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_a_source_that_has_its_schedule_names_nothing(line, is_cut_off):
+    line.grant(source := line.source(), experiment("e", ONE, 0, 60))
+    line.scrape(source, 45, is_answered=not is_cut_off)
+    assert line.watermark_s == 45 or is_cut_off
+    line.grant(source, experiment("e", ONE, 45, 90))
+    assert line.watermark_s == 45 and not line.named("one")
+
+
+@pytest.mark.parametrize("has_stopped_too", [False, True])
+def test_a_target_that_outlives_its_agent_is_named_until_it_is_read(line, has_stopped_too):
+    line.grant(source := line.source(), experiment("e", ONE, 0, 60))
+    line.scrape(source, 5, is_answered=True)
+    if has_stopped_too:
+        source.meter.note_refusal(us(5))
+    source.end("handed_over")
+    assert line.named("one") == [(5, 905 if has_stopped_too else round(UNTIL_READ_US / S - T))]
+
+
+def test_deltas_that_are_refused_while_no_server_answers_are_named(line, monkeypatch):
+    monkeypatch.setattr(receiver, "_GRANT_WITHIN_S", 0)
+    monkeypatch.setattr("switchback.agent.series.source.CLOSE_TIMEOUT_S", 0)
+
+    async def export():
+        line.grant(own := line.source(), granted := experiment("e", ONE, 0, 60))
+        running = asyncio.create_task((port := receiver.Receiver(own, line.sources)).run())
+        await asyncio.sleep(0)
+        line.grant(*line.sources.open, granted)
+        line.now_s, body = 25, json.dumps(request(counter("asked_total", (15, 25, 7), delta=True)))
+        with pytest.raises(UnavailableError):
+            await port._take_all(body.encode(), True, None, False)
+        port.stop()
+        await running
+
+    asyncio.run(export())
+    assert line.named("one") == [(15, 25)]
