@@ -129,6 +129,7 @@ class Rig:
         more="",
         washout="0",
         table=None,
+        coin='coin = "mixed"',
     ):
         """Return the cluster that starts on treatment. `table` is all of [metrics], the primary first."""
         primary = table.split()[1] if table else metrics[0]
@@ -137,7 +138,7 @@ class Rig:
             (file := self.folder / f"{name}.toml").write_text(
                 f'name = "{name}"\nclusters = {json.dumps(clusters)}\nstart = {start}\nblock = "{block}"\n'
                 f'washout = "{washout}"\nduration = "4h"\nhold = "none"\nseed = 1\nlease = "{lease}"\n'
-                f'coin = "mixed"\nprimary = "{primary}"\n{more}\n[arms]\n{arms}\n{table or "[metrics]"}\n'
+                f'{coin}\nprimary = "{primary}"\n{more}\n[arms]\n{arms}\n{table or "[metrics]"}\n'
                 + "".join(f'{metric}.better = "higher"\n' for metric in metrics)
             )
             if (created := self.cli("create", file, check=False)).returncode == 0:

@@ -5,14 +5,12 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 from aiohttp import web
-from prometheus_client import REGISTRY, Metric, disable_created_metrics
+from prometheus_client import REGISTRY, Metric
 from prometheus_client.exposition import choose_encoder
 
 from switchback.service.openapi import Media
 
 EXPOSITION = Media("text/plain")
-
-disable_created_metrics()  # type: ignore[no-untyped-call]
 
 
 class Family(msgspec.Struct, array_like=True):
@@ -37,7 +35,8 @@ class Scrape(msgspec.Struct):
     def include(self, metrics: Iterable[Metric]) -> None:
         for metric in metrics:
             family = self._family(metric.name, metric.documentation, metric.type)
-            family.samples += [(each.name, each.labels, float(each.value)) for each in metric.samples]
+            samples = (each for each in metric.samples if each.name != f"{metric.name}_created")
+            family.samples += [(each.name, each.labels, float(each.value)) for each in samples]
 
     def include_process(self) -> None:
         """The usual `process_` metrics: CPU, memory, open files and the time of the start."""

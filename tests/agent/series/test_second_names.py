@@ -18,12 +18,6 @@ from tests.agent.series.test_against_prometheus import answers
 from tests.waiting import until
 
 
-@pytest.fixture(autouse=True)
-def stock_client(monkeypatch):
-    """Importing a server's code, as other tests do, turns `_created` off for the whole process."""
-    monkeypatch.setattr(prometheus_client.metrics, "_use_created", True)
-
-
 def create(rig, series, **more):
     table = "".join(
         f"{name} = {{ better = 'lower', series = '{each}', per = '{each}' }}\n"
