@@ -19,6 +19,10 @@ the host's name, and a digest of the boot and the network namespace. The ledger 
 in one namespace still count a target once. An OTLP resource with no instance, pod or host that comes over loopback is
 named so too.
 
+A name such as `app:8080`, which Compose resolves to another container on each machine, cannot be told by its address.
+So an agent that stands by now scrapes its target too, and the ledger compares the two processes' start times. If they
+differ, the standby's time is named `uncertain` and `status` says why. Pages with no start time still pass for one.
+
 The host's name alone was rejected, since clones share one. The price of the boot is that after a reboot the old name
 stays missing for the rest of its lease.
 

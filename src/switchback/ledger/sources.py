@@ -15,7 +15,7 @@ from switchback.errors import FormatError
 from switchback.ledger.roster import OWNER_KEPT_US, Owner, RosterEntry
 from switchback.ledger.state import State
 from switchback.wire.batch import Batch
-from switchback.wire.series import UNTIL_READ_US, SourceReport
+from switchback.wire.series import UNTIL_READ_US, SourceReport, is_same_start
 from switchback.wire.source_names import identity_of
 
 
@@ -99,6 +99,14 @@ def uncounted_from_us(state: State, name: str, stream_id: str) -> int | None:
     return owner.from_us if owner and owner.stream == stream_id else None
 
 
+def reads_another_process(state: State, stream: RosterEntry) -> bool:
+    """Than the owner of its name does, as when each machine resolves that name to a container of its own."""
+    owner = state.roster.owners.get(identity_of(stream.node))
+    its = state.roster.streams.get(owner.stream) if owner else None
+    starts_us = [each.source.started_us if each and each.source else 0 for each in (stream, its)]
+    return all(starts_us) and not is_same_start(*starts_us)
+
+
 def check_owner(state: State, name: str, batch: Batch) -> None:
     """An operator can mark a stream as gone while its grant lasts. Its heir then counts in its place."""
     owner = state.roster.owners.get(identity_of(name))
@@ -131,6 +139,8 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
                 del roster.owners[before_server]
             if stream.role == "source" and stream.ended_us is None:
                 claim(state, stream_id)
+    for span in report.stood_by if reads_another_process(state, stream) else ():
+        roster.add_uncertain(stream_id, msgspec.structs.replace(span, to_us=min(span.to_us, state.at_us)))
     if agent:
         _leave_open(state, stream_id, agent)
     for tally in state.tallies:

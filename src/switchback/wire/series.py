@@ -51,6 +51,14 @@ class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The run id of the server behind an exporter, which the stream claims as it does its own name."""
     left_by: Annotated[str, Meta(max_length=MAX_LABEL_CHARACTERS)] = ""
     """The agent that stopped reading it while it lived. Spans that end at `UNTIL_READ_US` stay open."""
+    started_us: Count = 0
+    """When the process that answers this stream began, by its own clock, if it says."""
+
+
+def is_same_start(one_us: int, other_us: int) -> bool:
+    """Linux dates a process to 10 ms, from a boot time in whole seconds that moves as the clock is set."""
+    apart_us = abs(one_us - other_us)
+    return min(apart_us, abs(apart_us - 1_000_000)) <= 5000
 
 
 class Uncertain(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -79,7 +87,7 @@ def merged(spans: Iterable[Uncertain]) -> list[Uncertain]:
 
 
 class SourceReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What the owner of a source says in a batch. The source is the one with the stream's node name."""
+    """What a source's stream says in a batch. The source is the one with the stream's node name."""
 
     interval_us: Count = 0
     """How long before `time_us` a confirmed measurement of this batch may have finished."""
@@ -90,3 +98,5 @@ class SourceReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     uncertain: Annotated[tuple[Uncertain, ...], Meta(max_length=MAX_GROUPS)] = ()
     state: SourceState | None = None
     """None if it has not changed."""
+    stood_by: Annotated[tuple[Uncertain, ...], Meta(max_length=MAX_GROUPS)] = ()
+    """From a stream that is not the owner. They are named if the owner reads another process than it does."""

@@ -8,14 +8,15 @@ import pytest
 
 
 class Target:
-    def __init__(self, page):
-        """`page` takes the Accept header, and gives the body and its type."""
+    def __init__(self, page, whole_headers=False):
+        """`page` takes the Accept header, or else all of them, and gives the body and its type."""
         self.page, self.reads = page, {"agent": [], "prometheus": []}
         target = self
 
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self):
-                began_s, (body, kind) = time.time(), target.page(self.headers.get("Accept", ""))
+                asked = self.headers if whole_headers else self.headers.get("Accept", "")
+                began_s, (body, kind) = time.time(), target.page(asked)
                 self.send_response(200)
                 self.send_header("Content-Type", kind)
                 self.send_header("Content-Length", str(len(body)))
@@ -42,8 +43,8 @@ class Target:
 def serve():
     targets = []
 
-    def start(page):
-        targets.append(Target(page))
+    def start(page, **options):
+        targets.append(Target(page, **options))
         return targets[-1]
 
     yield start

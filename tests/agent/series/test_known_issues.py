@@ -2,7 +2,11 @@
 
 import pytest
 
-from tests.agent.series.meters import Bench, counter
+from switchback.agent.series.exposition import parse_exposition
+from switchback.agent.series.points import Reading
+from switchback.agent.series.turnover import Turnover
+from switchback.agent.series.twins import Twins
+from tests.agent.series.meters import Bench, counter, rules, us
 from tests.agent.series.test_increases import ONE, page
 from tests.agent.series.test_unknown_increases import asked, relayed
 
@@ -49,3 +53,21 @@ def test_a_crash_just_after_a_first_flush_is_named():
     for at_s in *range(10, 170, 10), 163:
         bench.export(counter("asked_total", (0, at_s, at_s)))
     assert bench.cadence.ending() != "complete"
+
+
+@same_bytes_as("two servers under even load")
+def test_a_bare_page_at_two_addresses_is_one_server():
+    twins = Twins()
+    for port, name in enumerate("ab"):
+        twins.add(name, [("127.0.0.1", port, "/metrics", "")])
+    for at, name in enumerate("ab" * 8):
+        found = parse_exposition(page({"200": 5000 + 10 * at}).encode(), rules(ONE))
+        twins.see(name, Reading(found, at, at, (0, 0), True))
+    assert twins.of("b") == {"a"}
+
+
+@same_bytes_as("scaling in, and later out")
+def test_a_target_that_crashes_and_is_replaced_after_two_minutes_has_died():
+    turnover = Turnover()
+    turnover.pair(us(0), [0], arrives=False)
+    assert turnover.pair(us(120), [0], arrives=True)

@@ -1,5 +1,6 @@
 """What an agent's sources are called, and what becomes of them when it stops."""
 
+import base64
 import shlex
 import socket
 import subprocess
@@ -66,3 +67,26 @@ def test_local_sources_have_their_machines_name_and_stay_missing_until_their_age
     (said,) = (each["text"] for each in rig.json("status")["attention"] if "--retire" in each["text"])
     rig.cli(*shlex.split(said.split("`")[1])[1:])
     assert not rig.sealed_past("e", "a", time.time() + 2)[-1]["missing"]
+
+
+def test_a_standby_that_reaches_another_process_than_the_owner_is_named(rig, serve):
+    """Each agent logs in under its own name, by which the one address knows whose process to show."""
+    starts_s = {"x": 1000.25, "y": 1000.25}
+
+    def page(headers):
+        user = base64.b64decode(headers["Authorization"].split()[1]).decode()[0]
+        return f"asked_total 0\nprocess_start_time_seconds {starts_s[user]}\n".encode(), "text/plain"
+
+    target = serve(page, whole_headers=True)
+    for name in "xy":
+        reads = "--scrape", f"http://{name}:p@{target.address}", "--scrape-every", "200ms"
+        agent = Agent(rig, "--cluster", "a", "--name", name, *reads)
+        until(lambda: "source" in {node["role"] for node in rig.json("nodes", "a")})
+    rig.create(block="2s", arms="", metrics=(), clusters=("a",), table=TABLE)
+    until(lambda: "Another agent owns it" in agent.said() and rig.json("blocks", "e"))
+    assert not rig.sealed_past("e", "a", time.time() + 2)[-1]["missing"]
+    starts_s["y"] = 2000.5
+    until(lambda: any("different processes" in each["text"] for each in rig.json("status")["attention"]))
+    assert {gap["reason"] for gap in rig.sealed_past("e", "a", time.time() + 2)[-1]["missing"]} == {
+        "uncertain"
+    }

@@ -4,10 +4,7 @@ from collections import deque
 from typing import Literal
 
 from switchback.agent.series.points import CLOCK_SLACK_US, MEMORY, Reading
-from switchback.clock import SECOND_US
-
-_ROUNDING_US = 5000
-"""Linux dates a process to 10 ms, from a boot time in whole seconds that moves as the clock is set."""
+from switchback.wire.series import is_same_start
 
 Change = Literal["restarted", "returned"]
 """A new process has answered, or one that lived beside the last."""
@@ -26,9 +23,8 @@ class Lives:
         """The last settled reading was at `read_us`."""
         started_us, server, servers = reading.page.started_us, reading.page.server, self._servers
         self.is_anonymous = reading.whole and not (started_us or server)
-        apart_us = abs(started_us - self._started_us)
         change: Change | None = None
-        if started_us and self._started_us and min(apart_us, abs(apart_us - SECOND_US)) > _ROUNDING_US:
+        if started_us and self._started_us and not is_same_start(started_us, self._started_us):
             born_us = started_us + reading.shifts_us[1] + CLOCK_SLACK_US
             change = "restarted" if started_us > self._newest_start_us and born_us >= read_us else "returned"
         elif server and servers and server != servers[-1]:

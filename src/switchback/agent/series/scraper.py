@@ -192,9 +192,8 @@ class Scraper:
 
     async def _scrape(self, session: aiohttp.ClientSession, followed: _Followed, source: Source) -> bool:
         try:
-            # Another agent's target is read too, if it may be or cease to be another name for some server.
-            is_watched = source.is_anothers and bool(source.server or self._sources.owns_any)
-            if not (source.rules.rules and (source.owns or is_watched)):
+            # Another agent's target is read too. It may be another process, or another name for some server.
+            if not (source.rules.rules and (source.owns or source.is_anothers)):
                 source.say(NOT_OWNER if source.is_anothers else "")
             elif await self._count(session, followed, source):
                 if source.is_anothers:

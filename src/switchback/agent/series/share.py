@@ -17,6 +17,7 @@ class Share:
     def of(self, reading: Reading) -> Reading | None:
         """Without the series that another name counts. None if that leaves nothing."""
         url, source, twins, page, self._server = self._url, self._source, self._twins, reading.page, ""
+        source.started_us = page.started_us
         if source.is_anothers:
             twins.note_anothers(url)
             source.claim(source.server and page.server)
@@ -45,6 +46,7 @@ class Share:
     def note_silence(self, *, is_overdue: bool) -> None:
         """Another name may count until it is read again. So may another agent's, once it `is_overdue`."""
         self._twins.retire(self._url)
+        self._source.started_us *= not self._source.is_anothers
         has_heirs = self._twins.of(self._url) or (is_overdue and self._source.server)
         if has_heirs and (now := self._source.now()):
             self._aside_since_us = self._aside_since_us or now.low_us - self._source.silent_us

@@ -75,6 +75,8 @@ class Source(AgentStream):
         """None unless it owns the source."""
         self.server = ""
         """The run id of the server that it claims."""
+        self.started_us = 0
+        """When the process that last answered began, if it said."""
         self._unsent: list[tuple[list[Rows], SourceReport, int]] | None = None
         """Until a grant answers that claim: each report, with its rows and its watermark."""
         self._claim_seq = self._claimed_us = 0
@@ -246,10 +248,9 @@ class Source(AgentStream):
         self._watch_link()
         monotonic_us = self._clock.monotonic_us()
         if not self.meter:  # As of its last grant, the source was another's.
-            self._watermark_us = self._sent_us = self._granted_us
+            self._watermark_us = self._granted_us
             if self.link.caught_up and self._unsent is None:
-                self.cut([], Observations(), self._watermark_us)
-                self.link.renew()
+                self._stand_by()
         elif not self.rules.rules:
             if self.meter.withheld or not self.meter.is_settled:
                 self._settle_last()
@@ -258,6 +259,16 @@ class Source(AgentStream):
             self._report(now.low_us, [(self._unread_from_us, now.low_us)])
         elif monotonic_us - self._cut_us >= self.link.interval_us and self.link.caught_up:
             self._report(self._watermark_us)
+
+    def _stand_by(self) -> None:
+        """The ledger can tell whether the owner reads the same process."""
+        from_us, self._sent_us = self._sent_us or self._born_us, self._watermark_us
+        metrics = sorted({rule.metric for rule in self.rules.rules if self.started_us})[:MAX_GROUPS]
+        spans = tuple(Uncertain(each, from_us, self._sent_us) for each in metrics if from_us < self._sent_us)
+        report = SourceReport(state=self._new_state(), stood_by=spans)
+        seen = Observations(CacheReport(source=report)) if report.state or spans else Observations()
+        self.cut([], seen, self._sent_us)
+        self.link.renew()
 
     def vouch(self, *, was_unread: bool) -> None:
         """For a stream that has no series: it has been read just now."""
@@ -352,9 +363,16 @@ class Source(AgentStream):
         return self._has_ended_block(now_us) or (quiet_us >= self.link.interval_us and self.link.caught_up)
 
     def _new_state(self) -> SourceState | None:
-        problems = [SourceProblem("unread", self.problem[:MAX_PROBLEM_CHARACTERS])] if self.problem else []
+        problems = (
+            [SourceProblem("unread", self.problem[:MAX_PROBLEM_CHARACTERS])]
+            if self.problem not in ("", NOT_OWNER)
+            else []
+        )
         problems += self.meter.problems() if self.meter else ()
-        told, self._told = self._told, SourceState(tuple(problems[:MAX_PROBLEMS]), self.server, self._left_by)
+        told, self._told = (
+            self._told,
+            SourceState(tuple(problems[:MAX_PROBLEMS]), self.server, self._left_by, self.started_us),
+        )
         for each in set(self._told.problems) - set(told.problems):
             if each.metric:
                 warn_once(f"The metric {each.metric}, at one source or more: {each.text}.")
@@ -399,10 +417,6 @@ class Sources:
         """Those that some source has shown it could match."""
         self._spools = spools
         self._turn, self._large_turn = asyncio.Lock(), asyncio.Lock()
-
-    @property
-    def owns_any(self) -> bool:
-        return any(each.owns and each.spool.origin.role == "source" for each in self.open)
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 import msgspec
 
 from switchback.api.status import Concern
+from switchback.ledger.sources import reads_another_process
 from switchback.ledger.state import State
 from switchback.schedule.experiment import Experiment
 from switchback.wire.series import MAX_PROBLEM_CHARACTERS, SourceProblem
@@ -16,6 +17,11 @@ from switchback.wording.format import count, listed
 MAX_TROUBLES = 32
 """For one cluster."""
 _RANK = "blind", "absent", "unread", "uncertain"
+_ANOTHER_PROCESS = SourceProblem(
+    "unread",
+    "Two agents reach different processes at this address, so one is named missing. Give each process an "
+    "address of its own, or scrape it on 127.0.0.1.",
+)
 
 
 class SourceTrouble(msgspec.Struct, frozen=True):
@@ -39,6 +45,8 @@ def troubles_of(state: State) -> list[SourceTrouble]:
     by_problem: dict[SourceProblem, list[str]] = defaultdict(list)
     blind: dict[str, set[str]] = defaultdict(set)
     for _, stream in live:
+        if reads_another_process(state, stream):
+            by_problem[_ANOTHER_PROCESS].append(stream.node)
         for problem in stream.source.problems if stream.source else ():
             by_problem[problem].append(stream.node)
             blind[problem.metric] |= {stream.node} if problem.kind != "uncertain" else set()
