@@ -18,6 +18,9 @@ compared.
 Sums are compared too. A match between processes is sure only once they have used a second of CPU time, which a fork
 does not inherit. Until then one is counted and the other is named `uncertain`.
 
+Such workers are compared again at each reading, and one that turns out to differ counts from its last reading.
+
 ## Test
 
+`test_workers_that_were_forked_together_are_both_counted_once_they_differ` in `tests/agent/series/test_second_names.py`, and
 `test_workers_that_were_forked_together_are_not_surely_one_process` in `tests/agent/series/test_unknown_increases.py`.

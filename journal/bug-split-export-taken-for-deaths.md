@@ -19,6 +19,9 @@ Exports within a second are told apart by a repeated series. The patience ignore
 second if there are longer ones, so flushes in a row no longer shorten it. After one long pause, a source that exports
 several times a second is waited for longer, for 16 exports.
 
+A model tester of clients then showed a process that flushes twelve times before its timer first fires. While such a
+process stays connected, it is now given the time that the SDKs' default interval would need.
+
 ## Test
 
-The last two tests of `tests/agent/series/test_split_exports.py`.
+The last three tests of `tests/agent/series/test_split_exports.py`.

@@ -232,3 +232,18 @@ def test_another_agents_exporter_takes_over_from_one_that_has_died(rig, serve):
     cache.client.mget(["absent"] * 100)
     wait_for(heir)
     assert sealed(rig)[0] == 200
+
+
+def test_workers_that_were_forked_together_are_both_counted_once_they_differ(rig, serve):
+    counts = [1, 1]
+    alike = "".join(f"c{each}_total {each}\n" for each in range(9))
+    alike += "process_cpu_seconds_total 0.02\nprocess_start_time_seconds 1000.25\n"
+    targets = [serve(text(lambda each=each: f"{alike}asked_total {counts[each]}\n")) for each in (0, 1)]
+    agent = scraper(rig, *targets)
+    create(rig, "asked_total")
+    until(lambda: "another name for" in agent.said())
+    wait_for(*targets)
+    counts[:] = 41, 61
+    wait_for(*targets)
+    wait_for(*targets)
+    assert sealed(rig)[0] == 100

@@ -65,3 +65,12 @@ def test_flushes_in_a_row_do_not_shorten_the_wait_for_the_next_export(apart_s):
     for index, at_s in enumerate([0, 60, 120, *(130 + each * apart_s for each in range(8))]):
         bench.export(counter("asked_total", (-900, at_s, index)))
     assert bench.cadence.patience_us >= 3 * 60 * S
+
+
+def test_a_connected_process_that_has_only_flushed_is_given_time_to_show_its_timer():
+    bench = Bench(ONE)
+    for index in range(12):
+        bench.export(counter("asked_total", (-900, index / 10, index)))
+    assert bench.cadence.patience_while_connected_us >= 3 * 60 * S
+    bench.export(counter("asked_total", (-900, 16.1, 20)))
+    assert bench.cadence.patience_while_connected_us == 55 * S

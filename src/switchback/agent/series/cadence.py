@@ -66,6 +66,13 @@ class Cadence:
         )
         return MISSED_EXPORTS * statistics.median_high(paces_us) + EXPORT_TIMEOUT_US
 
+    @property
+    def patience_while_connected_us(self) -> int:
+        """Exports that have all come quickly may be flushes, in a process whose timer is yet to show."""
+        if any(each >= SECOND_US for each in self._paces_us):
+            return self.patience_us
+        return MISSED_EXPORTS * USUAL_EVERY_US + EXPORT_TIMEOUT_US
+
     def is_next(self, export: Export) -> bool:
         """Or else it is a part of the latest, whose metrics may be timed a moment apart, or is older."""
         later_us = export.end_us - self.end_us

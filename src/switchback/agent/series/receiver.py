@@ -162,10 +162,11 @@ class Receiver:
             while not self._stopping.is_set():
                 exporter.connected_us = now_us() if exporter.is_connected else exporter.connected_us
                 async with exporter.turn:
-                    if now_us() - exporter.heard_us >= cadence.patience_us:
-                        if not (exporter.is_connected and cadence.may_idle and source.owns):
+                    if (silent_us := now_us() - exporter.heard_us) >= cadence.patience_us:
+                        if exporter.is_connected and cadence.may_idle and source.owns:
+                            source.idle(cadence.patience_us)
+                        elif not exporter.is_connected or silent_us >= cadence.patience_while_connected_us:
                             break
-                        source.idle(cadence.patience_us)
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._stopping.wait(), REST_WITHIN_US / SECOND_US)
                 async with exporter.turn:

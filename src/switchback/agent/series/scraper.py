@@ -236,6 +236,9 @@ class Scraper:
                 await self._hold_census(
                     session, url, SAMPLED_WITHIN_S + 2 * (ended.high_us - began.low_us) / SECOND_US
                 )
+            if last := followed.share.resumed():
+                await source.see(last, rules, longest_us)
+                await source.settle()
             if own := followed.share.of(reading):
                 await source.see(own, rules, longest_us)
             return True

@@ -11,8 +11,23 @@ class Share:
         self._url, self._source, self._twins = url, source, twins
         self._aside_since_us = self._aside_at_us = 0
         """Its first and its latest reading since another name may have counted for it."""
+        self._unsure: Reading | None = None
+        """Its latest reading, if that was set aside on slight evidence."""
         self._server = ""
         """The run id of the server that its latest reading counts."""
+
+    def resumed(self) -> Reading | None:
+        """Its last reading, if a census has since shown that nobody counts for it. It counts from there."""
+        unsure, self._unsure = self._unsure, None
+        if (
+            not unsure
+            or self._source.is_anothers
+            or self._twins.of(self._url)
+            or self._twins.covered_us(self._url)
+        ):
+            return None
+        self._aside_since_us = self._aside_at_us = 0
+        return unsure
 
     def of(self, reading: Reading) -> Reading | None:
         """Without the series that another name counts. None if that leaves nothing."""
@@ -46,6 +61,7 @@ class Share:
     def note_silence(self, *, is_overdue: bool) -> None:
         """Another name may count until it is read again. So may another agent's, once it `is_overdue`."""
         self._twins.retire(self._url)
+        self._unsure = None
         self._source.started_us *= not self._source.is_anothers
         has_heirs = self._twins.of(self._url) or (is_overdue and self._source.server)
         if has_heirs and (now := self._source.now()):
@@ -59,6 +75,7 @@ class Share:
         is_empty = not (page.points or page.levels or page.refused)
         if not self._twins.is_sure(self._url, leader):
             source.doubt((self._aside_at_us or reading.low_us, reading.high_us), "")
+            self._unsure = reading if is_empty else None
         if is_empty or not self._aside_at_us:
             source.stand_aside()
         self._aside_since_us, self._aside_at_us = self._aside_since_us or reading.low_us, reading.high_us

@@ -148,6 +148,9 @@ class Twins:
                 one.matches.pop(its, None)
                 one.matches |= {its: matches[other]} if other in matches else {}
         name.census_in = _RECOUNTED_EVERY if name.matches or url not in answered else float("inf")
+        if name.likeness and not name.likeness.prefix:  # Workers that were forked together soon differ.
+            for each in (other for other, is_sure in name.matches.items() if not is_sure):
+                name.census_in, self._names[each].census_in = 1, min(self._names[each].census_in, 1)
 
     def _at_its_places(self, url: str) -> set[str]:
         name = self._names[url]
