@@ -50,6 +50,7 @@ def test_local_sources_have_their_machines_name_and_stay_missing_until_their_age
     target, port = serve(text(lambda: "asked_total 0\n")), free_port()
     reads = "--scrape", target.address, "--scrape-every", "200ms", "--otlp", port
     agent = Agent(rig, "--cluster", "a", "--name", "p", *reads)
+    Agent(rig, "--cluster", "a", "--name", "stays", "--otlp", free_port())
     rig.create(block="1s", arms="", metrics=(), lease="6s", clusters=("a",), table=TABLE)
     until(lambda: target.was_read(0) and rig.json("blocks", "e"))
     now_s = time.time() - T

@@ -84,7 +84,7 @@ class Meter:
         self._silence: tuple[int, int] | None = None
         """Since when it has not answered, and from when an answer is too late for that to go unnamed."""
         self._unread: list[Span] = []
-        self._unsettled = 0
+        self._unsettled = self._first_read_us = 0
 
     @property
     def series(self) -> int:
@@ -117,6 +117,7 @@ class Meter:
             self._unread = [*union(self._unread, [(read_us or reading.low_us, reading.high_us)])]
         self._levels.see(reading, rules, longest_us, self.increases.down)
         self._readings, page = self._readings + 1, reading.page
+        self._first_read_us = self._first_read_us or reading.low_us
         self._unsettled += len(page.points) + len(page.refused)
         if self._readings % _MATCHED_EVERY == 0 or self._readings.bit_count() == 1:
             self._matched.clear()
@@ -214,7 +215,8 @@ class Meter:
         """Its rows are excluded in its last block. After a missed reading, earlier blocks must say so too."""
         first, last = (stamps.blocks_at(at_us) for at_us in span)
         crossed, took_us = max(map(sub, last, first), default=0), span[1] - span[0]
-        return (crossed > 0 and took_us > self.increases.usual_us) or (crossed > 1 and took_us > _STALL_US)
+        has_stalled = crossed > 1 and took_us > _STALL_US and span[0] >= self._first_read_us
+        return has_stalled or (crossed > 0 and took_us > self.increases.usual_us)
 
     def _drop_waiting(self, settled: Settled) -> None:
         why = "One side of the ratio grew, and the other did not within the same washout or kept window"
