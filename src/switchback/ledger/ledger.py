@@ -357,8 +357,10 @@ class Ledger:
             mark.gone_us = None
         if join.role == "agent":
             state.caches.enrol(join.node, stream.born_us)
-        elif join.role == "source":
+        if join.role == "source":
             sources.claim(state, join.stream)
+        else:
+            sources.take_back(state, join.stream)
         self.greeted.add(join.stream)
         if not join.again:
             self._hear(stream)
