@@ -187,7 +187,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`audit` passed over damaged late rows](bug-audit-misses-damaged-late-rows.md)
 - [A backlog of short blocks got the owner killed for ever](bug-backlog-kills-the-owner.md)
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
+- [Blocks sealed without a source's counts, and named nothing](bug-blocks-sealed-short-unnamed.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
+- [A counter named X_count had the counter X added to it](bug-count-selector-adds-a-counter.md)
 - [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
 - [A server that took no calls kept its shards, and healthy nodes were named](bug-deaf-server-keeps-shards.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
@@ -207,7 +209,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Errors that flickered were never halted, and could be left to run](bug-flickering-harm.md)
 - [A child that was forked under treatment kept the setting for good](bug-forked-child-keeps-treatment.md)
 - [A pool's workers kept the request that forked them](bug-forked-worker-keeps-its-request.md)
+- [Workers that were forked together were taken for one process](bug-forked-workers-taken-for-one.md)
 - [Tiny values broke results, and three edits gave false statements](bug-four-small-faults-in-results.md)
+- [A gauge that is exported only when set dropped out of the sum, and NaN read as 0](bug-gauge-set-on-change.md)
 - [analyze read a German sheet a thousand times too large](bug-german-sheet-misread.md)
 - [A good backup was replaced by a bad one](bug-good-backup-replaced.md)
 - [Accepted experiments made grants that every node rejected](bug-grants-that-no-node-accepts.md)
@@ -222,23 +226,30 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Harmless experiments were halted for good as harmful](bug-harmless-halted-as-harmful.md)
 - [`mark` showed a scrape URL's token in the history](bug-history-shows-scrape-token.md)
 - [`--hits` included another server's past, and named no gap](bug-hits-across-gaps.md)
+- [A hung target was not named, and a dead one went on counting in gauges](bug-hung-and-dead-targets.md)
 - [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
 - [A first retention deleted what young blocks needed](bug-idle-pins-expire-young-blocks.md)
+- [Importing a server's code turned `_created` off for the whole process](bug-import-turns-off-created.md)
 - [An interrupted `remove` could not be run again](bug-interrupted-remove.md)
 - [An interrupted restore of a split cluster could not be run again](bug-interrupted-restore-of-split-cluster.md)
 - [An interrupted rotation skipped a step](bug-interrupted-rotate-skips-a-step.md)
 - [An edit of `keep_raw` hid the blocks that were kept](bug-keep-raw-edit-hides-blocks.md)
+- [Counts that 0.3.0 had exactly were left out as uncertain](bug-known-counts-left-out.md)
+- [One large page, or one small OTLP request, stopped the agent's loop](bug-large-page-kills-agent.md)
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
 - [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
 - [A long request across an agent's flip can be included under the other arm](bug-long-request-across-a-flip.md)
+- [Agents that each scraped their own 127.0.0.1 counted one machine](bug-loopback-targets-count-one-machine.md)
 - [Many long cluster names crashed every server for good](bug-many-clusters-crash-the-assigner.md)
 - [Credentials within the limits crashed the workers for good](bug-many-credentials-kill-the-workers.md)
 - [`mark --gone` shut out a healthy node](bug-mark-gone-shuts-out-a-healthy-node.md)
+- [A restart put an observed counter's whole past into one block](bug-observed-counter-counts-its-past.md)
 - [An ended experiment's control was applied over its successor's treatment](bug-old-control-over-next-treatment.md)
 - [A driver's restart left apps' requests included as treatment](bug-on-flip-restart-mislabels-apps.md)
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](bug-one-bad-bit-ends-backups.md)
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
+- [A corrected clock, or one point dated ahead, moved requests under the other arm](bug-otlp-clock-moves-requests.md)
 - [A paused or starved door kept a halt from its nodes](bug-paused-door-delays-a-halt.md)
 - [A time keeper whose clock stood still set the whole fleet back](bug-paused-keeper-sets-time-back.md)
 - [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)
@@ -266,9 +277,13 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Slow disks or a slow store stopped writes and seals altogether](bug-slow-stores-stop-everything.md)
 - [A node on a slow uplink never delivered its backlog, and held every seal](bug-slow-uplink-holds-every-seal.md)
 - [The SDK missed broken responses, and dropped some numbers and labels](bug-small-losses-in-the-sdk.md)
+- [Deltas in a split export were answered with 200 and dropped](bug-split-deltas-dropped.md)
+- [A healthy process with a split export was named dead at every export](bug-split-export-taken-for-deaths.md)
+- [A standby exporter never took over from a dead one](bug-standby-exporter-never-takes-over.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)
+- [What a ratio's upper series counted in the washout was included in the kept window](bug-washout-leaks-into-ratio.md)
 - [A withdrawal over 64 MiB stopped its shard for good](bug-withdrawal-too-large.md)
 - [A server with `--work-dir` forgot that it had had data](bug-work-dir-forgets-data.md)
