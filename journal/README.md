@@ -188,6 +188,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A backlog of short blocks got the owner killed for ever](bug-backlog-kills-the-owner.md)
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [Blocks sealed without a source's counts, and named nothing](bug-blocks-sealed-short-unnamed.md)
+- [`clock --accept` ran a finished experiment again](bug-clock-accept-reruns-finished-experiment.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
 - [A counter named X_count had the counter X added to it](bug-count-selector-adds-a-counter.md)
 - [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
@@ -197,6 +198,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A setting that an edit dropped stayed on treatment](bug-dropped-setting-stays-on-treatment.md)
 - [Early looks spent 10% of error where the manual said 1%](bug-early-looks-spent-ten-percent.md)
 - [Removing a guardrail or a cluster turned harmful into Ship it](bug-edit-cleared-harm.md)
+- [Nodes ignored the grants of an install that started again empty](bug-emptied-install-cannot-grant.md)
 - [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
 - [`on_flip` could not restore control at SIGTERM, or at an ordinary exit](bug-ending-cannot-run-on-flip.md)
 - [Three orderly endings left the stream open](bug-ending-leaves-the-stream-open.md)
@@ -235,6 +237,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An interrupted rotation skipped a step](bug-interrupted-rotate-skips-a-step.md)
 - [An edit of `keep_raw` hid the blocks that were kept](bug-keep-raw-edit-hides-blocks.md)
 - [Counts that 0.3.0 had exactly were left out as uncertain](bug-known-counts-left-out.md)
+- [Kubernetes refused the Secrets of an install on S3](bug-kubernetes-secrets-too-large.md)
 - [One large page, or one small OTLP request, stopped the agent's loop](bug-large-page-kills-agent.md)
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
@@ -283,6 +286,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)
+- [The upgrade from 0.3.0 locked stored experiments for good](bug-upgrade-locks-stored-experiments.md)
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](bug-washout-leaks-into-ratio.md)
 - [A withdrawal over 64 MiB stopped its shard for good](bug-withdrawal-too-large.md)

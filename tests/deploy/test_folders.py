@@ -8,6 +8,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.launcher import MAX_LOG_BYTES, trim_log
@@ -109,6 +110,19 @@ def test_a_server_with_a_work_dir_knows_after_a_reboot_that_it_had_data(install,
         shutil.rmtree(folder)
     assert bundle.had_data_file.exists()
     assert "This server had its data in" in cli(*words, check=False).stderr
+
+
+def test_an_install_that_starts_again_empty_outranks_the_grants_of_the_one_before(one_server):
+    def revision():
+        return Client().get("/v1/backup/snapshot")["revision"]
+
+    first = revision()
+    last = until(lambda: (now := revision()) > first + 8 and now)
+    one_server.down()
+    shutil.rmtree(one_server.data("s1") / "server")
+    one_server.bundle("s1").had_data_file.unlink()
+    one_server.up()
+    assert revision() > last
 
 
 def test_a_log_is_cut_even_if_its_end_cannot_be_saved(tmp_path):

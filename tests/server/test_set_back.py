@@ -1,14 +1,82 @@
 """Fleet time goes back, at an operator's word, on production servers in a simulated world."""
 
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
 from switchback.clock import SECOND_US
+from switchback.errors import InputError
 from switchback.ledger import sources
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Join, Rewind, Step, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT
+from switchback.log import chain
 from switchback.schedule.grants import Schedule
+from switchback.server.http import time as time_routes
 from tests.reports.logs import T0, history
+from tests.server.clients import CLUSTER, started
+from tests.server.test_fleet_time import step_clocks
+from tests.storage.test_kept_rows import keeping, looked_at
+from verification.simulation.loop import simulated
 
 HOUR_US = 3600 * SECOND_US
+
+
+async def accept(world, by_us, monkeypatch):
+    """As `switchback clock --accept` does, once the wall clocks have moved by that much."""
+    step_clocks(world, by_us)
+    await asyncio.sleep(3)
+    server, handlers = world.install.machines["s1"].server, []
+    monkeypatch.setattr(time_routes, "post", lambda _, handler: handlers.append(handler))
+    monkeypatch.setattr(time_routes, "caller", lambda _: SimpleNamespace(id="admin"))
+    time_routes.routes(server.core)
+    await server.process.spawn(handlers[0](None, None))
+
+
+@pytest.mark.parametrize("back_s", [25, 60])
+@pytest.mark.parametrize("halts", [False, True])
+@simulated
+async def test_an_experiment_that_is_over_stays_as_it_was(back_s, halts, monkeypatch):
+    monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 4)
+    world, machine = await keeping(3000 * HOUR_US)
+    core = machine.server.core
+    world.node(CLUSTER)
+    old = world.experiment("old", [CLUSTER], blocks=40 if halts else 16, lease_us=6 * SECOND_US)
+    assert await world.users.write("create", old)
+    await asyncio.sleep(24)
+    if halts:
+        await machine.server.process.spawn(core.catalog.halt("old"))
+    await world.all_seal()
+    before = await looked_at(world, "old")
+
+    await accept(world, -back_s * SECOND_US, monkeypatch)
+    await asyncio.sleep(5)
+    start_us = core.time.now().high_us + 8 * SECOND_US
+    assert start_us < core.catalog.history("old").end_us
+    new = world.experiment("new", [CLUSTER], start_us=start_us, blocks=30)
+    await machine.server.process.spawn(core.catalog.create(new))
+    for _ in range(80):
+        assert core.catalog.history("old").state(core.time.now().high_us) == (
+            "halted" if halts else "finished"
+        )
+        assert all(grant.halted for grant in core.catalog.grants(CLUSTER) if grant.name == "old")
+        await asyncio.sleep(1)
+    assert not world.install.owner(CLUSTER).server.shards[CLUSTER].held.ledger.state.late
+    assert await looked_at(world, "old") == before
+    audited, raw, _ = await looked_at(world, "new")
+    assert audited.blocks == 30 and {row["block"] for row in raw if row["tally"] == "included"} >= set(
+        range(5, 30)
+    )
+    assert not any('"old"' in row["stamps"] and not halts for row in raw)
+
+
+@simulated
+async def test_it_is_refused_while_an_experiment_runs(monkeypatch):
+    world = await started(1)
+    assert await world.users.write("create", world.experiment("e", [CLUSTER], blocks=100))
+    with pytest.raises(InputError, match="Halt it first"):
+        await accept(world, -60 * SECOND_US, monkeypatch)
 
 
 def test_caches_and_sources_that_were_met_in_the_future_count_from_the_present():

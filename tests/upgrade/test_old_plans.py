@@ -3,10 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import Metric
 from switchback.schedule.selectors import parse_selectors
+from tests.reports.logs import history
 from tests.server.clients import CLUSTER, seals, started
 from tests.server.test_split import quartered, scanned
 from verification.simulation.loop import simulated
@@ -15,6 +17,12 @@ from verification.simulation.loop import simulated
 def test_a_selector_with_an_escaped_slash_matches_as_it_did():
     ((_, (route,)),) = parse_selectors(r'requests{route=~"\/r\\/.*"}')
     assert route.accepts("/r/1") and not route.accepts("r/1")
+
+
+def test_a_stored_metric_with_the_name_of_a_marker_gets_no_marks():
+    metrics = {"error": Metric("lower", series="a_total", per="b_total"), "error.unmatched": Metric("lower")}
+    (rule,) = replace(history().experiment, metrics=metrics).series_rules
+    assert not rule.unmatched
 
 
 @simulated

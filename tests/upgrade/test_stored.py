@@ -27,7 +27,7 @@ def within(old, new):
     return old == new
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.3.0-series", "0.4.0"])
 def test_a_data_folder_opens_whole(release, install, cli, tmp_path):
     install.folder.mkdir()
     servers = [Server(name="s1", host="127.0.0.1", port=free_ports([]))]
@@ -59,6 +59,11 @@ def test_a_data_folder_opens_whole(release, install, cli, tmp_path):
     assert seal.metrics["hit"].sum == expected["hits"]
     for name in ("finished", "halted", "open"):
         cli("audit", name)
+    if "/v1/experiments/rate/blocks" in expected["answers"]:  # Releases plan and limit these differently.
+        until(lambda: list(sealed_blocks(client, "open-rate")), 60)
+        for name in ("rate", "labelled", "open-rate"):
+            cli("audit", name)
+        assert client.get("/v1/experiments/labelled/results")["seals"]["count"] == 14
     cli("export", "open", tmp_path / "export")
     rows = sum(pq.read_metadata(file).num_rows for file in (tmp_path / "export" / "raw").rglob("*.parquet"))
     assert rows == expected["recorded"]

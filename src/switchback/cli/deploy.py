@@ -12,7 +12,7 @@ from switchback.cli.output import clean, say
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.certificates import read_authorities
 from switchback.deploy.install import Install
-from switchback.deploy.kubernetes import FORWARDED_CONFIG, forwarded_config, secrets_of, servers_of
+from switchback.deploy.kubernetes import FORWARDED_CONFIG, fitted, forwarded_config, secrets_of, servers_of
 from switchback.deploy.machines import make_bundles, parse_server
 from switchback.deploy.manifest import check_count
 from switchback.durable import write_secret
@@ -99,7 +99,7 @@ def kubernetes(
         raise InputError(
             f"{folder} is the install of {install.manifest().servers[0].host}. Name a new folder."
         )
-    make_bundles(install, wanted, s3, trust)
+    make_bundles(install, wanted, s3 and fitted(s3), trust)
     write_secret(install.folder / FORWARDED_CONFIG, forwarded_config(install))
     click.echo(msgspec.json.encode(secrets_of(install, release, namespace)))
 

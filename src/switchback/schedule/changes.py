@@ -209,7 +209,7 @@ def end_by_restore(history: History, first_unsealed: Mapping[str, int], now_us: 
         for cluster in version.experiment.weights:
             if (first := max(first_unsealed.get(cluster, 0), blocks.start)) < blocks.stop:
                 first_blocks.setdefault(cluster, first)
-    if not first_blocks and (history.halted_us is not None or history.end_us <= now_us):
+    if not first_blocks and history.state(now_us) in ("halted", "finished"):
         return history
     loss = Loss(
         restored_us=now_us,
@@ -297,7 +297,11 @@ def _admitted(histories: Mapping[str, History], history: History, now_us: int) -
             f"The history of {history.name} is full: it holds {MAX_VERSIONS} versions or "
             f"{MAX_HISTORY_BYTES:,} bytes. Let it finish, or halt it and create a new experiment."
         )
-    others = [other for other in histories.values() if other.name != history.name and other.end_us > now_us]
+    others = [
+        other
+        for other in histories.values()
+        if other.name != history.name and other.end_us > now_us and not other.stays_finished
+    ]
     _check_room(history, others, now_us)
     for other in others:
         _check_settings(history.versions[-1], other)

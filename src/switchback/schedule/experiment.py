@@ -154,7 +154,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
                 metric.edge_names(name),
                 () if metric.gauge else labels,
                 self.tick_us if metric.gauge else 0,
-                metric.unmatched_name(name),
+                "" if (marker := metric.unmatched_name(name)) in self.metrics else marker,
             )
             for name, metric in self.metrics.items()
             if metric.series

@@ -77,6 +77,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             slots_for(usable_cores()),
             start_worker,
         )
+        core.catalog.first_revision = SteadyClock().wall_us()  # No store makes one each microsecond.
         halt_disk = HaltDisk(core.halts, settings.data)
         reader = ReaderLink(core, settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(reader.close)

@@ -29,6 +29,7 @@ from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US
 from switchback.schedule.selectors import Selector
 from switchback.spans import Span, union
+from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.batch import Rows
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import ExperimentGrant, Grant, Role
@@ -82,6 +83,7 @@ class Source(AgentStream):
         self._claim_seq = self._claimed_us = 0
         self._sources = sources
         self._ever_owned = False
+        self._set_back_to_us = 0
         self._told = SourceState()
         self._owned_until_us = self._watermark_us = self._named_until_us = self._cut_us = 0
         self.needs_schedule = spool.origin.role == "source"
@@ -108,6 +110,7 @@ class Source(AgentStream):
         return self.ready and self.meter is None
 
     def on_grant(self, grant: Grant) -> None:
+        self._follow_set_back()
         lapsed, missed, unheard = not self.owns, self._missed(grant.experiments), self._unheard(grant)
         self._may_be_cut_off = False
         self._unanswered.clear()
@@ -140,6 +143,15 @@ class Source(AgentStream):
         if self.needs_schedule and self.meter and self._may_be_cut_off and is_idle and (now := self.now()):
             return [(self._granted_us, now.low_us)]
         return []
+
+    def _follow_set_back(self) -> None:
+        """Fleet time goes back only while no experiment runs, so the source can begin afresh."""
+        if (now := self.now()) and max(self._watermark_us, self._born_us) > now.high_us + NEWBORN_WAIT_US:
+            self._watermark_us = self._named_until_us = self._claimed_us = self._set_back_to_us = now.low_us
+            self.listed_us = min(self.listed_us, now.low_us)
+            if self.meter:
+                self.meter = None
+                self._begin(now.high_us)
 
     def on_ack(self, next_seq: int) -> None:
         super().on_ack(next_seq)
@@ -243,6 +255,7 @@ class Source(AgentStream):
 
     def rest(self, *, patience_us: int | None) -> None:
         """There is no reading just now. After `patience_us` of that, no block waits, but names the span."""
+        self._follow_set_back()
         if not (self.ready and self.has_room and (now := self.now())):
             return
         self._watch_link()
@@ -327,7 +340,8 @@ class Source(AgentStream):
 
     @property
     def _born_us(self) -> int:
-        return self.spool.origin.born_us + (self.spool.progress.offset_us or 0)
+        born_us = self.spool.origin.born_us + (self.spool.progress.offset_us or 0)
+        return min(born_us, self._set_back_to_us or born_us)
 
     @property
     def _granted_us(self) -> int:

@@ -76,6 +76,8 @@ class Catalog:
         self.access = Access(now)
         self.revision = 0
         """Of the store, at the last read. It rises across a restore too."""
+        self.first_revision = 0
+        """If the store turns out to be new. Nodes may still hold grants of one that was emptied."""
         self.restoration = Restoration(done=True)
         self.histories: Mapping[str, History] = {}
         self.broken: Mapping[str, str] = {}
@@ -135,7 +137,8 @@ class Catalog:
         A horizon's move is no such change, and nor is the commit of a halt that they have been told of.
         """
         schedules = self._by_cluster.get(cluster, {})
-        return {name: _edit(one.history, cluster, name in self._halting) for name, one in schedules.items()}
+        histories = (one.history for one in schedules.values() if not one.history.stays_finished)
+        return {each.name: _edit(each, cluster, each.name in self._halting) for each in histories}
 
     def grants(self, cluster: str) -> tuple[ExperimentGrant, ...] | None:
         """None until there has been a read with fleet time."""
@@ -145,7 +148,11 @@ class Catalog:
             return ()
         if cluster not in self._grants:
             read_us = self._read_us
-            live = (one for one in self._by_cluster[cluster].values() if read_us < one.granted_until_us)
+            live = (
+                one
+                for one in self._by_cluster[cluster].values()
+                if read_us < one.granted_until_us and not one.history.stays_finished
+            )
             grants = filter(None, (schedule.grant(cluster, read_us) for schedule in live))
             self._grants[cluster] = tuple(
                 msgspec.structs.replace(grant, halted=True) if grant.name in self._halting else grant
@@ -210,6 +217,10 @@ class Catalog:
         await self._catch_up(await self._meta.transact(read=[CATALOG]), set())
         if asked and ticket > self._read_ticket:
             self._read_ticket, self._read_us, self._grants = ticket, asked.low_us, {}
+        if self._catalog_revision == 0 and self.first_revision:
+            born = Restoration(done=True, revisions_before=self.first_revision)
+            outcome = await self._meta.transact(expect=self.guard, put=restoration_puts(born), read=[CATALOG])
+            await self._catch_up(outcome, set())
         while self._lacks_first_tokens():
             first = first_credentials(self._first_tokens, asked.middle_us if asked else 0)
             await self._transact(_credential_puts(first))
@@ -271,6 +282,16 @@ class Catalog:
             return self._history_put(history), change
 
         return await self._write(decide)
+
+    async def note_set_back(self, name: str, to_us: int) -> None:
+        """Fleet time is about to go back to then, and to pass again through blocks that have run."""
+
+        def decide(_: int) -> tuple[dict[str, bytes], None]:
+            history = self.history(name)
+            from_us = min(to_us, history.repeated_from_us or to_us)
+            return self._history_put(msgspec.structs.replace(history, repeated_from_us=from_us)), None
+
+        await self._write(decide)
 
     async def change_credentials(
         self, decide: Callable[[int], Sequence[Credential]], author: str = ""
@@ -423,7 +444,7 @@ def _decode(key: str, value: bytes) -> Schedule | Credential | str:
         if key != EXPERIMENTS + history.name:
             raise FormatError(f"it holds the history of {history.name}")
         for version in history.versions:
-            rules.check(version.experiment)
+            rules.check_stored(version.experiment)
         return Schedule(history)
     except (FormatError, InputError) as error:
         log.error("Leaving out %s: %s", key, error)

@@ -36,15 +36,21 @@ def routes(core: Core) -> list[web.RouteDef]:
     async def accept(request: web.Request, body: Acceptance) -> Jump:
         """Make fleet time jump to the servers' wall clocks. Blocks that it skips seal empty."""
         jump = await show(request)
-        running = [
-            name
-            for name, history in core.catalog.histories.items()
-            if history.experiment.start_us <= jump.from_us < history.end_us and history.halted_us is None
+        await core.catalog.read()
+        to_us = jump.from_us + jump.by_us
+        repeated = [
+            history
+            for history in core.catalog.histories.values()
+            if jump.by_us < -JUMP_US
+            and history.experiment.start_us <= jump.from_us
+            and to_us < history.end_us
         ]
-        if jump.by_us < -JUMP_US and running:
+        if running := [history.name for history in repeated if history.state(jump.from_us) == "running"]:
             raise InputError(
                 f"Going back would repeat blocks of {', '.join(sorted(running))}. Halt it first."
             )
+        for history in repeated:
+            await core.catalog.note_set_back(history.name, to_us)
         await core.time.accept(jump)
         log.warning("%s accepted a jump of fleet time by %.3f s", caller(request).id, jump.by_us / 1e6)
         return jump

@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.ledger import sealing
+from switchback.ledger import rewind, sealing
 from switchback.ledger.caches import CacheTrouble
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
@@ -36,7 +36,6 @@ from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.siblings import Siblings
 from switchback.server.ingest.splitting import Splitting
 from switchback.server.ingest.step import Answer, StepBuilder
-from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Grant, Refuse, Send
 from switchback.wire.vouch import CacheQuestion
@@ -178,7 +177,7 @@ class Shard:
         step.keeps_late_rows, step.keeps_every_row = self._keeps_late_rows, self._catalog.lacks_experiment
         if state.format < LATEST_FORMAT:
             step.apply(Upgrade(LATEST_FORMAT))
-        if state.heard_us > at_us + NEWBORN_WAIT_US:
+        if is_set_back or rewind.is_due(state, at_us):
             step.apply(Rewind())
         for plan in plans:
             step.apply(Open(plan))
