@@ -86,3 +86,14 @@ async def test_an_outage_keeps_two_experiments_off_treatment_only_for_minutes(ou
     for name in "first", "second":
         (one,) = rig.catalog.history(name).suspensions
         assert one.until_us and not rig.trips
+
+
+@pytest.mark.parametrize("first", ["TC", "CT"])
+@pytest.mark.parametrize("neighbours_first", ["TCCTTCCT", "CTTCCTTC"])
+async def test_a_limit_that_is_broken_from_the_start_halts_in_short_blocks_too(first, neighbours_first):
+    rig = Rig(lambda _, __, treated: {"x": (100, 0.5 * ("x" in treated))})
+    short = {"block_us": 2 * S, "blocks": 1000}
+    await rig.catalog.create(plan("other", 0, {"x": PLAIN}, first=neighbours_first, auto_halt=False, **short))
+    await rig.catalog.create(plan("x", 0, {"x": LIMITED}, first=first, **short))
+    await rig.run_until(70)
+    assert list(rig.trips) == ["x"]

@@ -12,6 +12,8 @@ from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.versions import History, Suspension
 
 _SAMPLES = 16
+_LEAST_RUN_US = BLUR_US // 2
+"""A treatment that flips faster than this has been tried without, during the spell itself."""
 _CLEARLY_LATER_US = 2 * BLUR_US
 _TRIAL_US = 2 * MINUTE_US
 """On treatment alone, beyond the time that the harm took to come."""
@@ -22,7 +24,8 @@ def is_confounded(one: Suspension, neighbours: Sequence[History], now_us: int) -
     assert one.recovered_us is not None
     found: bool | None = False
     spell_us = one.from_us - one.harmed_us
-    during_us = [one.harmed_us + spell_us * (_SAMPLES + step) // (4 * _SAMPLES) for step in range(_SAMPLES)]
+    from_us, length_us = one.harmed_us + spell_us // 4, max(spell_us // 4, _LEAST_RUN_US)
+    during_us = range(from_us, from_us + length_us, length_us // _SAMPLES)
     for other in neighbours:
         ran = all(_is_treated(other, one.witness, at_us) for at_us in during_us)
         left = not all(_is_treated(other, one.witness, at_us) for at_us in (one.recovered_us, now_us))

@@ -208,7 +208,7 @@ class Suspender:
         from_the_start = one.harmed_us <= start_us and one.from_us <= start_us + FIRST_MINUTES_US
         if self.signals[column].limit is None or not from_the_start or evidence.lag_us(one) > 2 * BLUR_US:
             return False
-        on_control = np.isfinite(self.monitor.untreated_spell_s[:, column]).any()
+        on_control = np.isfinite(self.monitor.untreated_spell_s[self.monitor.treated_s == 0, column]).any()
         return not (on_control or self.broken_before[cell])
 
     def _explained(self, one: Suspension, now_us: int) -> Suspension:
