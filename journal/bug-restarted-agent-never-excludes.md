@@ -11,6 +11,8 @@ The reverse held too: a restart without the setting wiped the doubts of open blo
 **Fix.** An agent's state lists the versions that it drives. Once any agent of a name has listed one, the cache is never excused from it.
 Older agents list none, so old logs replay as before.
 
+The first fix missed a deployment's own entry, which a model tester of the fixes showed. It and its servers now sort the versions in one place.
+
 **What lost.** Dropping the excuse whenever a report lacks it would also drop it at a watchdog's notice, which knows no experiments.
 
 **Tests.** The first two in `tests/agent/test_namesakes.py`.

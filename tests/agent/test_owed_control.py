@@ -2,11 +2,9 @@
 
 import json
 import signal
-import socket
-import socketserver
-import threading
+import subprocess
+import sys
 import time
-from contextlib import suppress
 from unittest import mock
 
 import pytest
@@ -23,34 +21,50 @@ from tests.agent.test_parts import S, counted, witnessed
 from tests.agent.test_sentinels import Sentinel, pair
 from tests.waiting import until
 
+TUNNEL = """
+import socket, sys, threading
+def carry(source, sink):
+    while data := source.recv(65536):
+        sink.sendall(data)
+listener = socket.create_server(("127.0.0.2", int(sys.argv[1])))
+print(flush=True)
+near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", int(sys.argv[1])))
+threading.Thread(target=carry, args=(far, near), daemon=True).start()
+carry(near, far)
+"""
 
-class Tunnel(socketserver.BaseRequestHandler):
-    def handle(self):
-        def carry(source, sink):
-            with suppress(OSError):
-                while data := source.recv(65536):
-                    sink.sendall(data)
 
-        with socket.create_connection(("127.0.0.1", self.server.to_port)) as far:
-            threading.Thread(target=carry, args=(far, self.request), daemon=True).start()
-            carry(self.request, far)
-
-
-@pytest.mark.parametrize("user", ["", "agent@"])
-def test_only_a_server_with_nothing_in_between_is_direct(bare_rig, user):
+def test_only_a_server_with_nothing_in_between_is_direct(bare_rig):
     cache = Cache(bare_rig, "user agent on >word +info +config", f"unixsocket {bare_rig.folder}/s")
 
     def is_direct(url):
         return Valkey(url, "word" if "@" in url else None, DEFAULT_PARAMETERS, 5).read().direct
 
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Tunnel) as tunnel:
-        tunnel.to_port, tunnel.daemon_threads = cache.port, True
-        threading.Thread(target=tunnel.handle_request, daemon=True).start()
-        assert not is_direct(f"valkey://{user}127.0.0.1:{tunnel.server_address[1]}")
-    assert is_direct(f"valkey://{user}127.0.0.1:{cache.port}") and is_direct(f"unix://{bare_rig.folder}/s")
+    bare_rig.start(sys.executable, "-c", TUNNEL, cache.port, stdout=subprocess.PIPE).stdout.readline()
+    assert not is_direct(f"valkey://127.0.0.2:{cache.port}")
+    assert not is_direct(f"valkey://agent@127.0.0.1:{cache.port}"), "it may not ask"
+    assert is_direct(cache.url) and is_direct(f"unix://{bare_rig.folder}/s")
     cache.kill()
     with pytest.raises(CacheDownError):
         is_direct(cache.url)
+
+
+@pytest.mark.parametrize("how", ["restarted with the setting", "counts lookups"])
+def test_a_deployment_whose_servers_are_unknown_is_in_doubt_for_what_it_serves(rig, cache, how):
+    sentinel = Sentinel(rig, cache)
+    own = "--cluster", "a", "--name", "shop", "--sentinel", sentinel.url
+    agent = Agent(rig, *own, *["--hits", "x"] * (how == "counts lookups"))
+    rig.create(block="2s", clusters=("a",), arms="control.hz = 10\ntreatment.hz = 20")
+    rig.sealed_past("e", "a", time.time() + 3)
+    if how != "counts lookups":
+        agent.process.terminate()
+        agent.process.wait(60)
+        agent = Agent(rig, *own, "--setting", "hz")
+        until(lambda: cache.client.config_get("hz")["hz"] == "20")
+    sentinel.process.kill()
+    until(lambda: "Cannot learn which servers" in agent.said())
+    block = rig.sealed_past("e", "a", time.time() + 2)[-1]["block"]
+    assert "shop" in str(rig.json("blocks", "e", "--cluster", "a", "--block", block)["detail"]["doubts"])
 
 
 @pytest.mark.parametrize("direct", [False, True])

@@ -155,7 +155,7 @@ async def _serve(
     driver: Follower | Reconciler | None = None
     observer = None
     if isinstance(target, Deployment):
-        driver = Follower(target, stream, state_dir, drive, known)
+        driver = Follower(target, stream, state_dir, drive, known, options.hit_metric is not None)
         observer = driver.observer
     elif target and watch:
         actuator = target.open()

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from switchback.agent.cache.membership import Membership
-from switchback.agent.cache.observer import SERVES_NOTHING, CacheObserver, Look, unaffected_by
+from switchback.agent.cache.observer import SERVES_NOTHING, CacheObserver, Look
 from switchback.agent.cache.sentinels import SecondOpinions
 from switchback.agent.cache.targets import ValkeyTarget
 from switchback.agent.cache.topology import Contact, Deployment, Topology
@@ -50,11 +50,13 @@ class Follower:
         state_dir: StateDir,
         drive: Drive,
         known: Topology | None,
+        counts_lookups: bool,
     ) -> None:
         """`known` is what this agent had learned before its folder was deleted."""
         self._deployment = deployment
         self._stream = stream
         self._drive = drive
+        self._counts_lookups = counts_lookups
         self._actuator = deployment.seed.open()
         self.observer = CacheObserver(
             self._actuator, int((LOOK_EVERY_S + deployment.seed.timeout_s) * SECOND_US), None
@@ -118,14 +120,19 @@ class Follower:
         if not (self._inherited and began and (ended := self._stream.now())):
             return
         observer = self.observer
-        observer.unaffected = unaffected_by(self._actuator, self._stream.grant_state)
+        observer.follow(self._stream.grant_state, self._counts_lookups)
         detail, question = problem[:MAX_DETAIL_CHARACTERS], self._stream.question
         answer = CacheAnswer(question.id, (), detail) if question else None
         members = tuple(sorted(self._drivers))
         if answer or not observer.state or observer.state.members != members:
             self._stream.cut_wanted.set()
         observer.state = CacheState(
-            ended.low_us, "unconfirmed" if problem else None, detail, answer=answer, members=members
+            ended.low_us,
+            "unconfirmed" if problem else None,
+            detail,
+            answer=answer,
+            members=members,
+            driven=observer.driven,
         )
         if problem:
             observer.miss(began.low_us, ended.high_us, down=False)

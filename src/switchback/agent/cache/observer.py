@@ -73,7 +73,7 @@ class CacheObserver:
         self.settled_us = 0
         """It will say nothing more about the time before this."""
         self.unaffected: tuple[tuple[str, int], ...] = ()
-        self.counts_lookups = hit_metric is not None
+        self.driven: tuple[tuple[str, int], ...] = ()
         self.confirmed: dict[str, Vouch] = {}
         """By experiment: the unbroken span that the last reading began or continued."""
         self.state: CacheState | None = None
@@ -81,7 +81,7 @@ class CacheObserver:
         """At the last reading. A cache that was never read is not called down: its address may be wrong."""
         self._actuator = actuator
         self._max_gap_us = max_gap_us
-        self._hit_metric = hit_metric
+        self.hit_metric = hit_metric
         self._last: Look | None = None
         self._serving_since_us: int | None = None
         self._vouches: dict[tuple[str, int], Vouch] = {}
@@ -95,6 +95,12 @@ class CacheObserver:
     @property
     def idle(self) -> bool:
         return self._idle_from_us is not None and self._idle_from_us <= self.settled_us
+
+    def follow(self, grant_state: GrantState, counts_lookups: bool) -> None:
+        """Sort the granted versions into those that need its vouches, and those that do not."""
+        self.unaffected = () if counts_lookups else unaffected_by(self._actuator, grant_state)
+        granted = ((grant.name, run.version) for grant in grant_state.experiments for run in grant.runs)
+        self.driven = tuple(each for each in granted if each not in self.unaffected)[:MAX_GROUPS]
 
     def interrupt(self) -> None:
         """A reading failed, or the agent is about to write."""
@@ -149,7 +155,7 @@ class CacheObserver:
         report = CacheReport(
             vouches, self.unaffected, self._serving_since_us, self._retired_us, idle, self.state
         )
-        metric = self._hit_metric or ""
+        metric = self.hit_metric or ""
         rows = tuple(Rows(stamps, times, {metric: hits}) for stamps, (times, hits) in self._lookups.items())
         dropped = (self._dropped,) if self._dropped else ()
         self._vouches, self._idle_until_us, self._lookups, self._dropped = {}, {}, {}, None
@@ -194,7 +200,7 @@ class CacheObserver:
 
     def _count(self, last: Look, look: Look, unbroken: Mapping[str, Vouch]) -> None:
         before, after = last.reading.lookups, look.reading.lookups
-        if not (self._hit_metric and before and after):
+        if not (self.hit_metric and before and after):
             return
         reset = after.hits < before.hits or after.misses < before.misses
         uptime_us, since_us = look.reading.uptime_us or 0, look.latest_us - last.earliest_us

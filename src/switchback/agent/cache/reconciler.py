@@ -34,7 +34,6 @@ from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Clock
 from switchback.node.stamper import Decision, Settings, due
-from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Arm, Status
 from switchback.wire.vouch import MAX_DEBT_BYTES, MAX_DETAIL_CHARACTERS, CacheAnswer, CacheState, Trouble
@@ -84,7 +83,6 @@ class Reconciler:
         self._unseen = frozenset[str]()
         """Settings whose last write was not of control, and was never read back. It may yet take effect."""
         self._id = 1 + secrets.randbits(31)
-        self._driven: tuple[tuple[str, int], ...] = ()
         self._rolled_back = frozenset[str]()
         self._twin: Membership | None = None
         """The driver that has this server, under another of its addresses."""
@@ -226,7 +224,7 @@ class Reconciler:
             instance = None if self._observer.unreadable or not self._last else self._last.instance
             self._observer.state = CacheState(
                 *(now.low_us, worst, detail, debt, self._answer, rolled_back),
-                driven=self._driven,
+                driven=self._observer.driven,
                 agent=self._id,
                 instance=0 if instance is None else zlib.crc32(msgspec.json.encode(instance)),
             )
@@ -235,11 +233,7 @@ class Reconciler:
 
     def _note_unaffected(self) -> None:
         unaffected = unaffected_by(self._actuator, self._stream.grant_state)
-        excused = self._observer.unaffected = () if self._observer.counts_lookups else unaffected
-        granted = (
-            (one.name, run.version) for one in self._stream.grant_state.experiments for run in one.runs
-        )
-        self._driven = tuple(each for each in granted if each not in excused)[:MAX_GROUPS]
+        self._observer.follow(self._stream.grant_state, self._observer.hit_metric is not None)
         known = ", ".join(self._actuator.settings)
         for name, _ in unaffected:
             text = f"{name} sets nothing that this agent drives ({known}). If it should, add --setting."

@@ -5,16 +5,15 @@ agree on the first two, nothing changed between them, however briefly, and the e
 throughout. That order makes a transaction needless, and Redis 7.0 refuses one while it is out of memory.
 """
 
-import contextlib
 import ipaddress
-import os
 import re
-import socket
 from collections.abc import Collection
 from itertools import chain
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+import psutil
 import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
@@ -23,6 +22,7 @@ from switchback.agent.cache.actuator import ActuatorError, CacheDownError, Looku
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.node.stamper import Settings
+from switchback.wire.addresses import address_of
 
 _EVICTION = ("maxmemory-policy", "maxmemory", "maxmemory-samples", "lfu-log-factor", "lfu-decay-time")
 DEFAULT_PARAMETERS = {"policy": "maxmemory-policy", **{name: name for name in _EVICTION}}
@@ -150,29 +150,24 @@ class Valkey:
         """A proxy ends, or a firewall refuses, while the server goes on. Each instance is asked once."""
         if info["run_id"] not in self._direct:
             try:
-                self._direct = {info["run_id"]: self._reaches_own_socket(info["tcp_port"])}
+                self._direct = {info["run_id"]: self._reaches_own_socket()}
             except redis.RedisError as error:
                 raise ActuatorError(str(error)) from error
         return self._direct[info["run_id"]]
 
-    def _reaches_own_socket(self, port: int) -> bool:
-        options = self._client.connection_pool.connection_kwargs
-        if path := options.get("path"):
-            own = self._client.config_get("unixsocket").get("unixsocket")
-            return bool(own) and os.path.basename(str(own)) == os.path.basename(path)
+    def _reaches_own_socket(self) -> bool:
+        """A tunnel can have the same address at its far end, but the server then sees another caller."""
         try:
-            hosts = socket.getaddrinfo(options.get("host", "localhost"), None, type=socket.SOCK_STREAM)
-        except OSError:
-            return False
-        if not all(ipaddress.ip_address(host[4][0]).is_loopback for host in hosts):
-            return False
-        with contextlib.suppress(redis.ResponseError):  # Its user need not have the right.
-            # A tunnel can have the same port at both ends.
-            host, _, own_port = str(self._client.client_info()["laddr"]).rpartition(":")
-            if not ipaddress.ip_address(host.strip("[]")).is_loopback:
-                return False
-            port = int(own_port)
-        return bool(port == options.get("port", 6379))
+            client = self._client.client_info()
+        except redis.ResponseError:
+            return False  # Its user need not have the right.
+        if path := self._client.connection_pool.connection_kwargs.get("path"):
+            return f"/{Path(path).name}:" in str(client["laddr"])
+        return any(
+            (address_of(*each.laddr), address_of(*each.raddr)) == (client["addr"], client["laddr"])
+            for each in psutil.Process().net_connections("tcp")
+            if each.laddr and each.raddr and ipaddress.ip_address(each.raddr.ip).is_loopback
+        )
 
     def _count_resets(self, info: dict[str, Any]) -> int:
         """CONFIG RESETSTAT zeroes every count, its own too. Without one, each reading adds a CONFIG GET."""
