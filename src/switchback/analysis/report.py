@@ -11,6 +11,8 @@ HALT = "Halt it, and do not ship."
 DO_NOT_SHIP = "Do not ship."
 FIX_RECORDING = "Fix the recording."
 """A headline may start with one of these. The first two hold only until the experiment's time is up."""
+SET_ASIDE = "Set aside: "
+"""A note that starts so ends with the reason that its author gave."""
 
 Verdict = Literal["better", "worse", "harmful", "no_difference", "undecided", "withheld"]
 Basis = Literal["short_blocks", "long_holds"]

@@ -45,6 +45,11 @@ def results(panel: Panel, history: History, settles_within_us: int | None = None
     found = with_set_asides(history, partial(_judged, panel, history, settles_within_us))
     if found.verdict in SHIPPABLE:
         found = despite_earlier_looks(found, _before_edits(panel, history, settles_within_us))
+    if found.seals and _arms(history.version_at(found.seals.last_block).experiment) != _arms(
+        history.experiment
+    ):
+        headline = f"{found.headline} That is about the settings before the last edit, and not the new ones."
+        found = msgspec.structs.replace(found, headline=headline)
     return found
 
 

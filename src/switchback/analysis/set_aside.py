@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from switchback.analysis.guardrails import SHIPPABLE
 from switchback.analysis.headline import amount, announced, signed
 from switchback.analysis.measure import Measure
-from switchback.analysis.report import Answer, BothAnswers, Conclusion, Results
+from switchback.analysis.report import SET_ASIDE, Answer, BothAnswers, Conclusion, Results
 from switchback.analysis.table import Flags, Floats, Integers, Table
 from switchback.schedule.versions import History
 
@@ -53,7 +53,7 @@ def with_set_asides(history: History, judge: Judge) -> Results:
             caveat = f"That is without the hours that were set aside. With them it is {whole.verdict}."
             found = replace(without, headline=f"{without.headline} {caveat}")
     both = BothAnswers(tuple(sorted(aside)), _answer(whole), _answer(without))
-    notes += [f"Set aside: {each.described(grid)}" for each, _ in spans]
+    notes += [SET_ASIDE + each.described(grid) for each, _ in spans]
     return replace(found, set_aside=both, notes=(*found.notes, *notes))
 
 
@@ -107,6 +107,8 @@ def _answer(found: Results) -> Answer:
 
 
 def described(found: Results) -> str:
+    if found.verdict == "withheld":
+        return "`withheld`"
     if found.effect is None:
         return f"`{found.verdict}`, with no numbers"
     size = "+" * (found.effect > 0) + amount(found.effect, found.metrics[0].unit)

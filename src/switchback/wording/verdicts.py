@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-from switchback.analysis.report import Check, LabelEffect, MetricResult, Results
+from switchback.analysis.report import SET_ASIDE, Check, LabelEffect, MetricResult, Results
+from switchback.schedule.versions import History
 from switchback.wording.format import count, label, number
 
 NO_PERCENT = "no percent: control is near 0"
@@ -116,6 +117,15 @@ def pairs_set_aside(results: Results) -> tuple[int, ...]:
     """None are, if the verdict is one that setting hours aside cannot clear."""
     both = results.set_aside
     return both.pairs if both and both.without.effect == results.effect else ()
+
+
+def reasons_set_aside(history: History, block: int) -> list[str]:
+    return [each.reason for each in history.set_asides if block // 2 in each.pairs(history.experiment)]
+
+
+def quotes_a_user(note: str) -> bool:
+    """Its backticks are then the user's own, and stand for no code."""
+    return note.startswith(SET_ASIDE)
 
 
 def omissions(results: Results) -> str:

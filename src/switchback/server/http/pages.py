@@ -28,6 +28,7 @@ from switchback.server.results.verdicts import basis_of
 from switchback.web import listing, render
 from switchback.web.overview import findings, overview
 from switchback.wording import concerns, states
+from switchback.wording.verdicts import reasons_set_aside
 
 
 def routes(
@@ -90,6 +91,7 @@ def routes(
             arm="treatment" if letter == "T" else "control",
             neighbours=_neighbours(history, cluster, number),
             metrics=history.version_at(number).experiment.metrics,
+            set_aside=reasons_set_aside(history, number),
         )
 
     async def fleet(_: web.Request) -> web.Response:
