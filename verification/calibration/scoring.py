@@ -21,6 +21,7 @@ class Answer(NamedTuple):
     verdict: str
     basis: str
     failed_checks: tuple[str, ...] = ()
+    short_run_only: bool = False
 
     @classmethod
     def of(cls, results: Results, run: Run, statistic: str = "mean") -> "Answer":
@@ -30,7 +31,7 @@ class Answer(NamedTuple):
         low = -math.inf if found.low is None else found.low
         high = math.inf if found.high is None else found.high
         failed = tuple(check.name for check in found.checks if check.status == "failed")
-        return cls(run.truths[key], low, high, found.verdict, found.basis, failed)
+        return cls(run.truths[key], low, high, found.verdict, found.basis, failed, found.launch.low is None)
 
     @property
     def withheld(self) -> bool:
@@ -52,9 +53,7 @@ def sound(answers: Sequence[Answer], prefix: str = "") -> list[Figure]:
     """For experiments with nothing wrong in them."""
     given = [answer for answer in answers if not answer.withheld]
     return [
-        Figure(
-            f"{prefix}coverage", share(answer.comes_within(0) for answer in given), least=0.94, most=0.995
-        ),
+        Figure(f"{prefix}coverage", share(answer.comes_within(0) for answer in given), least=0.94, most=0.98),
         withheld(answers, prefix, most=0.10),
     ]
 
@@ -62,9 +61,11 @@ def sound(answers: Sequence[Answer], prefix: str = "") -> list[Figure]:
 def misleading(answers: Sequence[Answer]) -> list[Figure]:
     """For experiments that would mislead a plain estimate. The other figures show how the target was met."""
     honest = share(one.verdict in ("withheld", "undecided") or one.comes_within(NEAR) for one in answers)
+    near = share(one.withheld or one.short_run_only or one.comes_within(NEAR) for one in answers)
     widths = [(one.high - one.low) / 2 / abs(one.truth) for one in answers if not one.withheld]
     return [
         Figure("no verdict, or near the truth", honest, least=0.90),
+        Figure("no launch interval, or near the truth", near),
         withheld(answers),
         Figure("undecided", share(answer.verdict == "undecided" for answer in answers)),
         Figure(

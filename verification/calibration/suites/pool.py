@@ -18,7 +18,7 @@ import numpy as np
 from switchback.fleet.replay import replay_pool
 from switchback.schedule.experiment import Experiment
 from verification.calibration import estimator, layout, library, noise
-from verification.calibration.harness import Case, Figure, new_seed
+from verification.calibration.harness import Case, Figure, new_seed, share
 from verification.calibration.layout import Arms, Floats, Lengths
 from verification.calibration.scoring import Answer, misleading
 from verification.calibration.world import LATENCY_NOISE, World
@@ -87,6 +87,11 @@ def _trial(histories: Histories, random: np.random.Generator) -> tuple[Answer, f
 def _score(runs: Sequence[tuple[Answer, float]]) -> list[Figure]:
     return [
         *misleading([answer for answer, _ in runs]),
+        Figure(
+            "right verdict",
+            share(one.verdict == ("worse" if one.truth > 0 else "better") for one, _ in runs),
+            least=0.5,
+        ),
         Figure("truth", float(np.mean([answer.truth for answer, _ in runs])), "ms"),
         Figure("bias of the short blocks", float(np.mean([short / one.truth - 1 for one, short in runs]))),
     ]

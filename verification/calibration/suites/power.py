@@ -70,14 +70,14 @@ def _score(plans: Sequence[_Outcome]) -> list[Figure]:
     blocks = median(each.blocks for each in plans)
     detail = f"promised {promised:.1%}"
     return [
-        Figure("power got", got, least=promised - 0.05, most=promised + 0.1, detail=detail),
+        Figure("power got", got, least=promised - 0.05, most=promised + 0.05, detail=detail),
         Figure("median planned length", float(blocks), "blocks"),
     ]
 
 
 CASES = [
     *(case(clusters, (60, 30), points) for clusters, points in ((1, 1.5), (4, 1), (40, 0.6))),
-    *(case(clusters, (20, 5), points) for clusters, points in ((1, 1.5), (4, 0.8), (40, 0.6))),
+    *(case(clusters, (20, 5), points) for clusters, points in ((1, 1.5), (4, 0.8), (40, 0.35), (40, 0.6))),
     *(case(4, (20, 5), points) for points in (2, 3)),
     case(4, (20, 5), 1, wild=True),
     *(case(clusters, (20, 5), 0.2, settles_within_us=0) for clusters in (1, 40)),

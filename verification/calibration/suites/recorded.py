@@ -69,7 +69,7 @@ def _score(runs: Sequence[tuple[Answer, ...]]) -> list[Figure]:
             "power when 80% was planned",
             share(one.verdict == "better" for one, *_ in runs),
             least=0.75,
-            most=0.9,
+            most=0.85,
         ),
         Figure("coverage", share(one.comes_within(0) for one, *_ in runs if not one.withheld), least=0.94),
         Figure(

@@ -1,0 +1,59 @@
+"""Power that earlier releases had. Each test is expected to fail, and says why that was given up."""
+
+import pytest
+
+from switchback.analysis import planning
+from switchback.analysis.decision import analyze
+from tests.analysis.test_launch import MISLEADING, adding, plan
+from tests.analysis.worlds import HOUR_US, World, experiment
+
+
+def history_of(seed, pairs=168):
+    series = World(effect=0).table(experiment(4, pairs, seed)).series["latency_ms"]
+    return series.counts.reshape(4, -1), series.sums.reshape(4, -1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An early bound is strict until two rounds have ended."
+)
+def test_a_clear_gain_ships_after_a_day():
+    assert analyze(World(noise=0.1).table(plan()).first(36)).verdict == "better"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Under this coin the whole fleet is never held."
+)
+@pytest.mark.parametrize(
+    "world", ["a shared database", "an autoscaler", "a job in the first minutes of each hour"]
+)
+def test_matched_clusters_find_the_harm_behind_a_short_run_gain(world):
+    assert analyze(adding(World().table(plan(coin="matched")), MISLEADING[world])).verdict == "worse"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A plan allows for mishaps, and these runs have none."
+)
+def test_a_plan_has_at_most_six_points_more_power_than_it_says():
+    question = planning.Question(HOUR_US, HOUR_US // 2, 0.05, coin="matched", settles_within_us=0)
+    verdicts = []
+    for seed in range(0, 400, 20):
+        pairs = planning.plan(*history_of(seed), HOUR_US // 12, question).pairs
+        verdicts += [
+            analyze(World(-0.05).table(experiment(4, pairs, seed + i))).verdict for i in range(1, 20)
+        ]
+    assert 0.75 < verdicts.count("better") / len(verdicts) < 0.86
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The shorter run also has fewer degrees of freedom."
+)
+def test_four_times_the_duration_finds_half_the_effect():
+    week, month = (
+        planning.plan(
+            *history_of(1, 100),
+            HOUR_US // 12,
+            planning.Question(HOUR_US, HOUR_US // 2, duration_us=days * 24 * HOUR_US, hold_us=0),
+        )
+        for days in (7, 28)
+    )
+    assert week.detectable == pytest.approx(2 * month.detectable, rel=0.03)
