@@ -213,6 +213,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A pool's workers kept the request that forked them](bug-forked-worker-keeps-its-request.md)
 - [Workers that were forked together were taken for one process](bug-forked-workers-taken-for-one.md)
 - [Tiny values broke results, and three edits gave false statements](bug-four-small-faults-in-results.md)
+- [A gain that a launch takes back could ship in a fifth of runs](bug-gain-taken-back-shipped.md)
 - [A gauge that is exported only when set dropped out of the sum, and NaN read as 0](bug-gauge-set-on-change.md)
 - [analyze read a German sheet a thousand times too large](bug-german-sheet-misread.md)
 - [A good backup was replaced by a bad one](bug-good-backup-replaced.md)
@@ -253,6 +254,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](bug-one-bad-bit-ends-backups.md)
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
 - [A corrected clock, or one point dated ahead, moved requests under the other arm](bug-otlp-clock-moves-requests.md)
+- [The page and the first line said untrue things beside a verdict](bug-page-misstated-a-verdict.md)
 - [A paused or starved door kept a halt from its nodes](bug-paused-door-delays-a-halt.md)
 - [A time keeper whose clock stood still set the whole fleet back](bug-paused-keeper-sets-time-back.md)
 - [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)
@@ -264,6 +266,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A ratio was centred on blocks that its estimate left out](bug-ratio-centred-on-other-blocks.md)
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
 - [A refused connection was taken for a cache that serves nothing](bug-refusal-taken-for-a-stopped-cache.md)
+- [A release at the hour when holds flip gave verdicts on no effect](bug-releases-at-the-hour-of-a-flip.md)
 - [An agent that was restarted with a new `--setting` never excluded anything again](bug-restarted-agent-never-excludes.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)

@@ -7,7 +7,7 @@ whose true harm was three. A ratio whose denominator lay in one pair had a verdi
 
 The least error was one event only where every value was 0, and a ratio had none. A ratio counted its pairs and its degrees of freedom
 by requests, and a pair that holds nearly all the weight has no scatter around the mean that it sets. The new calibration showed
-a fourth cause: a wide bound is narrowed by 0.5% of control, which for a success rate is half a point.
+a fourth cause: a wide bound was narrowed by 0.5% of control, which for a success rate is half a point.
 
 ## Fix
 

@@ -39,19 +39,42 @@ def test_the_cautious_answer_falls_short_of_no_way_to_settle(shape):
     assert not after.moved and 0.96e-4 < after.others[0].value - before.others[0].value < 1.25e-4
 
 
-@pytest.mark.parametrize(("se", "any_loss"), [(0.1, 0.06), (0.3, 0.06), (0.65, 0.22), (2, 0.1)])
-def test_only_a_noisy_fleet_is_lenient_and_only_about_a_slight_loss(se, any_loss):
-    high = Look(final=True).bound(Estimate(0, se, 1e6), control=100, length=28).high
-    assert ndtr(-high / se) == pytest.approx(any_loss, abs=0.005) and ndtr(-(high + 0.5) / se) < 0.0601
+@pytest.mark.parametrize("se", [0.1, 0.3, 0.65, 2])
+def test_a_bound_is_as_strict_on_a_noisy_fleet_as_on_a_quiet_one(se):
+    high = Look(final=True).bound(Estimate(0, se, 1e6), length=28).high
+    assert ndtr(-high / se) == pytest.approx(0.06, abs=0.005)
 
 
-def test_a_verdict_that_rests_on_that_leniency_says_so():
-    def results(gain):
-        return analyze(adding(World(effect=0, noise=0.5).table(plan(4)), lambda arms, share: -gain * arms))
+def test_a_gain_that_a_launch_takes_back_exactly_seldom_ships():
+    def verdict(seed):
+        table = World(effect=0, noise=0.5).table(plan(4, seed=seed))
+        return analyze(adding(table, lambda arms, share: 0.25 * (lagged(arms, 3) - arms))).verdict
 
-    shipped = [found for gain in np.arange(0, 1, 0.04) if (found := results(gain)).verdict == "better"]
-    said = [any("at worst it could raise latency_ms" in each for each in one.reasons) for one in shipped]
-    assert said[0] and not said[-1]
+    assert sum(verdict(seed) == "better" for seed in range(100)) <= 6
+
+
+@pytest.mark.parametrize("days", [4, 14])
+def test_releases_at_the_hour_when_holds_flip_seldom_give_a_verdict(days):
+    def verdict(seed):
+        builds = np.random.default_rng(seed).normal(0, 0.8, days + 1)
+        levels = builds[(np.arange(72 * 12 * days) // 12 + 36) // 72]
+        table = World(effect=0, memory=0.7).table(plan(4, seed=seed)).first(36 * days)
+        return analyze(adding(table, lambda arms, share: levels)).verdict
+
+    assert sum(verdict(seed) in ("better", "worse") for seed in range(100)) <= 5
+
+
+@pytest.mark.xfail(
+    strict=True, reason="The restart splits the only hold that is long enough to show the leak."
+)
+def test_a_leak_that_a_weekly_restart_hides_is_not_shipped():
+    def cost(arms, share):
+        since_restart = (np.arange(arms.shape[1]) / 36 - restart) % 168
+        return 3 * (np.minimum(hours_on(arms, 36), since_restart) > 45)
+
+    stays = hours_on(GAIN.schedule.arms, 3)[0]
+    restart = stays.argmax() / 3 - stays.max() / 2
+    assert analyze(adding(GAIN, cost)).verdict != "better"
 
 
 def test_a_steady_guardrail_with_no_margin_must_rule_out_far_less_than_a_quarter():
@@ -71,6 +94,6 @@ def test_an_early_look_allows_a_guardrail_about_as_much_harm_as_a_full_run():
 def test_early_looks_with_holds_share_one_percent():
     measure = Measure(World().table(plan(4)).first(300), "latency_ms")
     biases, look = Biases(measure), Look(final=False, of_primary=True)
-    answer = Answer(biases, measure.effect, biases.settled, measure.control, look)
+    answer = Answer(biases, measure.effect, biases.settled, look)
     assert biases.settled and not answer.from_holds
     assert answer.likeliest == look.interval(measure.effect.pooled_with(biases.settled.held))

@@ -14,6 +14,7 @@ from scipy.signal import lfilter
 from verification.calibration.layout import Floats, traffic_shares
 
 HOUR = 60
+WEEK = 7 * 24 * HOUR
 
 
 class Response(NamedTuple):
@@ -73,6 +74,12 @@ def autoscaler(gain: float, arms: Floats, share: Floats, random: np.random.Gener
     """Spare capacity gives a gain, until an autoscaler has removed it over some hours."""
     taken = (gain + 0.005) * lagged(arms, random.uniform(2, 4) * HOUR * _each(arms, random))
     return Response(taken - gain * arms, 0.005)
+
+
+def taken_back(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """The same, but the autoscaler takes back exactly the gain."""
+    gain = random.uniform(0.01, 0.03)
+    return Response(gain * (lagged(arms, random.uniform(2, 4) * HOUR * _each(arms, random)) - arms), 0.0)
 
 
 def sluggish_autoscaler(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
@@ -143,6 +150,14 @@ def costly_flip(arms: Floats, share: Floats, random: np.random.Generator) -> Res
 def sudden_leak(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
     """It leaks memory, which any flip frees. After 30 to 48 hours the memory runs out."""
     return Response(arms * (0.08 * (_minutes_on(arms) > random.uniform(30, 48) * HOUR) - 0.02), 0.06)
+
+
+def restarted_leak(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """The same, in a fleet that is restarted once a week. That frees the memory too, even in a hold."""
+    since_restart = (np.arange(arms.shape[1]) + random.integers(WEEK)) % WEEK
+    lasts = random.uniform(30, 48) * HOUR
+    served = arms * (0.08 * (np.minimum(_minutes_on(arms), since_restart) > lasts) - 0.02)
+    return Response(served, 0.08 * (1 - lasts / WEEK) - 0.02)
 
 
 def steady_leak(arms: Floats, share: Floats, random: np.random.Generator) -> Response:

@@ -23,6 +23,7 @@ INCIDENT_LEAST, INCIDENT_TAIL = 2.0, 3.0
 
 LOAD_DAILY, LOAD_SLOW, LOAD_MISSTATED = 0.3, 0.04, 0.1
 ZONES_HOURS, WEEKEND_DIP, RELEASE_STEP = (0, 6, 9), 0.25, 0.4
+BUILD_LEVELS = 0.75
 
 
 def daily_cycle(shape: tuple[int, int], random: np.random.Generator) -> Floats:
@@ -84,6 +85,13 @@ def zoned(
     field = random.normal(0, LEVELS, (clusters, 1)) + DAILY / LOAD_DAILY * (busy - 1) + shared + own
     field += incidents(shape, random) + FAST * random.standard_normal(shape, np.float32)
     return busy * random.lognormal(0, LOAD_MISSTATED, (clusters, 1)), field
+
+
+def noon_releases(shape: tuple[int, int], random: np.random.Generator) -> Floats:
+    """From midnight on a Monday. Each weekday's build has its own level, and rolls out within an hour."""
+    days = (np.arange(shape[1]) - random.uniform(0, 60, (shape[0], 1))) / DAY_MINUTES - 0.5
+    builds = np.maximum.accumulate(np.where(days % 7 < 5, np.floor(days) + 1, 0), axis=1).astype(np.int64)
+    return np.asarray(random.normal(0, BUILD_LEVELS, builds.max() + 1)[builds])
 
 
 def wander(shape: tuple[int, int], memory_minutes: float, random: np.random.Generator) -> Floats:

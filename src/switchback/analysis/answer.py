@@ -37,8 +37,6 @@ class Answer:
     biases: Biases
     short: Estimate
     settled: Settled | None
-    control: float
-    """Zero if it is not clear of zero."""
     look: Look
     scale: float = 1.0
 
@@ -59,7 +57,18 @@ class Answer:
         look = self.look.with_share(CHOSEN_SHARE) if chosen else self.look
         if settled and look.of_primary and look.final and not chosen:
             look = look.with_share(HELD_FINAL_SHARE)
-        return look.interval(self._plus(effect, [biases.minutes]))
+        interval = look.interval(self._plus(effect, [biases.minutes]))
+        if not settled or self._short_blocks_agree(effect):
+            return interval
+        strict = self.look.with_share(CHOSEN_SHARE)
+        return hull(
+            interval, *(strict.interval(self._plus(each, [biases.minutes])) for each in settled.despite_jumps)
+        )
+
+    def _short_blocks_agree(self, effect: Estimate) -> bool:
+        """By themselves they show an effect of this sign, so it does not rest on a few flips."""
+        short = self.look.interval(self.short)
+        return (short.low or 0) > 0 if effect.value > 0 else (short.high or 0) < 0
 
     @property
     def from_holds(self) -> bool:
@@ -102,14 +111,8 @@ class Answer:
         # Waiting is cheap, so one standard error towards harm is too much.
         return min(reach, (self._bound(estimate).high or 0) - estimate.value + estimate.se)
 
-    @property
-    def unnarrowed(self) -> Interval:
-        """What the bound would be with no allowance for a slight error."""
-        return hull(*(self.look.bound(each, 0, self._length) for each in self.allowed))
-
     def _bound(self, estimate: Estimate) -> Interval:
-        """A guardrail's is not narrowed: its margin already says how much harm is slight."""
-        return self.look.bound(estimate, self.control * self.look.of_primary, self._length)
+        return self.look.bound(estimate, self._length)
 
     @property
     def _length(self) -> float | None:

@@ -19,7 +19,7 @@ from switchback.schedule.durations import UNITS_US, format_duration
 
 POWER_Z = 2.9
 """An effect of this many standard errors has an 80% chance of a verdict at the planned end."""
-LAUNCH_POWER_Z = 2.0
+LAUNCH_POWER_Z = 2.4
 """The same for the bound on a launch."""
 LIMITS = ("carry_over", "long_holds", "shared", "minutes", "silenced")
 """These say what they could not rule out. That is a caveat, unless the check went untested or it `bears`."""
@@ -140,7 +140,7 @@ def _needed_pairs(measure: Measure, row: MetricResult) -> int | None:
         z * ((each.high or 0) - (each.low or 0)) / 2 / (one.high or math.inf)
         for z, each, one in (
             (POWER_Z, row.likeliest, look.interval(unit)),
-            (LAUNCH_POWER_Z, row.launch, look.bound(unit, abs(row.control or 0) / (2 * distance or 1))),
+            (LAUNCH_POWER_Z, row.launch, look.bound(unit)),
         )
     )
     if error >= 1000 * distance:

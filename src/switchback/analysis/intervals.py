@@ -19,12 +19,8 @@ FINAL_ERROR = 0.04
 INTERIM_ERROR = 0.01
 MIXTURE_PAIRS = 6
 """Within 7% of the best boundary from 20 pairs to 1,000, so no edit of the duration has to move it."""
-SLIGHT = 0.005
-"""Of control."""
 FINAL_BOUND, INTERIM_BOUND = 0.06, 0.03
-"""The chance that a launch's effect lies beyond one end of its bound. A wide bound is then narrowed by up to
-SLIGHT, but not to less than SLIGHT. Otherwise a fleet whose noise over days is as large as the gains that
-people look for could hardly ever prove one."""
+"""The chance that a launch's effect lies beyond one end of its bound."""
 FULL_RUN, EARLY_RUN = 28, 10
 """In times to settle. The end of a shorter run than the first gets less error, since it rests on fewer holds.
 Early looks spend most of theirs near the second, when two rounds of holds have ended."""
@@ -95,19 +91,18 @@ class Look:
             half = estimate.sequence_half_width(INTERIM_ERROR * self.share)
         return Interval(estimate.value, estimate.value - half, estimate.value + half)
 
-    def bound(self, estimate: Estimate, control: float, length: float | None = None) -> Interval:
+    def bound(self, estimate: Estimate, length: float | None = None) -> Interval:
         """For a launch. It shares no error with other metrics, since a verdict needs all their bounds.
 
         `length` is the run's so far, in times to settle, if the estimate comes from holds.
         """
         error = FINAL_BOUND if self.final else INTERIM_BOUND
-        share, slight = 1.0, SLIGHT * abs(control)
+        share = 1.0
         if length and self.final:
             share = min(math.sqrt(length / FULL_RUN), 1)
         elif length:
             share = min(length / EARLY_RUN, EARLY_RUN / length) ** 2
-        whole = estimate.half_width(2 * error * share)
-        half = max(min(whole, slight), whole - slight)
+        half = estimate.half_width(2 * error * share)
         return Interval(estimate.value, estimate.value - half, estimate.value + half)
 
 

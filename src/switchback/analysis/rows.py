@@ -128,7 +128,7 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     scale = abs(found.control / measure.control) if found.clear_of_zero and measure.relative else 1.0
     by_block = quantile_by_block(measure.series.histograms, q)
     settled = None if by_block is None else trust.biases.launch.settled(by_block, q)
-    answer = Answer(trust.biases, found.estimate, settled, found.control * found.clear_of_zero, look, scale)
+    answer = Answer(trust.biases, found.estimate, settled, look, scale)
     row = replace(row, control=found.control, relative=found.interval if found.clear_of_zero else Interval())
     row = answered(measure, row, answer, found.interval)
     tail = None

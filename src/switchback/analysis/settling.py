@@ -19,6 +19,7 @@ from scipy.fft import rfft
 from scipy.linalg import solve_banded
 
 from switchback.analysis.intervals import Estimate
+from switchback.analysis.jumps import jumpy_flips
 from switchback.analysis.mix import mix_terms
 from switchback.analysis.spectrum import SeriesFit
 from switchback.analysis.table import Flags, Floats, ratio
@@ -41,6 +42,7 @@ LOAD_ERROR, LOAD_SHIFT = 0.02, 0.01
 LEANING_ERROR = 0.1
 """Steady late harm that is this clear does not join the model, but is one more answer."""
 MAX_SHAPES = 4
+MAX_JUMPS = 48
 SHORTFALL = 0.005
 """Of a shape's move. The cautious answer may miss this much of it."""
 HARMONICS = 3
@@ -62,6 +64,8 @@ class Settled:
     """How far the clearest shape moves the effect. None if no shape is clear."""
     late: Estimate | None
     """What time on treatment beyond the horizon adds, if that is clear."""
+    despite_jumps: tuple[Estimate, ...] = ()
+    """If a clear shape may be only jumps in the noise: the cautious answer, and the effect beside them."""
 
 
 class _Shape(NamedTuple):
@@ -151,7 +155,18 @@ class Settling:
         early = [each for each in model[1:] if each not in lates][:1]
         moved = fit.sum_of_slopes([_ARM, *early], early) if early else None
         held = fit.sum_of_slopes([_ARM, _SHORT], [_ARM])
-        return Settled(effect, tuple(filter(None, others)), held, moved, late)
+        doubts: list[Estimate | None] = []
+        short = self._bridged(self.of_fleet(self._short * 1.0))
+        if model[1:] and len(flips := jumpy_flips(values, terms[_ARM], short, nuisances, self._day)):
+            jumps = [1.0 * (np.arange(len(values)) >= flip) for flip in flips[:MAX_JUMPS]]
+            fit, free = (
+                SeriesFit(values, [*terms, *jumps], nuisances, sorted(kept)),
+                len(terms) + np.arange(len(jumps)),
+            )
+            # Shapes that jumps can stand in for altogether leave only the short blocks' answer.
+            beside = fit.sum_of_slopes([*model, *free], summed) or fit.sum_of_slopes([_ARM, *free], [_ARM])
+            doubts = [others[0], beside]
+        return Settled(effect, tuple(filter(None, others)), held, moved, late, tuple(filter(None, doubts)))
 
     def _model(self, fit: SeriesFit, worse: int) -> list[int]:
         """The clearest shape joins first. A late one speaks against the user only if no other will do."""

@@ -20,7 +20,7 @@ MIN_UNCONFOUNDED_PAIRS = 12
 def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[MetricResult, Trust]:
     """The trust leaves out the evidence for a launch, since each statistic needs its own."""
     biases, loss = Biases(measure), DataLoss(measure)
-    answer = Answer(biases, measure.effect, biases.settled, measure.control if measure.relative else 0, look)
+    answer = Answer(biases, measure.effect, biases.settled, look)
     row = replace(row, control=measure.control, relative=look.interval(measure.relative))
     row = answered(measure, row, answer, look.interval(measure.effect))
     row = _with_earlier_regression(measure, row)

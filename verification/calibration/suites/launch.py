@@ -63,7 +63,7 @@ class Setting:
     error_noise: float = 1.0
     """Times the usual strain. At 0.13, that guardrail is as steady as latency."""
     noise: str | None = None
-    """One of NOISES, if not any."""
+    """One of NOISES, if not any, or `noon`."""
     steered: bool = False
     coin: Coin = DEFAULT_COIN
     settles_within_us: int | None = None
@@ -107,6 +107,9 @@ class Setting:
 
 
 def _noisy_world(experiment: Experiment, kind: str, random: np.random.Generator) -> tuple[World, Floats]:
+    if kind == "noon":  # When the first holds flip.
+        world = World.draw(experiment, random)
+        return world, 0.4 * noise.strain(world.cycle, random) + noise.noon_releases(world.cycle.shape, random)
     if kind in ("usual", "rough"):
         world = World.draw(experiment, random)
         return world, (noise.strain if kind == "usual" else noise.rough_strain)(world.cycle, random)
@@ -223,6 +226,12 @@ def nothing(**options: Any) -> Case:
     return _case("nothing", Setting(partial(changes.plain, 0.0), **options), partial(_score_misleading, 0.05))
 
 
+def taken_back(**options: Any) -> Case:
+    return _case(
+        "misleading/taken-back", Setting(changes.taken_back, **options), partial(_score_misleading, 0.1)
+    )
+
+
 def sound(name: str, setting: Setting, least: float, binding: bool = True) -> Case:
     return _case(f"sound/{name}", setting, partial(_score_sound, least), binding=binding)
 
@@ -235,7 +244,11 @@ def _gain(percent: float, **options: Any) -> Setting:
     return Setting(partial(changes.plain, -percent / 100), **options)
 
 
-LEAKS: dict[str, Change] = {"sudden": changes.sudden_leak, "steady": changes.steady_leak}
+LEAKS: dict[str, Change] = {
+    "sudden": changes.sudden_leak,
+    "steady": changes.steady_leak,
+    "restarted": changes.restarted_leak,
+}
 GUARDED = {
     "late-errors": _gain(3, errors=changes.late_errors),
     "steady-guardrail-creeps": _gain(5, errors=partial(changes.creeping, 0.06), error_noise=0.13),
@@ -257,13 +270,15 @@ CASES = [
     *(misleading(name, coin=coin) for name in MISLEADING for coin in ("mixed", "matched")),
     *(misleading(name, False, settles_within_us=_TWO_MINUTES_US) for name in MISLEADING),
     *(leak(name, **fleet) for name in LEAKS for fleet in _FLEETS),
+    *(taken_back(**fleet) for fleet in _FLEETS),
     *(nothing(**fleet) for fleet in _FLEETS),
+    *(nothing(noise="noon", **fleet) for fleet in _FLEETS),
     sound("2%-gain", _gain(2), 0.85),
     sound("1%-gain", _gain(1), 0.55),
     sound("1%-gain", _gain(1, from_file=True), 0.55),
     sound("1%-gain", _gain(1, settles_within_us=_TWO_MINUTES_US), 0.8),
     *(sound("1%-gain", _gain(1, noise=kind), 0.55, False) for kind in NOISES),
-    sound("2%-gain-busy", _gain(2, outages=True, busy=True), 0.85, False),
+    sound("2%-gain-busy", _gain(2, outages=True, busy=True), 0.85),
     *(sound(f"{size}%-gain", _gain(size, coin="mixed"), 0.55, False) for size in (1, 2)),
     *(sound(f"{size}%-gain", _gain(size, **fleet), 0.85, False) for size in (1, 2) for fleet in _FLEETS[1:]),
     *(sound("steered", Setting(changes.steered_gain, 40, each, steered=True), 0.85) for each in _LENGTHS),

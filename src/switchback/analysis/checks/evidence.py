@@ -3,9 +3,9 @@
 from switchback.analysis.answer import Answer
 from switchback.analysis.checks.biases import Biases
 from switchback.analysis.checks.carry_over import shown
-from switchback.analysis.headline import signed, worst_case_of
+from switchback.analysis.headline import signed
 from switchback.analysis.report import Check, MetricResult
-from switchback.analysis.rule import decide, harm, is_large_regression
+from switchback.analysis.rule import decide, is_large_regression
 from switchback.schedule.durations import format_duration
 
 _SETTLES = "If you know how soon the change settles, say so with `settles_within` (or --settles-within)."
@@ -32,11 +32,6 @@ def explain(answer: Answer, row: MetricResult) -> Check | None:
     if table.settles_within_us is not None:
         within = format_duration(table.settles_within_us)
         finding = f"This rests on `settles_within`: the change is taken to settle within {within}."
-    if decide(row.interval, row) == "better" and harm(wider := answer.unnarrowed, row)[1] > 0:
-        finding += (
-            " The gain is small beside the fleet's noise over days, so a slight loss is less firmly ruled "
-            f"out: at worst it could {worst_case_of(row, wider)}."
-        )
     return Check("launch", "passed", finding, bears=True)
 
 
