@@ -272,6 +272,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
 - [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)
 - [A reused seed address made the agent drive another deployment](bug-reused-seed-address.md)
+- [After a credential's rotation, mixed requests were included](bug-rotation-breaks-baggage.md)
 - [Rotating the certificates stranded every spool](bug-rotation-strands-spools.md)
 - [A server that could not reach S3 was given shards, and kept them](bug-server-without-s3-keeps-shards.md)
 - [After a clock was set back, caches and sources stayed in the future](bug-set-back-clock-leaves-future-times.md)

@@ -19,6 +19,9 @@ A node reports the experiments for which it owes control, and applies no treatme
 when it reports a successful control call after a halt or an end. It outlives the stream, until a later call by a node that drives the
 same thing. `halt` waits for every debt, and names those that remain.
 
+At first a debt could not be paid once the experiment had left the grants, as a model tester of the fix found. Grants now carry such
+controls, `status` shows the debt, and `mark --gone` forgives it.
+
 A node of 0.4.0 reports no debt, so it is still named only while it is disconnected.
 
 ## Test

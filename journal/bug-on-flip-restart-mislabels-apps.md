@@ -20,10 +20,19 @@ driver, an instant counts only if some driver vouched for it and every live one 
 
 The rule covers shared nodes, and those with `role="cache"` that hand out no tokens. A cache that stamps its replies needs none of it.
 
-## What is left
+## What the first fix got wrong
 
-The ledger cannot tell whether two drivers drive one thing or two. If they drive two, and one leaves for good or returns under another
-name, the other's word stands for both. A driver that returns under its own name answers for the gap, in the blocks that are still open.
+A model tester of the fix, and our own promise check, found five faults in it.
+
+- One driver's word stood for another's cache. Now a named cache is missed until its name returns or is marked as gone, and drivers that
+  are not shared cover for none that is.
+- A cache that stamps its replies was doubted for good if it reported before its first reply. Now that is dropped at its first token.
+- The manual's callback raises `KeyError` for an unrelated experiment, which then counted nothing. Now it is taken not to drive that one.
+- A driver that was marked as gone could still exit in its cut. Now it is in doubt until its lease ends.
+- An exit on one machine cost 1.3 s of treatment and almost none of control, which withheld a true gain. Shared drivers now take the same
+  steps in both arms, and look for a neighbour's restore ten times a second.
+
+The ledger still cannot tell whether two drivers with no names drive one thing or two. It takes them for one, as the manual says.
 
 ## Test
 

@@ -17,7 +17,8 @@ Control came from the version of the present block, even after a halt.
 
 A halted grant gives its later versions the settings that were in force at the halt. A node that hears of the halt without a new grant
 does the same itself. One whose lease ends keeps the control of that moment, since it cannot know of a halt. Agents, `settings()` and
-flags take their values from the same decision.
+flags take their values from the same decision. A node with `on_flip` that was cut off through the halt and the edit is told the
+right control when it returns.
 
 ## Test
 

@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import switchback
+from switchback.agent.middleware import WsgiMiddleware, current
 from tests.waiting import until
 
 DRIVER = """
@@ -24,7 +25,7 @@ def on_flip(experiment, arm, settings):
 
 name, machine, shared = sys.argv[1:]
 node = switchback.connect(
-    "a", name=name, role="cache", spool_dir=machine, on_flip=on_flip, shared=shared == "True"
+    "a", name=name or None, role="cache", spool_dir=machine, on_flip=on_flip, shared=shared == "True"
 )
 while not node.wait_ready():
     pass
@@ -97,15 +98,15 @@ def test_no_included_request_met_other_settings_under_restarts_edits_halts_and_a
         rig.create(name, "1s", arms, ("pool", "depth"), lease="3s", clusters=("a",), more=QUIET)
         until(lambda: stamp(name))
 
-    driver = files.driver()
+    driver = files.driver("")
     create("e", FIRST)
     for number in signal.SIGTERM, signal.SIGKILL:
         on_treatment("e", 8)
         driver.send_signal(number)
         driver.wait()
         for_a_pair("e")
-        driver = files.driver(f"after-{number}")
-    other = files.driver("other", "m2")
+        driver = files.driver("")
+    other = files.driver("", "m2")
     on_treatment("e", 8)
     other.terminate()
     other.wait()
@@ -132,7 +133,7 @@ def test_no_included_request_met_other_settings_under_restarts_edits_halts_and_a
     assert (files["pool"], files["depth"]) == (left, 1)
 
     create("next", SECOND)
-    files.driver("newcomer", "m2")
+    files.driver("", "m2")
     for _ in range(3):
         for_a_pair("next")
     rig.sealed_past("next", "a", time.time())
@@ -192,6 +193,66 @@ def test_halt_fails_until_control_is_confirmed(rig, files, fault, shared):
 
     if fault == "gave up":
         files.refuse(False)
-    driver.send_signal(signal.SIGCONT) if fault == "frozen" else files.driver("successor", shared=shared)
+    driver.send_signal(signal.SIGCONT) if fault == "frozen" else files.driver(shared=shared)
     until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
     assert files["pool"] == 4
+
+
+@pytest.mark.parametrize("remedy", ["restart", "mark"])
+def test_a_debt_that_outlasts_the_grant_shows_until_it_is_paid_or_forgiven(rig, files, remedy):
+    def owes():
+        return any("LEFT ON TREATMENT" in each["text"] for each in rig.json("status")["attention"])
+
+    driver = files.driver()
+    rig.create(block="1s", lease="1s", arms=SECOND, metrics=("pool",), clusters=("a",), more=QUIET)
+    until(lambda: files["pool"] == 16)
+    driver.kill()
+    driver.wait()
+    (rig.folder / "pool").write_text("16")
+    with switchback.connect("a", spool_dir=rig.folder / "m1") as adopter:
+        assert adopter.wait_ready(60) and rig.cli("halt", "e", check=False).returncode == 1
+        until(owes)
+        until(lambda: not adopter.begin().stamps)
+    files.driver() if remedy == "restart" else rig.cli("mark", "a", "driver", "--gone")
+    until(lambda: not owes())
+    assert rig.json("halt", "e")["exposures"] == [] and files["pool"] == (4 if remedy == "restart" else 16)
+
+
+def test_a_driver_that_is_meant_for_other_settings_leaves_an_experiment_alone(rig, files, app):
+    with switchback.connect("a", role="cache", on_flip=lambda _, __, settings: settings["policy"]):
+        rig.create(block="2s", arms=SECOND, metrics=("pool",), clusters=("a",), more=QUIET)
+        until(lambda: len(rig.json("blocks", "e")) > 1)
+        assert not any("cache_unconfirmed" in block["excluded"] for block in rig.json("blocks", "e"))
+        assert all(block["counts"]["included"] for block in rig.json("blocks", "e"))
+        assert rig.json("halt", "e")["exposures"] == []
+
+
+def test_nodes_with_different_tokens_believe_each_other_s_baggage(rig):
+    rig.cli("credentials", "issue", "node", "--cluster", "a", "--out", other := rig.folder / "other.toml")
+    rig.create(clusters=("a",))
+
+    def visit(node, baggage=""):
+        return WsgiMiddleware(lambda *_: [current()], node)({"HTTP_BAGGAGE": baggage}, None)[0]
+
+    (halted := rig.folder / "halted").mkdir()
+    (halted / "switchback-halt").touch()
+    with switchback.connect("a", spool_dir=halted) as front, switchback.connect("a", config=other) as back:
+        until(lambda: front.begin().stamps and any(not each.status for each in back.begin().stamps))
+        assert visit(back, visit(front).baggage()).request.stamps[0].status.label == "mixed"
+
+
+def test_an_exit_on_one_machine_makes_the_others_apply_either_arm_again(rig):
+    calls = []
+
+    def connect(on_flip):
+        node = switchback.connect(cluster, on_flip=on_flip)
+        until(lambda: any(not each.status for each in node.begin().stamps))
+        return node
+
+    treated = rig.create(arms=SECOND, metrics=("pool",))
+    for cluster in "a", "b":
+        calls.clear()
+        with connect(lambda _, arm, __: calls.append(arm)):
+            before = len(calls)
+            connect(lambda *_: None).close()
+            assert until(lambda: calls[before:])[0] == ("treatment" if cluster == treated else "control")  # noqa: B023

@@ -22,12 +22,25 @@ class Cluster(Driver):
         self.apply(Upgrade(format))
         self.at(60).open(1)
 
-    def report(self, stream, lived, *sure, at=None, name=None, machine=1, owed=True, called=None, **said):
+    def report(
+        self,
+        stream,
+        lived,
+        *sure,
+        at=None,
+        name=None,
+        role="cache",
+        lapse=None,
+        machine=1,
+        owed=True,
+        called=None,
+        **said,
+    ):
         self.at(at or lived[1])
         if stream not in self.seqs:
-            self.apply(Join(stream, name or stream, "cache", us(lived[0])))
+            self.apply(Join(stream, name or stream, role, us(lived[0])))
         seq = self.seqs[stream] = self.seqs.get(stream, -1) + 1
-        said = {"shared": True, "serves_others": True} | said
+        said = {"shared": True, "serves_others": True, "named": bool(name)} | said
         driver = DriverReport(
             machine,
             from_us=us(lived[0]),
@@ -36,7 +49,11 @@ class Cluster(Driver):
             duties=(Duty("e", ("pool",), owed, us(called) if called else 0),),
             **said,
         )
-        node = NodeReport(flips=Flips(machine)) if said["shared"] else None
+        node = (
+            NodeReport(flips=Flips(machine, lapse_us=lapse and tuple(map(us, lapse))))
+            if said["shared"]
+            else None
+        )
         batch = decode_batch(encode_batch(stream, seq, us(lived[1]), []))
         batch = msgspec.structs.replace(batch, cache=CacheReport(node=node, driver=driver))
         self.apply(Deliver(msgspec.msgpack.encode(batch), 0, False))
@@ -78,6 +95,50 @@ def test_one_driver_that_fails_is_enough_and_a_cache_answers_for_its_restart():
 def test_a_node_whose_settings_serve_no_other_leaves_no_doubt():
     (cluster := Cluster()).report("a", (50, 125), shared=False, serves_others=False)
     assert (cluster.doubts(), cluster.debtors()) == ([], ["a"])
+
+
+def test_a_cache_that_turns_out_to_stamp_its_replies_leaves_no_doubt_and_covers_for_nobody():
+    (cluster := Cluster()).report("own", (50, 62), (61, 62), shared=False)
+    assert cluster.doubts() == [(60, 61), (62, 120)]
+    cluster.report("own", (62, 63), shared=False, serves_others=False)
+    assert cluster.doubts() == []
+    cluster.report("other", (50, 125), (60, 125), shared=False)
+    cluster.report("shared", (50, 70), (60, 70), at=125, finished=True)
+    cluster.apply(Leave("shared", None))
+    assert cluster.doubts() == [(70, 120)]
+
+
+def test_a_named_cache_is_missed_and_owed_control_until_it_is_marked_as_gone():
+    (cluster := Cluster()).report("a", (50, 70), (60, 70), name="cache-a", shared=False)
+    cluster.at(71).apply(Leave("a", None))
+    cluster.report("b", (50, 90), (60, 90), name="cache-b", shared=False, owed=False, called=80)
+    assert (cluster.doubts(), cluster.debtors()) == ([(70, 120)], ["cache-a"])
+    cluster.apply(Mark("cache-a", True, "operator"))
+    cluster.report("b", (90, 125), (60, 125), name="cache-b", shared=False, owed=False)
+    assert (cluster.doubts(), cluster.debtors()) == ([(70, 90)], [])
+
+
+def test_a_named_app_answers_only_for_the_time_until_it_returns():
+    (cluster := Cluster()).report("a", (50, 70), (60, 70), name="web-1", role="app", finished=True)
+    cluster.apply(Leave("a", None))
+    cluster.report("b", (50, 125), (60, 125), role="app")
+    assert cluster.doubts() == []
+    cluster.report("c", (80, 125), (80, 125), name="web-1", role="app")
+    assert cluster.doubts() == [(70, 80)]
+
+
+def test_an_experiment_that_a_driver_is_not_meant_for_is_not_in_doubt():
+    (cluster := Cluster()).report("a", (50, 70), ignores=("e",))
+    assert cluster.doubts() == []
+    cluster.apply(Leave("a", None))
+    assert cluster.doubts() == []
+
+
+def test_a_driver_that_is_marked_as_gone_may_act_until_its_lease_ends():
+    (cluster := Cluster()).report("cut off", (50, 70), (60, 70), machine=2, lapse=(95, 100))
+    cluster.at(80).apply(Mark("cut off", True, "operator"))
+    cluster.report("staying", (50, 125), (60, 125))
+    assert list(cluster.state.caches.drivers.doubts(plan(1))) == [(us(70), us(100))]
 
 
 def test_a_silent_driver_may_have_restored_control_until_it_says_otherwise():

@@ -106,6 +106,21 @@ async def test_an_edit_that_was_pending_at_the_halt_is_never_applied(told):
 
 
 @simulated
+async def test_a_node_that_missed_a_halt_goes_back_to_the_control_of_that_moment():
+    with World() as world:
+        runs = run(1, 0, [1], {"pool": 4}, {"pool": 16}), run(2, 1, [0] * 9, {"pool": 16}, {"pool": 32})
+        grant(world, ("e", 0, runs, False))
+        node = await world.ready_node(apply=(settings := Settings()))
+        await asyncio.sleep(15)
+        assert settings.now == {"pool": 16}
+        owed_control = wire.OwedControl("e", {"pool": 4}, node.id)
+        world.platform.grant = lambda stream: wire.Grant(stream, 2, (), owed=(owed_control,))
+        world.platform.announce()
+        await asyncio.sleep(1)
+        assert settings.now == {"pool": 4} and owed(node) == []
+
+
+@simulated
 async def test_treatment_waits_until_the_servers_know_that_control_is_owed():
     with World() as world:
         world.platform.pattern, world.platform.commit_s = b"\1", 2

@@ -13,6 +13,7 @@ Findings = Iterator[str]
 CONFIRMED, CLOCK, MIXED = map(STATUSES.index, ("confirmed", "clock", "mixed"))
 FLEET_ERROR_US = 50_000  # Fleet time against this machine's clock, which is every server's.
 TIME_ERROR_US = 500_000  # A measurement's time: a node's interval is wide on a busy machine.
+DRIVER_US = 300_000  # A driver vouches from 100 ms after its call, and within its clock's error.
 HALT_US = SECOND
 REGISTER_US = 3 * SECOND
 
@@ -164,6 +165,27 @@ def crashes(r: Record) -> Findings:
     yield from flag(wrong, r.sent["id"], "record() returned, but it is not stored")
 
 
+def undriven(r: Record, name: str) -> Array:
+    """Which rows finished when a shared `on_flip` of their cluster may not have had its arm applied.
+
+    That is between two of its own requests, unless both were confirmed for one block, and outside its life.
+    """
+    s = r.stored[name]
+    found = np.zeros(len(s["time"]), bool)
+    for number, node in r.nodes.items():
+        if node["cache"] and node["shared"]:
+            order = np.argsort(asked := r.sent["asked"][span := r.span(number)])
+            status, block = (r.stamp(name, field)[span][order] for field in ("status", "block"))
+            sure = (status[1:] == CONFIRMED) & (status[:-1] == CONFIRMED) & (block[1:] == block[:-1])
+            unsure_before = np.cumsum([0, 1, *~sure, 1])
+            first, last = (
+                np.searchsorted(asked[order], s["time"] + shift) for shift in (-DRIVER_US, DRIVER_US)
+            )
+            near = unsure_before[last + 1] > unsure_before[first]
+            found |= near & (s["cluster"] == CLUSTERS.index(node["cluster"]))
+    return found
+
+
 def tallies(r: Record) -> Findings:
     """3. Each tally follows from the stamp, and each seal from its measurements"""
     for name, s in r.stored.items():
@@ -184,6 +206,8 @@ def tallies(r: Record) -> Findings:
             [REASONS.index("late"), REASONS.index("no_stamp"), s["stamp_status"], CLOCK, MIXED],
             -1,
         )
+        withdrawn = (reason < 0) & (s["reason"] == REASONS.index("cache_unconfirmed")) & undriven(r, name)
+        reason = np.where(withdrawn, s["reason"], reason)
         tally = np.select([s["late"], reason >= 0, washed], [-1, 2, 1], 0)
         yield from flag((s["tally"] != tally) | (s["reason"] != reason), s["id"], f"{name}: a wrong tally")
         keys = s["block"] * len(CLUSTERS) + s["cluster"]

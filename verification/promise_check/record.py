@@ -16,7 +16,7 @@ from .plan import ARMS, CLUSTERS, IDS_PER_NODE, ROW_FIELDS, STATUSES
 Array = NDArray[Any]
 Columns = dict[str, Array]
 TALLIES = ("included", "washout", "excluded")
-REASONS = (*STATUSES, "no_stamp", "wrong_stamp", "late", "unscheduled")
+REASONS = (*STATUSES, "no_stamp", "wrong_stamp", "late", "unscheduled", "cache_unconfirmed")
 
 
 @dataclass

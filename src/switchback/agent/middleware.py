@@ -33,7 +33,7 @@ class _Middleware(Generic[App]):
         """`skip` lists paths that are not measured, such as a health check's."""
         self._app, self._node = app, node
         self._skip = frozenset([skip] if isinstance(skip, str) else skip)
-        self._carrier = StampCarrier(node.cluster, node.config.node_token)
+        self._carrier = StampCarrier(node.cluster, node.config.node_token, lambda: node.signing_keys)
         node.has_middleware = True
 
     def _measures(self, prefix: str, path: str) -> bool:

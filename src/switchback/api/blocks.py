@@ -4,7 +4,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from switchback.wire.limits import MAX_STREAMS, StreamId
+from switchback.wire.limits import MAX_STREAMS, Label, StreamId
 from switchback.wire.source_names import without_secrets
 
 
@@ -179,9 +179,15 @@ class Arms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     treatment: dict[str, Any]
 
 
-class MarkRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    streams: Annotated[list[StreamId], msgspec.Meta(min_length=1, max_length=MAX_STREAMS)]
+class MarkRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    streams: Annotated[list[StreamId], msgspec.Meta(max_length=MAX_STREAMS)]
     gone: bool = False
+    ended: Annotated[list[Label], msgspec.Meta(max_length=MAX_STREAMS)] = []
+    """With `gone`, the names of nodes with `on_flip` that have ended, and are still missed or owe control."""
+
+    def __post_init__(self) -> None:
+        if not (self.streams or self.ended):
+            raise ValueError("Give at least one of `streams`")
 
 
 class Marked(msgspec.Struct, frozen=True):
@@ -189,3 +195,5 @@ class Marked(msgspec.Struct, frozen=True):
     absent: list[str]
     """Streams that are not on the roster. That is no error, so a request can be repeated."""
     gone: bool
+    retired: list[str] = []
+    """Those of `ended` that were known."""

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 import click
+import msgspec
 
 from switchback.api.blocks import (
     BlockPage,
@@ -21,6 +22,7 @@ from switchback.clock import SECOND_US
 from switchback.errors import InputError, NotFoundError
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.views import Summary
+from switchback.wire.limits import MAX_LABEL_CHARACTERS
 from switchback.wording.concerns import is_dead
 from switchback.wording.states import tell
 
@@ -109,15 +111,25 @@ def mark(cluster: str, targets: tuple[str, ...], silent: bool, gone: bool, as_js
     client, root = Client(), f"/v1/clusters/{segment(cluster)}"
     roster, look = client.get(f"{root}/nodes", type=list[Node]), f"`switchback nodes {cluster}` lists them."
     chosen = [node for node in roster if silent and is_dead(node)]
+    ended: list[str] = []
     for target in dict.fromkeys(targets):
-        if not (named := [node for node in roster if target in (node.node, node.stream)]):
-            raise NotFoundError(f"No node or stream {target[:160]!r} is on the roster of {cluster}. {look}")
+        named = [node for node in roster if target in (node.node, node.stream)]
         chosen += [node for node in named if not node.connected] or named
-    if not chosen:
+        ended += [] if named else [target]
+    marked = Marked([], [], gone)
+    if gone and ended and all(0 < len(name) <= MAX_LABEL_CHARACTERS for name in ended):
+        marked = client.post(f"{root}/marks", MarkRequest([], gone, ended), type=Marked)
+    if unknown := [name for name in ended if name not in marked.retired]:
+        raise NotFoundError(f"No node or stream {unknown[0][:160]!r} is on the roster of {cluster}. {look}")
+    if not (chosen or ended):
         raise NotFoundError(f"None of the nodes of {cluster} is silent. {look}")
-    marked = client.post(f"{root}/marks", MarkRequest([node.stream for node in chosen], gone), type=Marked)
+    if chosen:
+        request = MarkRequest([node.stream for node in chosen], gone)
+        marked = msgspec.structs.replace(client.post(f"{root}/marks", request, type=Marked), retired=ended)
     if as_json:
         return print_json(marked)
+    for name in ended:
+        say(f"Marked {clean(name)} gone. Nothing is owed or excluded for its on_flip any more.")
     for node in chosen:
         undone = " It is connected, and the mark ends as soon as it reports." if node.connected else ""
         say(f"Marked {clean(node.node)} (stream {node.stream}) {'gone' if gone else 'missing'}.{undone}")

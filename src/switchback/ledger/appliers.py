@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from switchback.ledger.records import Deliver, Mark
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
+from switchback.schedule.plan import BlockPlan
 from switchback.wire.vouch import DriverReport
 
 
@@ -12,10 +13,8 @@ def take_driver(state: State, stream_id: str, report: DriverReport, record: Deli
     stream = state.roster.streams[stream_id]
     to_us = min(report.to_us, state.at_us, record.watermark_at_most_us or state.at_us)
     report = replace(report, to_us=to_us, vouches=() if record.clock_in_doubt else report.vouches)
-    state.debts.take(stream_id, stream.node, report)
-    state.caches.drivers.take(
-        stream_id, stream.node, stream.role == "cache", report, (tally.plan for tally in state.tallies)
-    )
+    state.debts.take(stream_id, stream.node, is_cache := stream.role == "cache", report)
+    state.caches.drivers.take(stream_id, stream.node, is_cache, report, _plans(state))
     if stream.ended_us is not None:  # It came from a copy of a spool, so no Close will follow.
         end_driver(state, stream_id)
 
@@ -24,13 +23,32 @@ def end_driver(state: State, stream_id: str, mark: Mark | None = None) -> None:
     """Its stream has closed, or else is marked as gone. It does nothing for a node with no `on_flip`."""
     if (debtor := state.debts.live.get(stream_id)) is None:
         return
-    plans = (tally.plan for tally in state.tallies)
-    state.caches.drivers.end(stream_id, plans, state.at_us, in_order=debtor.finished)
+    restores = state.caches.restores
+    lapse_us = restores.nodes[stream_id].said.lapse_us if mark and stream_id in restores.nodes else None
+    state.caches.drivers.end(
+        stream_id, _plans(state), state.at_us, debtor.finished, lapse_us[1] if lapse_us else 0
+    )
+    state.caches.drivers.forget_before(min((plan.start_us for plan in _plans(state)), default=state.at_us))
     if debtor.shared and not debtor.finished:
-        state.caches.restores.assume_restore(state.at_us)
+        restores.assume_restore(state.at_us)
     state.debts.end(stream_id, state.at_us, is_dead=mark is None)
     if mark and mark.by:
-        state.debts.forgive(stream_id)
+        retire(state, debtor.node)
+
+
+def can_retire(state: State, node: str) -> bool:
+    """Whether a node of that name has ended, and is still missed or still owes control."""
+    absent = state.caches.drivers.absent.get(node)
+    return bool(absent and absent.is_cache) or any(each.node == node for each in state.debts.ended.values())
+
+
+def retire(state: State, node: str) -> None:
+    state.caches.drivers.retire(node, _plans(state), state.at_us)
+    state.debts.forgive(node)
+
+
+def _plans(state: State) -> list[BlockPlan]:
+    return [tally.plan for tally in state.tallies]
 
 
 def applied(state: State, tally: Tally) -> tuple[str, ...] | None:

@@ -25,12 +25,16 @@ class Debtor(msgspec.Struct, array_like=True):
     heard_us: int = 0
     """Once it has ended, only a call that began after this pays for it."""
     ended_us: int = 0
+    is_cache: bool = False
+    named: bool = False
 
     @property
     def owed(self) -> list[Duty]:
         return [duty for duty in self.duties if duty.owed]
 
     def drives_the_same(self, other: "Debtor") -> bool:
+        if (self.is_cache and self.named) or (other.is_cache and other.named):
+            return self.node == other.node
         return (self.shared and other.shared) or self.machine == other.machine or self.node == other.node
 
     def be_paid_by(self, other: "Debtor") -> None:
@@ -52,12 +56,16 @@ class Debts(msgspec.Struct, array_like=True):
     live: dict[str, Debtor] = {}
     ended: dict[str, Debtor] = {}
     """Both by stream."""
+    changes: int = 0
+    """Goes up whenever a live node may have a dead one's debt to pay."""
 
-    def take(self, stream: str, node: str, report: DriverReport) -> None:
+    def take(self, stream: str, node: str, is_cache: bool, report: DriverReport) -> None:
         self.ended.pop(stream, None)
+        self.changes += bool(self.ended) and stream not in self.live
         debtor = self.live[stream] = Debtor(
             node, report.machine, report.shared, report.duties, report.failure, report.finished, report.to_us
         )
+        debtor.is_cache, debtor.named = is_cache, report.named
         for each in self.ended.values():
             each.be_paid_by(debtor)
         self.ended = {key: each for key, each in self.ended.items() if each.duties}
@@ -72,11 +80,17 @@ class Debts(msgspec.Struct, array_like=True):
             debtor.be_paid_by(other)
         if debtor.duties:
             self.ended[stream] = debtor
+            self.changes += 1
         if len(self.ended) > MAX_ENDED:
             self._make_room()
 
-    def forgive(self, stream: str) -> None:
-        self.ended.pop(stream, None)
+    def forgive(self, node: str) -> None:
+        self.ended = {key: each for key, each in self.ended.items() if each.node != node}
+
+    def heirs(self) -> list[str]:
+        """The live streams that can pay for one that has ended."""
+        ended = self.ended.values()
+        return [key for key, each in self.live.items() if any(map(each.drives_the_same, ended))]
 
     def narrow(self, holds: Callable[[str], bool]) -> None:
         self.live = {key: each for key, each in self.live.items() if holds(key)}

@@ -381,7 +381,8 @@ class Ledger:
 
     def _mark(self, mark: Mark) -> None:
         state = self.state
-        stream = state.roster.streams[mark.stream]
+        if (stream := state.roster.streams.get(mark.stream)) is None:
+            return appliers.retire(state, mark.stream)
         stream.marked = True
         if mark.gone:
             if mark.holds:

@@ -4,6 +4,7 @@ from collections import deque
 from typing import NamedTuple
 
 from switchback.clock import Fix
+from switchback.node.asks import Asks
 from switchback.node.flipper import Flipper
 from switchback.wire.messages import Grant
 from switchback.wire.node_report import NodeReport
@@ -17,6 +18,7 @@ class Reach(NamedTuple):
     shared: bool = False
     """Other machines may drive the same thing."""
     is_cache: bool = False
+    named: bool = False
 
 
 class Driver:
@@ -30,27 +32,38 @@ class Driver:
         """Each change in what it owes, with the number of the batch after the one that has it."""
 
     def on_grant(self, grant: Grant, granted_us: int) -> None:
-        self._granted_us = self._granted_us or granted_us
+        if self._granted_us is None:  # The servers may have a dead node's debt for it to pay.
+            self._granted_us, self._flipper.has_news = granted_us, True
+        self._flipper.take_over(grant.owed, grant.stream)
         self._flipper.granted = grant.experiments
         if self._reach.shared:
             self._flipper.hear_of_restore(grant.restored_us or 0)
 
-    def report(self, fix: Fix, now_us: int, interval_us: int, gives_tokens: bool) -> CacheReport:
-        flipper, (machine, shared, is_cache) = self._flipper, self._reach
-        node = NodeReport(flips=flipper.report(machine, fix, interval_us)) if shared else None
+    def report(self, fix: Fix, now_us: int, interval_us: int, gives_tokens: bool, asks: Asks) -> CacheReport:
+        flipper, (machine, shared, is_cache, named) = self._flipper, self._reach
+        granted = [grant.name for grant in flipper.granted]
+        asks.names = {*asks.names, *granted} - flipper.ignored.keys()
+        asked = asks.so_far(granted, now_us)
+        node = NodeReport(
+            asked if flipper.ignored else None,
+            flips=flipper.report(machine, fix, interval_us) if shared else None,
+        )
+        serves_others = shared or (is_cache and not gives_tokens)
         if self._granted_us is None:
             return CacheReport(node=node)
         flipper.review(now_us)
         driver = DriverReport(
             machine,
             shared,
-            serves_others=shared or (is_cache and not gives_tokens),
+            serves_others,
             from_us=self._reported_us or fix.at(self._granted_us).low_us,
-            to_us=fix.at(now_us).low_us,
-            vouches=flipper.vouching.vouches(fix) if shared or is_cache else (),
+            to_us=fix.at(max(flipper.sure_us, self._granted_us)).low_us,
+            vouches=flipper.vouching.vouches(fix) if serves_others else (),
             duties=flipper.duties(fix),
             failure=flipper.failure,
             finished=flipper.finished,
+            named=named,
+            ignores=tuple(flipper.ignored),
         )
         return CacheReport(node=node, driver=driver)
 

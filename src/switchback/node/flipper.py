@@ -11,14 +11,14 @@ treatment is applied, or else a node could be killed on treatment and never be m
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 from switchback.clock import SECOND_US, Clock, Fix, drift_us
-from switchback.node.restores import LOCK_RETRY_US, RestoreNotices
+from switchback.node.restores import LOCK_RETRY_US, NOTICE_US, RestoreNotices
 from switchback.node.stamper import Choice, Decision, GrantState, Settings, due
 from switchback.node.vouching import Vouching
-from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS
-from switchback.wire.messages import ExperimentGrant
+from switchback.wire.limits import MAX_EXPERIMENTS, MAX_GROUPS, MAX_LABEL_CHARACTERS
+from switchback.wire.messages import ExperimentGrant, OwedControl
 from switchback.wire.node_report import Flips
 from switchback.wire.stamp import Arm, Status
 from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, Duty
@@ -34,6 +34,10 @@ INHERITED_WAIT_US = 400_000
 Apply = Callable[[str, str, Settings], Awaitable[None]]
 
 _log = logging.getLogger("switchback")
+
+
+class OtherSettingError(RuntimeError):
+    """The callback asked for a setting that the experiment lacks, and read none that it has."""
 
 
 def without_treatments(applied: Mapping[str, Choice | Status]) -> dict[str, Choice | Status]:
@@ -52,7 +56,10 @@ class Flipper:
         publish: Callable[[Mapping[str, Choice | Status]], None],
         clock: Clock,
         notices: RestoreNotices | None = None,
+        shared: bool = False,
     ) -> None:
+        """A `shared` one takes the same steps in both arms, or a deploy would be left out of only one."""
+        self._shared = shared
         self.mark = b""
         """The treatments that are applied hold only while `notices` has this mark."""
         self.restores = 0
@@ -71,6 +78,15 @@ class Flipper:
         self.failure = ""
         """Why a call failed that has not succeeded since."""
         self.finished = False
+        self.ignored: dict[str, set[str]] = {}
+        """The experiments that the callback is not meant for, with the settings by which that showed."""
+        self.sure_us = 0
+        """Until then, it knew of every running experiment whether the callback is meant for it."""
+        self._tried: set[str] = set()
+        self._held_back = False
+        """Its last report stopped short at `sure_us`, so a block may be waiting for the rest."""
+        self._reviewed_us = 0
+        self._taken_over: set[tuple[str, str]] = set()
         self._notice_us = self._seen_notice_us = 0
         self._notices = notices
         self._running: dict[str, Decision] = {}
@@ -90,7 +106,7 @@ class Flipper:
         self._retries: dict[str, tuple[Choice, int, int]] = {}
         """What failed, when to try it again, and the wait before that."""
         self._changed = asyncio.Event()
-        self._ending = False
+        self._ending = self._owes_notice = False
 
     def debts(self) -> dict[str, Choice]:
         """The controls that a child owes if it is forked now."""
@@ -99,6 +115,16 @@ class Flipper:
     def inherit(self, debts: Mapping[str, Choice]) -> None:
         self._controls, self._applied = dict(debts), dict.fromkeys(debts, Status.APPLYING)
         self._inherited, self._waits_until_us = set(debts), self._clock.monotonic_us() + INHERITED_WAIT_US
+
+    def take_over(self, owed: Iterable[OwedControl], own_stream: str) -> None:
+        """The servers may know of debts, or of a halt's control, that no granted experiment shows."""
+        for each in owed:
+            name, debt = each.experiment, (each.experiment, each.stream)
+            is_ours = each.stream == own_stream
+            if debt not in self._taken_over and is_ours == (name in self._controls):
+                self._taken_over.add(debt)
+                self._controls[name] = Choice(Arm.CONTROL, each.control)
+                self._applied.setdefault(name, Status.APPLYING)
 
     def poke(self) -> None:
         self._changed.set()
@@ -135,10 +161,11 @@ class Flipper:
         return tuple(duties)
 
     def note_reported(self) -> None:
-        self.has_news = False
-        self.vouching.forget_closed()
+        self.has_news, self._held_back = False, self.sure_us < self._reviewed_us
+        self.vouching.forget_before(self.sure_us)
         known = self._controls.keys() | {grant.name for grant in self.granted}
         self._called = {name: call for name, call in self._called.items() if name in known}
+        self._tried &= known
 
     def review(self, now_us: int) -> None:
         """Bring `vouching` up to now. Call it before each change to what is applied, and after."""
@@ -148,6 +175,10 @@ class Flipper:
             for name, (stamp, choice, _) in decisions.items()
             if stamp and stamp.status is Status.CONFIRMED and self._applied.get(name) == choice
         }
+        stamps = (stamp for stamp, _, _ in decisions.values() if stamp and not stamp.status.is_stopped)
+        self._reviewed_us = now_us
+        if all(stamp.experiment in self._tried for stamp in stamps):
+            self.sure_us = now_us
         if self._notices and self._notices.mark != self.mark:
             self.vouching.interrupt()
             self.poke()
@@ -157,6 +188,7 @@ class Flipper:
     def end(self) -> None:
         """Make `run` return once every experiment has been left."""
         self._ending, self.granted = True, ()
+        self._owes_notice = self._shared and bool(self._running) and not self.debts()
         self.poke()
 
     async def run(self) -> None:
@@ -171,6 +203,9 @@ class Flipper:
             wanted, wake_us = self._wanted(now_us)
             self.review(now_us)
             if self._ending and not wanted:
+                if self._notices and self._owes_notice:
+                    async with self._notices.announce():
+                        self._owes_notice = False
                 self.finished = True
                 return
             if self.obeyed[0] != self._seen_notice_us and not wanted:
@@ -181,19 +216,21 @@ class Flipper:
                 self._publish(dict(self._applied))
                 self._changed.clear()
             for name, choice in wanted.items():
-                if choice.arm is Arm.TREATMENT and name not in self.declared:
+                can_wait = choice.arm is Arm.TREATMENT or (self._shared and self._is_on_due_control(name))
+                if can_wait and name not in self.declared:
                     continue
                 failed, retry_us, _ = self._retries.get(name, (None, 0, 0))
                 if failed != choice or retry_us <= now_us:
-                    if choice.arm is Arm.CONTROL or self._may_apply_treatment():
+                    if not can_wait or self._is_quiet():
                         await self._flip(name, choice)
                         break
                     retry_us = now_us + LOCK_RETRY_US
                 wake_us = min(wake_us, retry_us)
             else:
+                longest_us = NOTICE_US if self._shared and self._notices and self._running else SECOND_US
                 with contextlib.suppress(TimeoutError):
                     # The loop's clock may stand still while the machine sleeps, so never wait long.
-                    async with asyncio.timeout(min(wake_us - now_us, SECOND_US) / SECOND_US):
+                    async with asyncio.timeout(min(wake_us - now_us, longest_us) / SECOND_US):
                         await self._changed.wait()
 
     def _owed_controls(self) -> dict[str, Settings]:
@@ -201,7 +238,7 @@ class Flipper:
         owed = {
             grant.name: grant.runs[0].settings[Arm.CONTROL] if grant.runs else {}
             for grant in self.granted
-            if not grant.halted
+            if not (grant.halted or grant.name in self.ignored)
         }
         for name, control in self._controls.items():
             if name in owed or self._is_dirty(name):
@@ -210,7 +247,8 @@ class Flipper:
 
     def _is_dirty(self, name: str) -> bool:
         """Whether this node's calls may have left the settings on anything but control."""
-        return name in self._applied and self._applied[name] != self._controls[name]
+        is_left = name not in self._applied or name in self.ignored
+        return not is_left and self._applied[name] != self._controls[name]
 
     def _status(self, name: str) -> Status | None:
         stamp = self._running[name].stamp if name in self._running else None
@@ -222,21 +260,23 @@ class Flipper:
 
     def _see_mark(self, mark: bytes) -> None:
         if mark != self.mark:
-            self.vouching.interrupt()
-            self.mark, self._applied = mark, without_treatments(self._applied)
-            self._publish(dict(self._applied))
+            self.mark = mark
+            self._doubt_all()
+
+    def _is_on_due_control(self, name: str) -> bool:
+        return self._status(name) is Status.CONFIRMED and not self._is_dirty(name)
 
     def _doubt_all(self) -> None:
-        """Another machine's node may have left either arm. Only the control of a stopped experiment stays."""
+        """Another node may have left either arm. The control of a stopped experiment stays."""
         self.vouching.interrupt()
         self._applied = {
             name: state
             for name, state in without_treatments(self._applied).items()
-            if self._is_dirty(name) or self._status(name) is not Status.CONFIRMED
+            if not (self._shared and self._is_on_due_control(name))
         }
         self._publish(dict(self._applied))
 
-    def _may_apply_treatment(self) -> bool:
+    def _is_quiet(self) -> bool:
         mark = self._notices.quiet_mark() if self._notices else self.mark
         if mark is not None:
             self._see_mark(mark)
@@ -258,7 +298,9 @@ class Flipper:
         for name, decision in self._running.items():
             if name not in wanted and not self._is_taken_over(name):
                 self._controls[name] = decision.control
-                if self._applied.get(name) != decision.choice:
+                if self.ignored.get(name) != decision.control.settings.keys():
+                    self.ignored.pop(name, None)
+                if self._applied.get(name) != decision.choice and name not in self.ignored:
                     wanted[name] = decision.choice
         free, awaited = [], set[str]()
         for name, choice in wanted.items():
@@ -311,6 +353,12 @@ class Flipper:
         try:
             async with notices.announce() if notices else contextlib.nullcontext():
                 await self._apply(name, choice.arm.label, choice.settings)
+        except OtherSettingError as error:
+            _log.warning("on_flip is taken not to drive %s: %s", name, error)
+            self.ignored = dict([*self.ignored.items(), (name, set(choice.settings))][-MAX_EXPERIMENTS:])
+            self._retries.pop(name, None)
+            self.failure = self.failure if self._retries else ""
+            self._set(name, Status.APPLY_FAILED)
         except Exception as error:
             _, _, wait_us = self._retries.get(name, (None, 0, 0))
             if not wait_us:
@@ -328,6 +376,9 @@ class Flipper:
             self._called[name] = choice.settings, began_us
             self.failure = self.failure if self._retries else ""
             self._set(name, choice)
+        if name not in self._tried:
+            self._tried.add(name)
+            self.has_news |= self._held_back
         if stopped:  # A machine that is cut off may not have heard of it.
             self.note_restore(began_us)
             self.has_news |= name not in self._retries

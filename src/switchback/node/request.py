@@ -175,6 +175,8 @@ class RequestSource(RequestSourceBase):
     """Whether the app has ever read a request's token."""
     has_middleware = False
     """That reads every token, whether or not a reply carries it."""
+    signing_keys: tuple[bytes, ...] = ()
+    """From its latest grants, for what the cluster's nodes tell each other. The newest is first."""
 
     def __init__(self, clock: Clock) -> None:
         is_system = getattr(type(clock), "monotonic_us", None) is SystemClock.monotonic_us

@@ -67,7 +67,7 @@ class RunningStream:
         """Why it has no thread."""
         self.open = True
         stream, now_us = new_stream_id(first_shard=shared or is_cache), clock.monotonic_us()
-        name = name or f"{socket.gethostname()[:100]}:{os.getpid()}"
+        named, name = name is not None, name or f"{socket.gethostname()[:100]}:{os.getpid()}"
         origin = Origin(stream, name, role, boot_id(), now_us, clock.wall_us() - now_us, float32)
         opener = partial(self._open_connection, config)
         self._link_config = LinkConfig(
@@ -77,7 +77,9 @@ class RunningStream:
         self._callbacks = CallbackThread(on_flip) if on_flip else None
         apply = self._callbacks.apply if self._callbacks else None
         notices = RestoreNotices(self._spools) if on_flip and isinstance(spool.folder, DiskFolder) else None
-        reach = Reach(_machine(self._spools if notices else None), shared, is_cache) if on_flip else None
+        reach = (
+            Reach(_machine(self._spools if notices else None), shared, is_cache, named) if on_flip else None
+        )
         self.stream = Stream(self._link_config, spool, source, self._call_soon, apply, notices, reach)
 
     def start(self) -> None:

@@ -21,6 +21,7 @@ from typing import Any, TypeVar
 
 from switchback.config import ClientConfig
 from switchback.node import _forks, _process, unpatched
+from switchback.node.flipper import OtherSettingError
 from switchback.node.green_log import GreenLog
 from switchback.node.halt_file import POLL_S, HaltFile
 from switchback.node.link import tls
@@ -157,6 +158,24 @@ class Runtime:
             folder.release()
 
 
+class _Watched(dict[str, Any]):
+    """Settings that note what is asked of them."""
+
+    was_read = False
+    lacked: KeyError | None = None
+
+    def __getitem__(self, key: str) -> Any:
+        self.was_read |= key in self
+        return super().__getitem__(key)
+
+    def get(self, key: str, default: Any = None, /) -> Any:
+        return self[key] if key in self else default  # noqa: SIM401
+
+    def __missing__(self, key: str) -> Any:
+        self.lacked = KeyError(key)
+        raise self.lacked
+
+
 class CallbackThread:
     """Runs one node's flip callback, so that a slow one holds up neither requests nor other nodes.
 
@@ -199,11 +218,15 @@ class CallbackThread:
     def _call(self, done: asyncio.Future[None], experiment: str, arm: str, settings: Settings) -> None:
         if done.cancelled():
             return
-        failure = None
+        failure, watched = None, _Watched(copy.deepcopy(settings))
         try:
-            self._on_flip(experiment, arm, settings)
+            try:
+                self._on_flip(experiment, arm, settings)
+            except KeyError:  # Only a second call can tell whose, as the app is owed a plain dict at first.
+                self._on_flip(experiment, arm, watched)
         except BaseException as error:
-            failure = RuntimeError(f"on_flip raised {error!r}")
+            kind = OtherSettingError if error is watched.lacked and not watched.was_read else RuntimeError
+            failure = kind(f"on_flip raised {error!r}")
             failure.__cause__ = error
         done.get_loop().call_soon_threadsafe(_settle, done, failure)
 

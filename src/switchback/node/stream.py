@@ -29,6 +29,7 @@ from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, Choice, GrantState, decide
 from switchback.node.warnings import Warnings
 from switchback.wire.batch import Dropped
+from switchback.wire.messages import Grant
 from switchback.wire.node_report import NodeReport
 from switchback.wire.stamp import Status
 from switchback.wire.vouch import CacheReport
@@ -83,8 +84,11 @@ class Stream(GrantHolder):
         self._pacer = Pacer(self.link, clock, self._tick)
         self._owes_heartbeat = False
         self._warnings = Warnings(self.link)
-        self.flipper = apply and Flipper(apply, lambda: self.grant_state, self._on_applied, clock, notices)
-        self._driver = self.flipper and Driver(self.flipper, reach or Reach())
+        reach = reach or Reach()
+        self.flipper = apply and Flipper(
+            apply, lambda: self.grant_state, self._on_applied, clock, notices, reach.shared
+        )
+        self._driver = self.flipper and Driver(self.flipper, reach)
         self._changed = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
         self._closing: asyncio.Task[bool] | None = None
@@ -138,6 +142,11 @@ class Stream(GrantHolder):
         super().on_fix(fix)
         self._pacer.review()
 
+    def on_grant(self, grant: Grant) -> None:
+        if grant.signing_key and grant.signing_key not in self._source.signing_keys[:1]:
+            self._source.signing_keys = grant.signing_key, *self._source.signing_keys[:1]
+        super().on_grant(grant)
+
     def _learn_grant(self) -> None:
         if not (self._closing or self._leaving):
             if self._driver and self.link.grant:
@@ -190,7 +199,7 @@ class Stream(GrantHolder):
                 self.grant_state.fix,
                 self._source.gives_tokens and not self._source.has_middleware,
             )
-            return fix and self._driver.report(fix, now_us, self.link.interval_us, gives_tokens)
+            return fix and self._driver.report(fix, now_us, self.link.interval_us, gives_tokens, self._asks)
         if self.children and self.children.board.asked:
             return None
         self._note_asked()
@@ -332,10 +341,11 @@ class Stream(GrantHolder):
 
     async def _close(self, timeout_s: float | None) -> bool:
         self._warnings.review(self._pin.asked.copy(), self._clock.monotonic_us())
-        self._learn(self.grant_state._replace(experiments=()))
         if self.flipper:
             took_s = await self.restore_control(timeout_s)
             timeout_s = timeout_s and max(0, timeout_s - took_s)
+        else:
+            self._learn(self.grant_state._replace(experiments=()))
         self.cut(heartbeat=self.grant_state.fix is not None, last=True)
         self._pacer.stop()
         finished = await self._deliver(self._tasks, timeout_s)

@@ -53,9 +53,9 @@ class Vouching:
             if (from_us := fix.at(span.from_us).high_us) < (to_us := fix.at(span.to_us).low_us)
         )
 
-    def forget_closed(self) -> None:
-        """They are in a batch."""
-        self._closed = []
+    def forget_before(self, time_us: int) -> None:
+        """A batch has answered for that time."""
+        self._closed = [span for span in self._closed if span.to_us > time_us]
 
     def _keep(self, spans: list[_Span]) -> None:
         if spans:

@@ -119,7 +119,9 @@ class OwnerCore(Core):
         server_token: str,
     ) -> None:
         super().__init__(membership, meta, segments, clock, copies_needed)
-        self.owned = OwnedShards(membership, self.health, self.time, self.catalog, meta, segments, clock)
+        self.owned = OwnedShards(
+            membership, self.health, self.time, self.catalog, meta, segments, clock, server_token
+        )
         self.shards = self.owned.shards
         self.feeds = Feeds(server_token, self.owned.route, lambda: self.commits.tick_us, clock)
         self.commits: CommitLoop = CommitLoop(self.owned, self.time, self.health, self.meters, self.feeds)

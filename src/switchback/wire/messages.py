@@ -172,6 +172,14 @@ class ExperimentGrant(msgspec.Struct, frozen=True, array_like=True):
     """Until a later grant. `expires_us` is then 0, so a node that ignores this field runs control too."""
 
 
+class OwedControl(msgspec.Struct, frozen=True, array_like=True):
+    """`stream` may have left an experiment that is over on other settings than these."""
+
+    experiment: str
+    control: dict[str, Any]
+    stream: str
+
+
 class Grant(Message, frozen=True, tag=19):
     """Replaces the node's last grant, unless that had a higher revision."""
 
@@ -192,6 +200,10 @@ class Grant(Message, frozen=True, tag=19):
     Treatment that was applied before then must be applied again."""
     redial_us: Count = 0
     """How far apart the node's calls should be while no server takes them. It grows with the fleet."""
+    signing_key: bytes = b""
+    """The same for all the cluster's nodes, whatever their credentials. They sign stamps with it."""
+    owed: tuple[OwedControl, ...] = ()
+    """For a node with `on_flip`."""
 
 
 class Closed(Message, frozen=True, tag=20):

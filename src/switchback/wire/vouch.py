@@ -104,6 +104,10 @@ class DriverReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     failure: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
     finished: bool = False
     """Its last call is over."""
+    named: bool = False
+    """The app chose its name, which may thus outlive the process."""
+    ignores: Names = ()
+    """Experiments that its callback is not meant for."""
 
 
 class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):

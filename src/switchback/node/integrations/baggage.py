@@ -1,6 +1,6 @@
 """Stamps in the W3C `baggage` header. Each cluster has its own member, since each has its own arms.
 
-Anyone can send a header, so a member counts only if a holder of the node's token signed it just now:
+Anyone can send a header, so a member counts only if a node of the cluster signed it just now:
 
     switchback.CLUSTER=STAMPS;signed=TIME.TAG
 
@@ -11,7 +11,8 @@ every HTTP client accepts.
 import base64
 import hmac
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
+from functools import lru_cache
 from urllib.parse import quote, unquote
 
 from blake3 import blake3
@@ -35,14 +36,16 @@ _SIGNED = re.compile(r"([A-Za-z0-9_-]*);signed=([0-9]{1,18})\.([0-9a-f]{24})")
 class StampCarrier:
     """Writes and reads one cluster's member."""
 
-    def __init__(self, cluster: str, node_token: str) -> None:
+    def __init__(self, cluster: str, node_token: str, granted: Callable[[], Sequence[bytes]] = tuple) -> None:
+        """`granted` gives the keys from the servers, latest first. Unlike tokens, all nodes have the same."""
+        self._granted = granted
         self.key = PREFIX + quote(cluster, safe="")
         secret = f"{self.key}={node_token}".encode(errors="surrogateescape")
-        self._secret = blake3(secret, derive_key_context="switchback baggage 1").digest()
+        self._secret = _derived(secret)
 
     def member(self, token: bytes, now_us: int) -> str:
         stamps = base64.urlsafe_b64encode(token).decode().rstrip("=")
-        return f"{self.key}={stamps};signed={now_us}.{self._tag(stamps, str(now_us))}"
+        return f"{self.key}={stamps};signed={now_us}.{_tag(stamps, str(now_us), self._secrets()[0])}"
 
     def token_in(self, header: str, now_us: int) -> bytes | None:
         """OpenTelemetry escapes the `;` and `=` of a member that it passes on."""
@@ -51,12 +54,22 @@ class StampCarrier:
         if not (signed := _SIGNED.fullmatch(unquote(value.strip()))):
             return None
         stamps, time_us, tag = signed.groups()
-        if abs(now_us - int(time_us)) > FRESH_US or not hmac.compare_digest(tag, self._tag(stamps, time_us)):
+        tags = (_tag(stamps, time_us, secret) for secret in self._secrets())
+        if abs(now_us - int(time_us)) > FRESH_US or not any(hmac.compare_digest(tag, each) for each in tags):
             return None
         return base64.urlsafe_b64decode(stamps + "==")
 
-    def _tag(self, stamps: str, time_us: str) -> str:
-        return blake3(f"{stamps}.{time_us}".encode(), key=self._secret).hexdigest(12)
+    def _secrets(self) -> list[bytes]:
+        return [*map(_derived, self._granted()), self._secret]
+
+
+@lru_cache(maxsize=256)
+def _derived(secret: bytes) -> bytes:
+    return blake3(secret, derive_key_context="switchback baggage 1").digest()
+
+
+def _tag(stamps: str, time_us: str, secret: bytes) -> str:
+    return blake3(f"{stamps}.{time_us}".encode(), key=secret).hexdigest(12)
 
 
 def members_in(headers: Iterable[str]) -> dict[str, str]:

@@ -20,6 +20,7 @@ from collections.abc import AsyncIterator, Iterable, Iterator
 from enum import Enum, auto
 from typing import Any, NamedTuple, Protocol
 
+from blake3 import blake3
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Clock
@@ -37,6 +38,7 @@ from switchback.server.feed_messages import AckSummary, AttachAgain
 from switchback.server.ingest import errands
 from switchback.server.ingest.errands import Errand, Stores
 from switchback.server.ingest.feeds import Line
+from switchback.server.ingest.owed import owed_controls
 from switchback.server.ingest.pace import Pace
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.shard import Ready, Shard
@@ -80,6 +82,7 @@ class Owner(Protocol):
     """The process, as each of its shards sees it."""
 
     name: str
+    server_token: str
     catalog: Catalog
     meta: MetaStore
     segments: SegmentStore
@@ -119,6 +122,9 @@ class OwnedShard:
         self._asking = asyncio.Lock()
         self._restored_us: int | None = None
         """The last restore that the nodes with `on_flip` were told of."""
+        self._debts_changes = 0
+        secret = f"{cluster_of(name)} {owner.server_token}".encode()
+        self._signing_key = blake3(secret, derive_key_context="switchback signing key").digest(16)
         self._errands: dict[asyncio.Task[None], None] = {}
         self._lines: dict[Sender, Line] = {}
         self._marks: list[tuple[Mark, asyncio.Future[bool]]] = []
@@ -284,6 +290,9 @@ class OwnedShard:
         if self.held and (restores := self.state.caches.restores).latest_us != self._restored_us:
             self._restored_us = restores.latest_us
             self._send_grants_to(restores.nodes)
+        if self.held and (debts := self.state.debts).changes != self._debts_changes:
+            self._debts_changes = debts.changes
+            self._send_grants_to(debts.heirs())
 
     def withhold(self, withheld: Withheld | None) -> None:
         if withheld != self.withheld:
@@ -343,7 +352,11 @@ class OwnedShard:
 
     def _grant(self, sender: Sender) -> Grant | None:
         grant = self.held.grant(sender, self._question, self._owner.redial_us) if self.held else None
-        if grant is None or self.withheld is None:
+        if grant is None:
+            return None
+        owed = owed_controls(self.state, self._owner.catalog.histories, sender.hello.stream)
+        grant = replace(grant, signing_key=self._signing_key, owed=owed)
+        if self.withheld is None:
             return grant
         names = self.withheld.names
         experiments = (replace(one, expires_us=0) if one.name in names else one for one in grant.experiments)

@@ -53,7 +53,9 @@ class OwnedShards:
         meta: MetaStore,
         segments: SegmentStore,
         clock: Clock,
+        server_token: str,
     ) -> None:
+        self.server_token = server_token
         self.shards: dict[str, OwnedShard] = {}
         self.wants_briefing = asyncio.Event()
         """Set when it should not have to wait for the next heartbeat."""

@@ -15,6 +15,7 @@ import msgspec
 
 from switchback.clock import SECOND_US
 from switchback.ledger import rewind, sealing
+from switchback.ledger.appliers import can_retire
 from switchback.ledger.caches import CacheTrouble
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
@@ -313,11 +314,10 @@ class Shard:
         state, marked = self.ledger.state, []
         nodes: dict[tuple[str, bool], list[str]] = {}
         for mark in marks:
-            marked.append(state.roster.active(mark.stream))
+            entry = state.roster.streams.get(mark.stream)
+            marked.append(entry.ended_us is None if entry else mark.gone and can_retire(state, mark.stream))
             if marked[-1]:
-                nodes.setdefault((mark.by or "", mark.gone), []).append(
-                    state.roster.streams[mark.stream].node
-                )
+                nodes.setdefault((mark.by or "", mark.gone), []).append(entry.node if entry else mark.stream)
                 step.apply(mark)
                 if mark.gone and (sender := self._senders.by_stream.get(mark.stream)):
                     step.send_away(sender, _MARKED_GONE)
@@ -348,7 +348,7 @@ class Shard:
         )
         queued = {sender.hello.stream for sender in waiting}
         if not state.is_split:
-            return _fills_step(self._close(step, sealing.due(state, queued, born_us, blind_us=self.blind_us)))
+            return _fills_step(self._close(step, sealing.due(state, queued, born_us, inf, self.blind_us)))
         for dropped in sealing.unscheduled(state, self._catalog.histories):
             step.apply(dropped)
         due, siblings = (

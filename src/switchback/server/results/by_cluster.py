@@ -23,6 +23,7 @@ class ShardMarks(msgspec.Struct, frozen=True):
     marked: list[Node]
     end: str
     """Of the shard's range, once the marks were committed."""
+    retired: list[str] = []
 
 
 Answer = TypeVar("Answer", ShardView, ShardMarks)
@@ -86,7 +87,8 @@ def one_marked(request: MarkRequest, answers: Sequence[ShardMarks]) -> Marked:
     """Every shard was asked for every stream. One that moved in a split may have been marked twice."""
     marked = {node.stream: node for answer in answers for node in answer.marked}
     nodes = sorted(marked.values(), key=attrgetter("node", "stream"))
-    return Marked(nodes, sorted(set(request.streams) - marked.keys()), request.gone)
+    retired = sorted({name for answer in answers for name in answer.retired})
+    return Marked(nodes, sorted(set(request.streams) - marked.keys()), request.gone, retired)
 
 
 def waiting_blocks(of_shards: Iterable[WaitingBlock]) -> list[WaitingBlock]:

@@ -97,10 +97,22 @@ def _driver_troubles(state: State) -> Iterator[str]:
             f"measurements that its settings serve are excluded: {failing[0].failure}"
         )
     running = {each.plan.experiment for each in state.tallies if each.plan.end_us > state.at_us}
-    if not state.debts.live and (undriven := sorted(running.intersection(drivers.driven))):
+    retire = f"`{shlex.join(['switchback', 'mark', state.cluster, 'NAME', '--gone'])}`"
+    if missed := {each.node for name in running for each in drivers.missed(name)}:
+        yield (
+            f"{listed(missed)} of {state.cluster} drove a cache with on_flip, and has ended, so the "
+            f"cluster's measurements are excluded. Start it again under its name, or run {retire} if it is "
+            "gone for good."
+        )
+    elif undriven := [name for name in running if drivers.lacks_any(name)]:
         yield (
             f"No node of {state.cluster} applies {listed(undriven)} with on_flip any more, so the cluster's "
             "measurements are excluded. Start one again."
+        )
+    if owing := {each.node for each in state.debts.ended.values() if each.shared or each.is_cache}:
+        yield (
+            f"{listed(owing)} of {state.cluster} ended without restoring control, so what its on_flip drove "
+            f"MAY BE LEFT ON TREATMENT. Start it again, or put that on control by hand and run {retire}."
         )
 
 
@@ -148,7 +160,8 @@ def _settings(experiments: Iterable[Experiment]) -> set[str]:
 
 
 def _of_node(cluster: str, owing: Unconfirmed) -> Exposure:
-    advice = "Start it again, or put that on control by hand."
+    mark = shlex.join(["switchback", "mark", cluster, owing.node, "--gone"])
+    advice = f"Start it again, or put that on control by hand and run `{mark}`."
     if owing.ended_us:
         why = f"ended without restoring control. What it drove stays as it is. {advice}"
     elif owing.connected:

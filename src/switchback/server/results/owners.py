@@ -348,10 +348,10 @@ async def mark_in(shard: OwnedShard, request: MarkRequest, by: str) -> ShardMark
             await shard.mark(stream, request.gone, by)
             marked.add(stream)
 
-    await asyncio.gather(*map(mark, dict.fromkeys(request.streams)))
+    await asyncio.gather(*map(mark, dict.fromkeys([*request.streams, *request.ended])))
     after = shard.view()
     nodes = {node.stream: node for node in (*nodes_of(after), *before) if node.stream in marked}
-    return ShardMarks(list(nodes.values()), after.end)
+    return ShardMarks(list(nodes.values()), after.end, [name for name in request.ended if name in marked])
 
 
 def nodes_of(view: ShardView) -> list[Node]:
