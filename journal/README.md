@@ -186,6 +186,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [analyze shipped a rollout, and runs without twelve hours on treatment](bug-analyze-shipped-a-rollout.md)
 - [`audit` passed over damaged late rows](bug-audit-misses-damaged-late-rows.md)
 - [A backlog of short blocks got the owner killed for ever](bug-backlog-kills-the-owner.md)
+- [One bad file could stop the only server's writes](bug-bad-file-stops-writes.md)
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [Blocks sealed without a source's counts, and named nothing](bug-blocks-sealed-short-unnamed.md)
 - [`clock --accept` ran a finished experiment again](bug-clock-accept-reruns-finished-experiment.md)

@@ -20,9 +20,6 @@ forgets the sealed time that will come again, so rows in it are not late, also f
 
 Refusing the jump was simpler, but would have kept an install at the wrong time until the experiment's end came round.
 
-The log's dates go back with the clock, so such an experiment is read from where the repeated time begins. If anything between
-there and its last seal has expired, `export` and `audit` call all of it expired, though its own rows may be kept.
-
 ## Test
 
 `test_an_experiment_that_is_over_stays_as_it_was` in `tests/server/test_set_back.py`.

@@ -20,6 +20,11 @@ An owner that finds its log dated well ahead of the present ends the chapter the
 earlier chapter to be later than that one. Just resetting the date at each checkpoint was not enough: the chapter that holds the
 jump would still be dated tomorrow.
 
+At first that hid the blocks that had sealed before the jump, which a model tester of the fixes found. Chapters now carry the old
+date along for those blocks' experiments, until it comes round again. A mark in the experiment's history was not enough, since an
+earlier release may have taken the jump.
+
 ## Test
 
 `test_a_clock_that_was_ahead_expires_no_later_block` in `tests/storage/test_kept_rows.py`.
+`test_blocks_that_sealed_before_are_still_read_over_later_gaps_and_restarts` in `tests/server/test_set_back.py` has the older blocks.

@@ -18,7 +18,9 @@ Any segment that could not be fetched ended the run, and so did any read error.
 A raw segment that no server can read, after every retry, is listed as lost. The backup is published, the command fails and says
 so, and later runs ask for it again. A restore goes on without it. A read error in the backup counts as a lacking frame.
 
-Damage to a link of a chain still ends the run: a backup without it would lose what the one before it can reach.
+A model tester of the fixes then showed that damage to a log's last steps, or to a chapter, still ended the run. Now the backup has
+what can be reached without that link, and a restore goes on from the last checkpoint and the seals. It will not replace a backup that
+may reach further, so that takes a new folder. Damage to the seals themselves still ends the run.
 
 ## Test
 

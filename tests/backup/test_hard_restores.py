@@ -20,6 +20,7 @@ from switchback.log.retention import RETENTION, policy_in
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.segments.replicated.folder import FolderDisk
 from tests.backup.test_restore import CLUSTERS, sealed_everywhere, seals, traffic
+from tests.fleet.test_live import create
 from tests.waiting import until
 
 
@@ -58,8 +59,9 @@ def transact(install, **call):
     return asyncio.run(run())
 
 
+@pytest.mark.parametrize("where", ["step", "tail", "state", "chapter"])
 def test_damage_to_raw_rows_leaves_a_backup_of_all_else(
-    one_server, sealed, other, cli, tmp_path, monkeypatch
+    where, one_server, sealed, other, cli, tmp_path, monkeypatch
 ):
     folder, key = one_server.data("s1") / "server" / "segments", f"shards/{CLUSTERS[0]}"
 
@@ -74,7 +76,14 @@ def test_damage_to_raw_rows_leaves_a_backup_of_all_else(
             checkpoint, found = chapter.previous, found + chapter.segments
         return [ref for ref in found if "-k3600-" in ref.pack]
 
-    ref = until(its_segments)[0]
+    step = until(its_segments)[0]
+    head = decode_head(transact(one_server, read=[key]).entries[key].value)
+    ref = {
+        "step": step,
+        "tail": head.tail,
+        "state": head.checkpoint.state,
+        "chapter": head.checkpoint.chapter,
+    }[where]
     with open(folder / ref.pack, "r+b") as file:
         file.seek(ref.offset)
         file.write(b"spoilt")
@@ -83,8 +92,13 @@ def test_damage_to_raw_rows_leaves_a_backup_of_all_else(
     assert "lacks 1 of the segments" in cli("restore", tmp_path / "backup", other.folder).stderr
     monkeypatch.setenv("SWITCHBACK_CONFIG", str(other.config_path))
     assert seals("e") == sealed
+    assert Client().get("/v1/experiments/e")["state"] == "finished"
     problems = json.loads(cli("audit", "e", "--json", check=False).stdout)["problems"]
-    assert {problem["cluster"] for problem in problems} == {CLUSTERS[0]}
+    assert {problem["cluster"] for problem in problems} == (set() if where == "tail" else {CLUSTERS[0]})
+    with traffic(tmp_path / "spool"):
+        create("after", {}, {}, blocks=2)
+        sealed_everywhere("after", 1)
+    cli("audit", "after")
 
 
 def test_a_restore_is_run_again_after_a_long_wait_and_a_bad_read(sealed, other, cli, tmp_path, monkeypatch):

@@ -207,3 +207,18 @@ def test_raw_rows_that_the_install_has_lost_are_listed_and_asked_for_again(momen
     for _ in range(2):
         assert back_up(folder, lacking, moment.snapshot).backup.lost == check(folder).lost == [lost]
     assert back_up(folder, moment.fetch, moment.snapshot).backup.lost == check(folder).lost == []
+
+
+def test_a_lost_link_cuts_off_nothing_that_an_earlier_backup_has(moments, tmp_path):
+    (used, new), (old, moment, *_) = (BackupFolder(tmp_path / name) for name in "ab"), moments
+    before, lost = back_up(used, old.fetch, old.snapshot).backup, heads_of(moment.snapshot)["busy"].tail
+
+    async def lacking(refs):
+        return b"".join([bytes(ref.size) if ref == lost else await moment.fetch([ref]) for ref in refs])
+
+    with pytest.raises(FormatError, match="left alone"):
+        back_up(used, lacking, moment.snapshot)
+    assert check(used) == before
+    for _ in range(2):
+        assert back_up(new, lacking, moment.snapshot).backup.lost == check(new).lost == [lost]
+    assert back_up(new, moment.fetch, moment.snapshot).backup.lost == check(new).lost == []

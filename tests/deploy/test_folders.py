@@ -13,6 +13,7 @@ from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.launcher import MAX_LOG_BYTES, trim_log
 from switchback.deploy.ports import free_ports
+from switchback.deploy.work_dir import linked_bundle
 from switchback.errors import UnavailableError
 from switchback.segments.replicated.folder import FolderDisk
 from tests.waiting import until
@@ -110,6 +111,9 @@ def test_a_server_with_a_work_dir_knows_after_a_reboot_that_it_had_data(install,
         shutil.rmtree(folder)
     assert bundle.had_data_file.exists()
     assert "This server had its data in" in cli(*words, check=False).stderr
+    bundle.had_data_file.rename(work / "had-data")  # Where 0.4.0 kept it.
+    linked_bundle(bundle, work, None)
+    assert bundle.had_data_file.exists()
 
 
 def test_an_install_that_starts_again_empty_outranks_the_grants_of_the_one_before(one_server):

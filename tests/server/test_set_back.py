@@ -18,6 +18,7 @@ from tests.reports.logs import T0, history
 from tests.server.clients import CLUSTER, started
 from tests.server.test_fleet_time import step_clocks
 from tests.storage.test_kept_rows import keeping, looked_at
+from tests.storage.test_retention import keep_house
 from verification.simulation.loop import simulated
 
 HOUR_US = 3600 * SECOND_US
@@ -69,6 +70,28 @@ async def test_an_experiment_that_is_over_stays_as_it_was(back_s, halts, monkeyp
         range(5, 30)
     )
     assert not any('"old"' in row["stamps"] and not halts for row in raw)
+
+
+@simulated
+async def test_blocks_that_sealed_before_are_still_read_over_later_gaps_and_restarts(monkeypatch):
+    """No history is marked here, as when an earlier release took the jump."""
+    monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 4)
+    world, machine = await keeping()
+    world.node(CLUSTER)
+    assert await world.users.write("create", world.experiment("old", [CLUSTER], keep_raw_us=HOUR_US))
+    await world.all_seal()
+    before = await looked_at(world, "old")
+    assert before[0].blocks == 4 and before[1]
+    await asyncio.sleep(60)
+    step_clocks(world, -HOUR_US)
+    await asyncio.sleep(3)
+    await machine.server.core.time.accept(machine.server.core.time.wanted_jump())
+    for _ in range(2):
+        await asyncio.sleep(60)
+        assert await looked_at(world, "old") == before
+        machine.server.process.kill()
+        machine.start()
+        keep_house(machine)
 
 
 @simulated

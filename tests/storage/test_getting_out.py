@@ -7,6 +7,7 @@ import pytest
 from switchback.clock import SECOND_US, Interval
 from switchback.log import retention
 from switchback.log.chain import read_heads, read_tail
+from switchback.log.lanes import UNKNOWN_KEEPS_S
 from switchback.log.policy import Policy, RetentionPeriod
 from switchback.log.retention import Retention
 from tests.server.clients import CLUSTER, RawClient, seals, started
@@ -214,3 +215,13 @@ def test_a_period_whose_date_was_forgotten_stays_while_it_is_needed():
         *(RetentionPeriod(n, n, 3) for n in range(5, 40)),
     )
     assert Policy(keep_us=16, periods=periods).aged(46).expiry.before_period == 2
+
+
+@simulated
+async def test_a_retention_for_all_deletes_what_was_kept_for_an_unreadable_experiment():
+    keeper, _, wait = await clocked()
+    pack = f"raw-1-m{max(UNKNOWN_KEEPS_S)}-{'0' * 32}"
+    await keeper.keep_for(KEEP_US)
+    assert not (await wait(SECOND_US, 40)).expiry.covers(pack)
+    await keeper.keep_for(KEEP_US, limits_own=True)
+    assert (await wait(SECOND_US, 1)).expiry.covers(pack)

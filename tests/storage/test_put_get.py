@@ -180,3 +180,21 @@ async def test_an_oversized_segment_is_refused_before_anything_is_written():
         await install["a"].put("raw", [b"x", bytes(pack.MAX_SEGMENT_BYTES + 1)])
     assert await install["a"].put("raw", []) == []
     assert install["a"].health().stored_bytes == 0
+
+
+@simulated
+async def test_a_pack_whose_file_has_gone_bad_is_given_up():
+    install = Install("a")
+    disk, bad = install.disks["a"], (await install.put("a"))[0].pack
+    write = disk.write
+
+    async def failing(name, offset, data):
+        if name == bad:
+            raise OSError(5, "Input/output error")
+        return await write(name, offset, data)
+
+    disk.write = failing
+    with pytest.raises(UnavailableError):
+        await install.put("a")
+    await asyncio.sleep(5)
+    assert (await install.put("a"))[0].pack != bad

@@ -46,6 +46,8 @@ class Contents(msgspec.Struct, frozen=True):
     """Each with its least size."""
     lost: list[Ref] = []
     """Raw segments that the install itself could not read."""
+    is_cut_short: bool = False
+    """Some of those lead to others, which are not here either."""
 
 
 class _Manifest(msgspec.Struct, frozen=True):
@@ -59,13 +61,14 @@ class Backup(NamedTuple):
     snapshot: Snapshot
     packs: dict[str, int]
     lost: list[Ref]
+    is_cut_short: bool
 
 
 def describe_loss(backup: Backup) -> str:
     return (
         f"The backup has every seal, but lacks {len(backup.lost):,} of the segments of raw measurements, "
-        f"which the install could not read. The first is in {backup.lost[0].pack}. "
-        "`switchback audit` names their blocks."
+        f"which the install could not read{', and those that they lead to' * backup.is_cut_short}. "
+        f"The first is in {backup.lost[0].pack}. `switchback audit` names their blocks."
     )
 
 
@@ -117,7 +120,9 @@ class BackupFolder:
             contents = msgspec.json.decode(manifest.contents, type=Contents)
         except (msgspec.DecodeError, ValueError) as error:
             raise FormatError(f"{file} is damaged ({error}). Use another folder.") from error
-        return Backup(manifest.digest[:16], contents.snapshot, contents.packs, contents.lost)
+        return Backup(
+            manifest.digest[:16], contents.snapshot, contents.packs, contents.lost, contents.is_cut_short
+        )
 
     def publish(self, contents: Contents, unsynced: Iterable[str]) -> Backup:
         with ThreadPoolExecutor(_SYNCS_AT_ONCE) as threads:
@@ -129,7 +134,9 @@ class BackupFolder:
         for name in self.sizes().keys() - contents.packs.keys():
             (self._packs / name).unlink()
         (self.path / _UNSYNCED).unlink(missing_ok=True)
-        return Backup(manifest.digest[:16], contents.snapshot, contents.packs, contents.lost)
+        return Backup(
+            manifest.digest[:16], contents.snapshot, contents.packs, contents.lost, contents.is_cut_short
+        )
 
     def unproven(self, ends: Mapping[str, int]) -> dict[str, Spans]:
         """What a run may have written since the one that ended its packs there. 0.4.0 kept no list."""

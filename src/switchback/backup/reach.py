@@ -1,7 +1,11 @@
 """Every segment that a log's head leads to, short of what has expired."""
 
 from collections.abc import AsyncIterator
+from contextlib import suppress
 
+from msgspec.structs import replace
+
+from switchback.errors import UnavailableError
 from switchback.ledger.records import AnswersArchived, MarksArchived
 from switchback.log.archive import read_every_page
 from switchback.log.chain import (
@@ -18,31 +22,41 @@ from switchback.segments.expiry import Expiry
 from switchback.segments.store import Ref, SegmentStore
 
 
+class LostLinkError(UnavailableError):
+    """The install cannot read a link in a raw pack. What lies behind it is out of reach."""
+
+
 async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -> AsyncIterator[list[Ref]]:
     """Read every link of the head's chains through `store`, and yield the segments that they only list.
 
     Chapters and reports stop where they meet `known`, an earlier head of the same log.
     """
-    await _read_archive(store, head)
+    try:
+        await _read_archive(store, head)
+    except LostLinkError:  # A restore then begins from the checkpoint, if it can.
+        with suppress(LostLinkError):
+            await _read_archive(store, replace(head, tail=None))
     checkpoint = head.checkpoint
-    while checkpoint not in (None, known.checkpoint):
-        assert checkpoint is not None
-        refs = [] if expiry.covers(checkpoint.state.pack) else await state_refs(store, checkpoint)
-        if expiry.covers(checkpoint.chapter.pack):
-            checkpoint = None
-        else:
-            chapter = await read_chapter(store, checkpoint)
-            refs, checkpoint = [*await step_refs(store, chapter, expiry.covers), *refs], chapter.previous
-        yield [ref for ref in refs if not expiry.covers(ref.pack)]
+    with suppress(LostLinkError):
+        while checkpoint not in (None, known.checkpoint):
+            assert checkpoint is not None
+            refs = [] if expiry.covers(checkpoint.state.pack) else await state_refs(store, checkpoint)
+            if expiry.covers(checkpoint.chapter.pack):
+                checkpoint = None
+            else:
+                chapter = await read_chapter(store, checkpoint)
+                refs, checkpoint = [*await step_refs(store, chapter, expiry.covers), *refs], chapter.previous
+            yield [ref for ref in refs if not expiry.covers(ref.pack)]
     ref = head.reports
     while ref is not None and ref != known.reports:
         ref = (await read_reports(store, ref)).previous
 
 
 async def _read_archive(store: SegmentStore, head: Head) -> None:
+    tail = await read_tail(store, head)  # In the order of a replay, which then meets the same lost link.
     state = (await read_ledger(store, "", head.checkpoint)).state
     marks, answers = state.archived_marks, state.archived_answers
-    for _, step in await read_tail(store, head):
+    for _, step in tail:
         for record in step.records:
             if isinstance(record, MarksArchived):
                 marks = record.root

@@ -16,6 +16,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from switchback.backup import salvage
 from switchback.backup.folder import Backup, BackupFolder, describe_loss
 from switchback.backup.segments import FolderSegments
 from switchback.backup.snapshots import heads_of, policy_of, under
@@ -135,7 +136,9 @@ async def _restore(
         try:
             progress(f"Copying {sum(backup.packs.values()) / 1e6:,.0f} MB.")
             await target.take_packs(folder, backup.packs, needed)
-            histories, heads = await _new_epoch(target, FolderSegments(folder), backup, state.at_us)
+            histories, heads = await _new_epoch(
+                target, FolderSegments(folder, lost=backup.lost), backup, state.at_us
+            )
             put = (
                 under(snapshot, CREDENTIALS)
                 | under(snapshot, audit_trail.ACTS)
@@ -224,8 +227,9 @@ async def _new_epoch(
     logs: dict[str, tuple[LogWriter, Ledger]] = {}
     for shard in sorted({*heads, *(c for h in histories for v in h.versions for c in v.experiment.weights)}):
         head = heads.get(shard, Head())
-        log = LogWriter(shard, replace(head, epoch=head.epoch + 1, owner=OWNER), 0)
-        logs[shard] = log, await log.load(store)
+        logs[shard] = await salvage.load(
+            store, shard, replace(head, epoch=head.epoch + 1, owner=OWNER), heads
+        )
 
     def ended(history: History) -> History:
         unsealed = {

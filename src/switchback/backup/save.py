@@ -42,7 +42,11 @@ def save(
         if earlier:
             _check_follows(folder, snapshot, earlier.snapshot)
             sizes = folder.sizes()
-            if verify or any(sizes.get(pack, 0) < size for pack, size in earlier.packs.items()):
+            if (
+                verify
+                or earlier.is_cut_short
+                or any(sizes.get(pack, 0) < size for pack, size in earlier.packs.items())
+            ):
                 trusted = None
         if verify:
             folder.uncache()
@@ -81,6 +85,12 @@ async def _save(
                         f"The backup did not finish: {error}\nAny earlier one in {folder.path} is whole. "
                         "Run this again to carry on."
                     ) from error
+    cuts = store.lost_links & store.lost
+    if earlier and (new_cuts := cuts - set(earlier.lost)):
+        raise FormatError(
+            f"The install cannot read part of {new_cuts.pop().pack}, which leads to raw measurements that "
+            f"{folder.path} may hold. So it was left alone. If that lasts, back up into a new folder."
+        )
     expiry, sizes = expiry_of(snapshot), folder.sizes()
     ends = dict(trusted.packs) if trusted else {}
     # An abandoned start may have asked for more than it got.
@@ -90,7 +100,7 @@ async def _save(
         if pack in sizes
     }
     kept = {pack: end for pack, end in sorted(ends.items()) if not expiry.covers(pack)}
-    contents = Contents(snapshot, kept, sorted(store.lost, key=attrgetter("pack", "offset")))
+    contents = Contents(snapshot, kept, sorted(store.lost, key=attrgetter("pack", "offset")), bool(cuts))
     return Saved(folder.publish(contents, kept.keys() & {*store.ends, *unproven}), store.fetched_bytes)
 
 

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from switchback.api.backup import MAX_REFS, Snapshot
 from switchback.backup.folder import BackupFolder
-from switchback.backup.reach import leaves
+from switchback.backup.reach import LostLinkError, leaves
 from switchback.backup.snapshots import expiry_of, heads_of
 from switchback.errors import FormatError, UnavailableError
 from switchback.log.chain import Head
@@ -49,6 +49,8 @@ class FolderSegments:
         self.fetched_bytes = 0
         self.lost = set(lost)
         """Raw segments that the install cannot read. A restore can do without them."""
+        self.lost_links: set[Ref] = set()
+        """Those of them that lead to others."""
         self._folder = folder
         self._fetch = fetch
 
@@ -60,11 +62,17 @@ class FolderSegments:
     async def get(self, ref: Ref) -> bytes:
         self._note([ref])
         segment = self._folder.find(ref)
-        if segment is None:
+        if segment is not None:
+            return segment
+        if self._fetch or ref not in self.lost:
             segment = await self._bring([ref])
-            if ref in self.lost:
-                raise UnavailableError(f"no server can read {ref.pack} at offset {ref.offset:,}")
-        return segment
+            if ref not in self.lost:
+                return segment
+        problem = f"no server can read {ref.pack} at offset {ref.offset:,}"
+        if packs.kind_of(ref.pack) == "kept":
+            raise UnavailableError(problem)
+        self.lost_links.add(ref)
+        raise LostLinkError(problem)
 
     async def complete(self, snapshot: Snapshot, known: Mapping[str, Head]) -> None:
         """Whatever the heads in `known` lead to is taken to be here."""
@@ -94,7 +102,7 @@ class FolderSegments:
     def _note(self, refs: Sequence[Ref]) -> None:
         for ref in refs:
             self.ends[ref.pack] = max(self.ends.get(ref.pack, 0), ref.offset + ref.size)
-            if self._fetch is None:
+            if self._fetch is None and ref not in self.lost:
                 self.frames[ref.pack].append((ref.offset - packs.HEADER.size, ref.offset + ref.size))
 
     async def _bring(self, refs: Sequence[Ref]) -> bytes:

@@ -6,10 +6,10 @@ must outlast a reboot. Links, and not copies, since a certificate is renewed in 
 
 from pathlib import Path
 
-from switchback.deploy.bundle import Bundle
+from switchback.deploy.bundle import HAD_DATA, Bundle
 from switchback.deploy.certificates import check_own_certificate
 from switchback.deploy.claims import is_claimed
-from switchback.durable import make_folder
+from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError
 
 
@@ -36,6 +36,9 @@ def linked_bundle(source: Bundle, work_dir: Path, own: tuple[Path, Path] | None)
             link.unlink(missing_ok=True)
             if file:
                 link.symlink_to(file.absolute())
+        if (note := work_dir / HAD_DATA).exists() and note != linked.had_data_file:  # As 0.4.0 left it.
+            write_secret(linked.had_data_file, note.read_bytes())
+            note.unlink()
     except OSError as error:
         raise InputError(f"Cannot write in --work-dir: {error}") from error
     return linked

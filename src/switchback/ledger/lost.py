@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark, Record, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT
+from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
 
 
@@ -25,6 +26,22 @@ def first_unsealed(ledger: Ledger, experiment: str) -> int:
     """Given a cluster's first shard."""
     closed = (part.plan.block for part in ledger.state.parts if part.plan.experiment == experiment)
     return min(closed, default=first_open(ledger, experiment))
+
+
+def catch_up(ledger: Ledger, sealed: Iterable[BlockPlan]) -> None:
+    """For a ledger whose later steps cannot be read, given all that its cluster has sealed."""
+    state, places = ledger.state, set()
+    opens = {name: first_open(ledger, name) for name in state.opened}
+    for plan in sorted(sealed, key=lambda plan: plan.block):
+        places.add(plan.place)
+        state.opened[plan.experiment] = max(state.opened.get(plan.experiment, -1), plan.block)
+        if plan.block >= opens.get(plan.experiment, 0):
+            state.sealed.add(
+                plan.experiment, plan.block, plan.end_us - plan.start_us, plan.start_us, plan.end_us
+            )
+            state.caches.forget(plan)
+    state.tallies[:] = [tally for tally in state.tallies if tally.plan.place not in places]
+    state.parts[:] = [part for part in state.parts if part.plan.place not in places]
 
 
 def farewells(ledger: Ledger) -> list[Record]:

@@ -26,9 +26,11 @@ import zstandard
 
 from switchback.errors import UnavailableError
 from switchback.ledger.dedupe import DedupeMark
+from switchback.ledger.late import SealedTime
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.merge import SealPart
 from switchback.ledger.records import Dropped, Open, PartClosed, PartMerged, Sealed, Step, Withdraw
+from switchback.ledger.rewind import UNNOTICED_US
 from switchback.ledger.seal import Report
 from switchback.ledger.shards import FIRST, cluster_of, shard_name, start_of
 from switchback.ledger.totals import Minutes
@@ -105,6 +107,11 @@ class Chapter(msgspec.Struct, frozen=True, array_like=True):
     date of the chapter before, unless fleet time was set back as the chapter ended."""
     in_parts: Sequence[Ref] = ()
     """Those of `segments` that only list the parts of their steps."""
+    repeated: dict[str, int] = {}
+    """The date that holds for each experiment whose blocks were sealed before fleet time went back."""
+
+    def date_us(self, experiment: str) -> int:
+        return max(self.at_us, self.repeated.get(experiment, 0))
 
 
 class Reports(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -261,12 +268,15 @@ async def open_plans(
 
 
 async def read_since(
-    store: SegmentStore, head: Head, since_us: int
+    store: SegmentStore, head: Head, since_us: int, experiment: str = ""
 ) -> tuple[Checkpoint | None, AsyncIterator[Step]]:
-    """The last checkpoint that has no measurement from `since_us` on, and every step after it."""
+    """The last checkpoint that has no measurement from `since_us` on, and every step after it.
+
+    To read sealed blocks, name their experiment, since fleet time may have gone back after them.
+    """
     chapters: list[Checkpoint] = []
     start = head.checkpoint
-    while start is not None and (chapter := await read_chapter(store, start)).at_us >= since_us:
+    while start is not None and (chapter := await read_chapter(store, start)).date_us(experiment) >= since_us:
         if not chapter.segments:
             break
         chapters.append(start)
@@ -324,6 +334,7 @@ class LogWriter:
         self.revision = revision
         self._chapter: list[Ref] = []
         self._chapter_at_us = 0
+        self._repeated: dict[str, int] = {}
         self._in_parts: list[Ref] = []
         self._draft_in_parts = False
 
@@ -357,18 +368,25 @@ class LogWriter:
         self._chapter = [ref for ref, _ in tail]
         withdrawing = (ref for ref, step in tail if any(isinstance(each, Withdraw) for each in step.records))
         self._in_parts = [ref for ref in withdrawing if parts_in(await store.get(ref))]
-        before_us = (await read_chapter(store, self.head.checkpoint)).at_us if self.head.checkpoint else 0
-        self._chapter_at_us = max([before_us, *(step.at_us for _, step in tail)])
+        if self.head.checkpoint:
+            before = await read_chapter(store, self.head.checkpoint)
+            self._chapter_at_us, self._repeated = before.at_us, before.repeated
+        self._chapter_at_us = max([self._chapter_at_us, *(step.at_us for _, step in tail)])
         return ledger
 
-    def set_back(self, to_us: int) -> bool:
+    def set_back(self, to_us: int, sealed: SealedTime) -> bool:
         """If the log's dates are well past that, the next step must end the chapter, which gets that date.
 
-        Otherwise every later block would seem to need the chapters before it.
+        Otherwise every later block would seem to need the chapters before it. The blocks that are `sealed`
+        do need them, so their experiments keep the old date.
         """
         if self._chapter_at_us <= to_us + NEWBORN_WAIT_US:
             return False
-        self._chapter_at_us = to_us
+        later = (
+            name for name, spans in sealed.spans.items() if spans and spans[-1].end_us > to_us - UNNOTICED_US
+        )
+        dates_us = {name: max(self._chapter_at_us, self._repeated.get(name, 0)) for name in later}
+        self._chapter_at_us, self._repeated = to_us, self._repeated | dates_us
         return True
 
     @property
@@ -407,7 +425,10 @@ class LogWriter:
         raw = [encode(Segment(FORMAT, self.cluster, head.epoch, head.tail, step, shortcuts))]
         self._draft_in_parts = needs_parts(raw[0])
         if state_before is not None:
-            chapter = Chapter(1, head.checkpoint, self._chapter, self._chapter_at_us, self._in_parts)
+            repeated = {name: us for name, us in self._repeated.items() if us > self._chapter_at_us}
+            chapter = Chapter(
+                1, head.checkpoint, self._chapter, self._chapter_at_us, self._in_parts, repeated
+            )
             raw += state_before, encode(chapter)
         kept = (
             [encode_reports(Reports(FORMAT, head.reports, reports, totals or {}, step.at_us))]
@@ -423,7 +444,10 @@ class LogWriter:
 
     def with_new_shard(self, draft: Draft, upper: Ledger) -> Draft:
         """The draft's step is a split, and `upper` is the half that leaves."""
-        checkpoint = upper.checkpoint(), msgspec.msgpack.encode(Chapter(1, None, [], upper.state.at_us))
+        checkpoint = (
+            upper.checkpoint(),
+            msgspec.msgpack.encode(Chapter(1, None, [], upper.state.at_us, (), self._repeated)),
+        )
         name = shard_name(self.cluster, upper.state.start)
         return draft._replace(raw=[*draft.raw, *checkpoint], new_shard=name)
 

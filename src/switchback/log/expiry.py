@@ -28,15 +28,15 @@ async def whole_since_us(store: SegmentStore, head: Head, since_us: int, expiry:
 
 
 async def whole_stretches(
-    store: SegmentStore, head: Head, since_us: int, expiry: Expiry
+    store: SegmentStore, head: Head, since_us: int, expiry: Expiry, experiment: str = ""
 ) -> AsyncGenerator[Stretch, None]:
     """Those from `since_us` on, newest first. The first ends with the log."""
     checkpoint = head.checkpoint if expiry else None
     chapter = checkpoint and await read_chapter(store, checkpoint)
     until_us = date_us = sys.maxsize
-    while chapter and chapter.at_us >= since_us:
+    while chapter and chapter.date_us(experiment) >= since_us:
         checkpoint, before = chapter.previous, None
-        date_us = min(date_us, chapter.at_us)  # Fleet time may have been set back since.
+        date_us = min(date_us, chapter.date_us(experiment))  # Fleet time may have been set back since.
         if checkpoint and not expiry.covers(checkpoint.chapter.pack):
             before = await read_chapter(store, checkpoint)
         if expiry.covers_any(chapter.segments) or (
@@ -49,7 +49,7 @@ async def whole_stretches(
             head = replace(
                 head, tail=before.segments[-1] if before.segments else None, checkpoint=before.previous
             )
-            until_us = min(date_us, before.at_us)
+            until_us = min(date_us, before.date_us(experiment))
         chapter = before
     if since_us <= until_us:
         yield Stretch(head, since_us, until_us)

@@ -38,7 +38,7 @@ from switchback.log.chain import (
     state_refs,
 )
 from switchback.log.expiry import is_expired
-from switchback.log.lanes import is_overdue, keep_s_of
+from switchback.log.lanes import UNKNOWN_KEEPS_S, is_overdue, keep_s_of
 from switchback.log.policy import MAX_PINS, Policy, RetentionPeriod
 from switchback.metadata import audit_trail
 from switchback.metadata.store import MetaStore, Outcome
@@ -148,6 +148,8 @@ class Retention:
     def _with_lanes(self, policy: Policy, now_us: int) -> Policy:
         """Note every `keep_raw`. Those that may soon have something to delete set the length of a period."""
         own, keeps_us = dict(policy.own), [policy.keep_us] if policy.keep_us else []
+        if policy.limits_own:  # The lane for unreadable experiments is no experiment's `keep_raw`.
+            own.setdefault(max(UNKNOWN_KEEPS_S), 0)
         for history in self._histories():
             for keep_s in filter(None, (keep_s_of(version.experiment) for version in history.versions)):
                 own.setdefault(keep_s, 0)
@@ -181,10 +183,8 @@ class Retention:
             needs_from = min([needs_from, *(policy.period_at(plan.start_us) for plan in running)])
         older = sorted(pack for pack in needed if packs.period_of(pack) < needs_from)
         pinned = policy.pinned | dict.fromkeys(older, policy.period)
-        # The lane for unreadable experiments is no experiment's `keep_raw`.
-        own = {keep_s: 0 for pack in needed if (keep_s := packs.lane_of(pack).keep_s)} | policy.own
         periods = (*periods[:-1], replace(periods[-1], needs_from=needs_from))
-        return replace(policy, periods=periods, pinned=pinned, own=own)
+        return replace(policy, periods=periods, pinned=pinned)
 
 
 def _crowding(policy: Policy) -> str:

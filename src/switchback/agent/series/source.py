@@ -148,6 +148,7 @@ class Source(AgentStream):
         """Fleet time goes back only while no experiment runs, so the source can begin afresh."""
         if (now := self.now()) and max(self._watermark_us, self._born_us) > now.high_us + NEWBORN_WAIT_US:
             self._watermark_us = self._named_until_us = self._claimed_us = self._set_back_to_us = now.low_us
+            self._sent_us = min(self._sent_us, now.low_us)
             self.listed_us = min(self.listed_us, now.low_us)
             if self.meter:
                 self.meter = None

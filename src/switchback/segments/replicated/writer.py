@@ -62,6 +62,8 @@ class Writer:
         self._needed = copies_needed
         self._rng = rng
         self._ends: dict[tuple[SegmentKind, Lane], tuple[str, int]] = {}
+        self._written: dict[tuple[SegmentKind, Lane], str] = {}
+        """The last pack that took a write."""
         self._links: dict[str, _Link] = {}
         self._progress = asyncio.Event()
         self._tasks: dict[asyncio.Task[None], None] = {}
@@ -107,10 +109,17 @@ class Writer:
             if failure := await failures.get():
                 reasons.append(failure)
                 if len(targets) - len(reasons) < self._needed:
+                    self._give_up(kind, group.lane, pack)
                     raise self._too_few(reasons)
             else:
                 synced += 1
+        self._written[kind, group.lane] = pack
         return refs
+
+    def _give_up(self, kind: SegmentKind, lane: Lane, pack: str) -> None:
+        """The fault may be in that one file. If the next has taken nothing either, it is not."""
+        if self._written.get((kind, lane)) == pack == self._ends.get((kind, lane), ("",))[0]:
+            del self._ends[kind, lane]
 
     async def _ready(self, kind: SegmentKind) -> dict[str, Replica]:
         """The servers that can take a write. With too few, wait for probes and backlogs to end."""

@@ -168,7 +168,7 @@ class Shard:
         unsealed = [*state.unsealed(), *plans]
         also_s = [*self._unknown_keeps_s(), *self._late_lanes.keeps_s(state.worked_us)]
         self._lane = step_lane(unsealed, self._catalog.histories, at_us, also_s)
-        is_set_back = self.log.set_back(max([at_us, *(plan.start_us for plan in unsealed)]))
+        is_set_back = self.log.set_back(max([at_us, *(plan.start_us for plan in unsealed)]), state.sealed)
         wants_checkpoint = is_set_back or self.log.wants_checkpoint or self.log.leaves_lane(self._lane)
         state_before = ledger.checkpoint() if wants_checkpoint else None
         # The time before a new owner's first step was not its own, and the old owner may have counted it.

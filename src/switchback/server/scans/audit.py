@@ -95,7 +95,9 @@ async def _unreadable_late(
     since_us = min(min(notes)[0], scan.history.experiment.start_of(max(whole) + 1))
     try:
         for stretch in (each for each in stretches if since_us <= each.until_us and each.since_us <= last_us):
-            _, steps = await read_since(store, stretch.head, max(since_us, stretch.since_us))
+            _, steps = await read_since(
+                store, stretch.head, max(since_us, stretch.since_us), scan.history.name
+            )
             async for step in steps:
                 if step.at_us >= last_us:
                     return
@@ -142,7 +144,7 @@ async def _replay(store: SegmentStore, scan: Scan, head: Head, doubts: _Doubts) 
     What the owner withdrew is ignored, and folded anew. The published `doubts` only say where to look: the
     first shard's replay works out its own, and they are in the digest.
     """
-    checkpoint, steps = await read_since(store, head, scan.since_us)
+    checkpoint, steps = await read_since(store, head, scan.since_us, scan.history.name)
     ledger = await read_ledger(store, scan.cluster, checkpoint)
     refolds: dict[tuple[str, int], Refold] = {}
     async for step in steps:

@@ -127,9 +127,9 @@ async def _gather(
     late: int,
 ) -> AsyncIterator[None]:
     """Feed one shard's log to `rows`, and pause whenever they should be taken."""
-    name, since_us, last_block = scan.history.name, scan.since_us_of(min(blocks)), max(blocks)
+    name, since_us, last_block = scan.history.name, scan.history.experiment.start_of(min(blocks)), max(blocks)
     for stretch in (each for each in stretches if each.until_us >= since_us):
-        checkpoint, steps = await read_since(store, stretch.head, max(since_us, stretch.since_us))
+        checkpoint, steps = await read_since(store, stretch.head, max(since_us, stretch.since_us), name)
         ledger = await read_ledger(store, scan.cluster, checkpoint)
         state = ledger.state
         joined = {key: (without_secrets(each.node), each.role) for key, each in state.roster.streams.items()}

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from switchback.api.scans import Expired
 from switchback.ledger.records import PartClosed, Sealed, Split
-from switchback.ledger.rewind import UNNOTICED_US
 from switchback.ledger.seal import LateNote, Seal
 from switchback.ledger.shards import END, FIRST
 from switchback.log.chain import Head, read_cluster_heads, read_ledger, read_reports, read_since
@@ -46,12 +45,7 @@ class Scan(msgspec.Struct, frozen=True):
 
     @property
     def since_us(self) -> int:
-        return self.since_us_of(self.first_block)
-
-    def since_us_of(self, block: int) -> int:
-        """From when a log must be read for that block. The log's dates go back when fleet time does."""
-        start_us, repeated_from_us = self.history.experiment.start_of(block), self.history.repeated_from_us
-        return start_us if repeated_from_us is None else min(start_us, repeated_from_us - UNNOTICED_US)
+        return self.history.experiment.start_of(self.first_block)
 
 
 async def with_other_shards(meta: MetaStore, scan: Scan) -> Scan:
@@ -71,14 +65,16 @@ class Unexpired(NamedTuple):
 async def unexpired(store: SegmentStore, scan: Scan) -> Unexpired:
     expiry = scan.expiry if scan.digests else Expiry()
     stretches = {
-        start: [each async for each in whole_stretches(store, head, scan.since_us, expiry)][::-1]
+        start: [
+            each async for each in whole_stretches(store, head, scan.since_us, expiry, scan.history.name)
+        ][::-1]
         for start, head in scan.heads.items()
     }
     if all(some[-1].since_us == scan.since_us for some in stretches.values()):
         return Unexpired([scan] if scan.digests else [], stretches, None)
     groups: dict[tuple[int, ...], list[BlockPlan]] = {}
     async for seal in published_seals(store, scan):
-        since_us, places = scan.since_us_of(seal.plan.block), []
+        since_us, places = seal.plan.start_us, []
         for start, some in stretches.items():
             # The seal has the first shard's time. By its own, another may have been done with it sooner.
             until_us = seal.sealed_us if start == FIRST else seal.plan.end_us
@@ -115,7 +111,7 @@ async def _have_every_part(
 
 async def _end_of_part(store: SegmentStore, cluster: str, head: Head, plan: BlockPlan) -> str | None:
     """Of the shard's range when it closed the block. None if the head stops before that."""
-    checkpoint, steps = await read_since(store, head, plan.end_us)
+    checkpoint, steps = await read_since(store, head, plan.end_us, plan.experiment)
     end = (await read_ledger(store, cluster, checkpoint)).state.end
     async for step in steps:
         for record in step.records:
@@ -162,7 +158,7 @@ async def _noted_late(store: SegmentStore, scan: Scan, head: Head) -> Counter[in
 
 async def late_notes(store: SegmentStore, scan: Scan, head: Head) -> AsyncIterator[tuple[LateNote, int]]:
     """One shard's, for the scan's blocks, newest first. Each comes with the time of its step."""
-    ref = head.reports
+    ref, has_met = head.reports, False  # Seals that came after its own have earlier dates if time went back.
     while ref is not None:
         link = await read_reports(store, ref)
         for note in link.reports:
@@ -172,5 +168,7 @@ async def late_notes(store: SegmentStore, scan: Scan, head: Head) -> AsyncIterat
                 and note.block in scan.digests
             ):
                 yield note, link.at_us
-        older = any(isinstance(seal, Seal) and seal.sealed_us < scan.since_us for seal in link.reports)
+        seals = [each for each in link.reports if isinstance(each, Seal)]
+        has_met = has_met or any(seal.plan.experiment == scan.history.name for seal in seals)
+        older = has_met and any(seal.sealed_us < scan.since_us for seal in seals)
         ref = None if older else link.previous

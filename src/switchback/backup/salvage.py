@@ -1,0 +1,40 @@
+"""Loading a shard's log from a backup, even if the install could not read the end of it."""
+
+from collections.abc import Collection
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from switchback.backup.reach import LostLinkError
+from switchback.ledger import lost
+from switchback.ledger.ledger import Ledger
+from switchback.ledger.seal import Seal
+from switchback.ledger.shards import END, cluster_of, start_of
+from switchback.log.chain import Head, LogWriter, read_reports
+from switchback.schedule.plan import BlockPlan
+from switchback.segments.store import SegmentStore
+
+
+async def load(
+    store: SegmentStore, shard: str, head: Head, shards: Collection[str]
+) -> tuple[LogWriter, Ledger]:
+    """Failing that, it goes on from its checkpoint or from nothing. Its reports still say what is sealed."""
+    with suppress(LostLinkError):
+        log = LogWriter(shard, head, 0)
+        return log, await log.load(store)
+    try:
+        log = LogWriter(shard, replace(head, tail=None), 0)
+        ledger = await log.load(store)
+    except LostLinkError:
+        log = LogWriter(shard, replace(head, tail=None, checkpoint=None), 0)
+        ledger = await log.load(store)
+    start, starts = start_of(shard), (start_of(each) for each in shards if cluster_of(each) == log.cluster)
+    ledger.state.start, ledger.state.end = start, min((each for each in starts if each > start), default=END)
+    plans: list[BlockPlan] = []
+    ref = head.reports
+    while ref is not None:
+        link = await read_reports(store, ref)
+        plans += (report.plan for report in link.reports if isinstance(report, Seal))
+        ref = link.previous
+    lost.catch_up(ledger, plans)
+    return log, ledger
