@@ -194,6 +194,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A counter named X_count had the counter X added to it](bug-count-selector-adds-a-counter.md)
 - [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
 - [A server that took no calls kept its shards, and healthy nodes were named](bug-deaf-server-keeps-shards.md)
+- [A door that had lost etcd and one peer sent all its nodes away](bug-doors-empty-without-etcd-and-a-peer.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
 - [A cluster that was drained during a hold gave a quantile a false effect](bug-drained-cluster-moved-a-quantile.md)
 - [A setting that an edit dropped stayed on treatment](bug-dropped-setting-stays-on-treatment.md)
@@ -203,6 +204,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
 - [`on_flip` could not restore control at SIGTERM, or at an ordinary exit](bug-ending-cannot-run-on-flip.md)
 - [Three orderly endings left the stream open](bug-ending-leaves-the-stream-open.md)
+- [The guard would have misread the log of etcd 3.7](bug-etcd-37-entries-misread.md)
 - [An orderly exit dropped requests that were served](bug-exit-drops-served-requests.md)
 - [`export` failed for long names](bug-export-fails-on-long-names.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
@@ -271,10 +273,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An agent that was restarted with a new `--setting` never excluded anything again](bug-restarted-agent-never-excludes.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
+- [A server that was made for a restore took no halt without a quorum](bug-restore-server-waits-before-listening.md)
 - [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)
 - [A reused seed address made the agent drive another deployment](bug-reused-seed-address.md)
 - [After a credential's rotation, mixed requests were included](bug-rotation-breaks-baggage.md)
 - [Rotating the certificates stranded every spool](bug-rotation-strands-spools.md)
+- [Seals lack a node that was born in a cut, or a cut-off clone, and name nobody](bug-seals-lack-unknown-nodes.md)
 - [A server that could not reach S3 was given shards, and kept them](bug-server-without-s3-keeps-shards.md)
 - [After a clock was set back, caches and sources stayed in the future](bug-set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)

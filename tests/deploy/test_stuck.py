@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 from switchback.deploy import processes
-from switchback.deploy.bundle import FIXED_PORTS
+from switchback.deploy.bundle import AWAIT_RESTORE, FIXED_PORTS
 from switchback.deploy.etcd import recovery
 from switchback.deploy.etcd.wal import _parse
 from switchback.deploy.remote import fetch
@@ -91,3 +91,19 @@ def test_status_names_a_server_whose_owners_cannot_start(one_server, cli):
         signal_role(one_server, "s1", "server", signal.SIGCONT)
         until(lambda: "none of its owners runs" in cli("status", check=False).stdout)
     until(lambda: "Nothing needs attention" in cli("status", check=False).stdout)
+
+
+def test_a_server_that_was_made_for_a_restore_listens_while_etcd_is_down(three_servers):
+    install = three_servers
+    install.kill("s1", "s2", "s3")
+    (install.data("s1") / AWAIT_RESTORE).touch()
+    install.start("s1")
+    url = f"{install.manifest().server('s1').api_url}/health/live"
+    until(lambda: fetch(install.bundle("s1").tls(), url))
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="Only etcd's own quorum can give s3 a vote.")
+def test_recover_forms_a_quorum_with_a_member_that_has_no_vote(three_servers, monkeypatch):
+    lose_a_voter_while_s3_has_no_vote(three_servers)
+    monkeypatch.setattr(recovery, "RECOVERY_TIMEOUT_S", 8)
+    assert recovery.recover(three_servers.bundle("s1")) == ["s2"]

@@ -172,3 +172,17 @@ async def test_a_node_that_registers_again_and_again_and_never_reports_is_named(
         await asyncio.sleep(2)
         client = await RawClient.join(world, stream=client.stream)
     assert {gap.stream for seal in seals(world) for gap in seal.missing} == {client.stream}
+
+
+@simulated
+async def test_doors_keep_their_nodes_while_etcd_and_one_server_are_down():
+    world = await serving(3, nodes=9)
+    world.install.machines["s3"].server.process.kill()
+    await asyncio.sleep(10)
+    heal = world.network.cut(("s",), ("etcd",))
+    await asyncio.sleep(20)
+    doors = [world.install.machines[name].server.workers[DOOR].door._report() for name in ("s1", "s2")]
+    assert sum(door.connections for door in doors) == 9 and not any(door.refusals for door in doors)
+    heal()
+    world.install.machines["s3"].start()
+    await assert_whole(world)

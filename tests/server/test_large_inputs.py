@@ -143,3 +143,9 @@ def test_a_grant_of_many_edits_is_shortened_and_expires_where_it_ends(read_s):
         end_s = each.runs[-1].first_block + 2
         assert each.runs[0].first_block <= read_s < end_s
         assert each.expires_us == (900 if end_s == 20 else end_s) * SECOND_US
+
+
+@pytest.mark.xfail(strict=True, reason="A grant is one frame, so the largest experiments are left out.")
+def test_a_grant_holds_every_experiment_however_large_their_files_are():
+    whole = [grant(f"e{number}", 1, 250_000) for number in range(8)]
+    assert grant_size.fitted(whole, 0) == tuple(whole)

@@ -57,7 +57,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             settings, identity(settings), cleanup, HeldEtcd(settings) if settings.etcd else None, is_main=True
         )
         meta, membership = process.meta, process.membership
-        if settings.await_restore:
+        if settings.await_restore and not settings.etcd:
             await backup.await_restore(meta)
         segments: DiskSegments | S3Segments
         if settings.s3:

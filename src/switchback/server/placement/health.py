@@ -112,17 +112,21 @@ class HealthMonitor:
         return Health.DOWN if lost else Health.DOUBTED
 
     def is_cut_off(self) -> bool:
-        """Whether nodes would do better elsewhere. They would not while all servers lack the store alike."""
+        """Whether nodes would do better elsewhere. They would not while all servers lack the store alike.
+
+        One that does not answer changes nothing, since it could not work alone.
+        """
         contact = self.contact
         if not self._peers_needed and contact.heartbeat_us and not contact.heartbeat_failed:
             return False  # The only server is merely slow.
-        all_answer = (
+        alike = (
             contact.answered_us is not None
             and self._clock.monotonic_us() - contact.answered_us < CUT_OFF_AFTER_US
-            and all(misses < _MISSES_OF_THE_LOST for misses in contact.misses.values())
+            and sum(misses >= _MISSES_OF_THE_LOST for misses in contact.misses.values()) <= 1
+            and self._reaches_peers()
             and not contact.given_up_by
         )
-        return self.own() is Health.DOWN and not (contact.heartbeat_us and all_answer)
+        return self.own() is Health.DOWN and not (contact.heartbeat_us and alike)
 
     def of_store(self) -> Health:
         """A busy peer may be too slow to tell the time, and still take segments."""
