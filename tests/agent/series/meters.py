@@ -85,6 +85,7 @@ class Bench:
         self.watermark_us, self._now_s, self._rules = 0, 0, its_rules
         self.values = defaultdict(lambda: defaultdict(list))
         """Of the confirmed rows, by metric and block."""
+        self.is_suspended = False
         self.ticks_s = defaultdict(list)
         self.stored, self.unread, self.uncertain = Counter(), [], defaultdict(list)
 
@@ -119,7 +120,8 @@ class Bench:
         now_us, first = us(self._now_s), max(int(self._now_s - 10) // 100, 0)
         arms = bytes(block % 2 for block in range(first, first + 5))
         run = GrantedRun(1, first, arms, ({}, {}), self._rules, self._washout_us)
-        grant = ExperimentGrant("e", us(0), 100 * S, 200 * S, now_us + 200 * S, False, (run,))
+        expires_us = 0 if self.is_suspended else now_us + 200 * S
+        grant = ExperimentGrant("e", us(0), 100 * S, 200 * S, expires_us, False, (run,), self.is_suspended)
         stamps = Stamps(
             GrantState((grant,), 0, Fix(0, Interval(now_us, now_us))), 0, self._past, self.listings
         )

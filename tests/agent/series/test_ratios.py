@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.agent.series.meters import Bench, counter, ratio
+from tests.agent.series.meters import ERROR, Bench, counter, ratio
 
 RETRIES = ratio("retries", "retry_count", "asked")
 FETCHES = ratio("fetches", "fetches", "asked")
@@ -49,3 +49,21 @@ def test_a_fraction_of_a_measurement_does_not_enter_the_next_block():
         bench.scrape(at_s, f"asked {asked}\nfetches {fetches}")
     assert [bench.included("fetches", block) for block in (0, 1)] == [(2, 8), (2, 16)]
     assert not bench.named("fetches")
+
+
+def test_a_rare_delta_that_starts_late_is_in_the_same_window_as_the_rest_of_its_export():
+    """Node's SDK starts a delta that was not in the last export at its first measurement."""
+    bench = Bench(ERROR, washout_s=30)
+    for from_s, errors_from_s in (25, 33), (35, 41):
+        points = (from_s, from_s + 10, 99, {"code": "200"}), (errors_from_s, from_s + 10, 1, {"code": "500"})
+        bench.export(counter("asked_total", *points, delta=True))
+    bench.settle()
+    assert sum(at_s >= 30 for at_s in bench.ticks_s["error"]) == 100
+
+
+def test_an_increase_that_began_in_a_suspension_is_not_confirmed_once_that_has_lifted():
+    bench = Bench(FETCHES)
+    for at_s in range(110, 170, 10):
+        bench.is_suspended = at_s in (130, 140)
+        bench.scrape(at_s, f"asked {at_s}\nfetches 0")
+    assert bench.stored["fetches"] == 50 and set(map(round, bench.ticks_s["fetches"])) == {120, 160}

@@ -3,7 +3,7 @@
 from collections import OrderedDict
 from functools import lru_cache
 
-from switchback.agent.series.points import MAX_SERIES, Labels, Point, Series
+from switchback.agent.series.points import MAX_SERIES, Labels, Page, Point, Series
 
 FORGOTTEN = "has a delta that came too late to be told from a retry, so it is not counted"
 _LEAST_KEPT, _MOST_KEPT = 1024, 16 * MAX_SERIES
@@ -39,6 +39,15 @@ class Deltas:
             self._forgotten_us = max(self._forgotten_us, marks.popitem(last=False)[1])
         if len(self._ends_us) > 2 * MAX_SERIES:
             self._ends_us.clear()
+
+
+def starts_of(page: Page) -> dict[int, int]:
+    """The earliest, by their end. An SDK may start a rare delta at its first measurement."""
+    starts_us: dict[int, int] = {}
+    for _, point in page.points:
+        if point.delta and point.start_us:
+            starts_us[point.end_us] = min(point.start_us, starts_us.get(point.end_us, point.start_us))
+    return starts_us
 
 
 def _mark(series: Series, point: Point) -> int:

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from switchback.agent.series.deltas import FORGOTTEN, Deltas
+from switchback.agent.series.deltas import FORGOTTEN, Deltas, starts_of
 from switchback.agent.series.firsts import PLAUSIBLE_UNDATED, exported_first
 from switchback.agent.series.intervals import DOWN, LATE, Doubt, First, Increase
 from switchback.agent.series.lives import Lives
@@ -205,14 +205,14 @@ class Increases:
         has_turned = any(tracks[key].falls > 1 for key in self._fallen)
         if page.refused or page.down or has_turned or len(self._forgotten) >= MAX_SERIES:
             self._unclear_in = self._round
-        present = set[Series]()
+        present, starts_us = set[Series](), starts_of(page)
         down = self.down = tuple(each for each in page.down if self._is_stale(page, each, rules))
         for series, point in page.points:
             if not rules.uses(series) or (down and series.name.startswith(down)):
                 continue
             present.add(series)
             if point.delta:
-                self._see_delta(series, point, reading)
+                self._see_delta(series, point, reading, starts_us.get(point.end_us, 0))
                 continue
             key = series if whole else (series, point.start_us)
             if (track := tracks.get(key)) is None:
@@ -455,7 +455,8 @@ class Increases:
         names = Counter(self._tracks[key].series.name for key in keys)
         return {*keys, *(name for name, count in names.items() if count > 1)}
 
-    def _see_delta(self, series: Series, point: Point, reading: Reading) -> None:
+    def _see_delta(self, series: Series, point: Point, reading: Reading, start_us: int) -> None:
+        """`start_us` is that of its export, with which it is stamped."""
         low_us, high_us = reading.span_of(point)
         from_us = point.start_us + reading.shifts_us[0] if point.start_us else self.read_us or 0
         from_us, deltas = min(from_us, low_us), self._deltas
@@ -467,6 +468,8 @@ class Increases:
         first = None if deltas.follows(series, point) else exported_first(series, point, not self.read_us)
         deltas.note(series, point)
         if point and from_us >= self.uncounted_from_us:
+            if start_us:
+                from_us = min(from_us, max(start_us + reading.shifts_us[0], self.read_us or 0))
             self._increases.append(Increase(series, point, from_us, high_us, low_us, first))
         elif point and low_us > self.uncounted_from_us:
             self._doubts.append(Doubt(series, self.uncounted_from_us, high_us, LATE, point.count))

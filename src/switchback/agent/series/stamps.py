@@ -7,7 +7,7 @@ import msgspec
 from switchback.agent.series.levels import Period
 from switchback.agent.series.points import MAX_AGE_US
 from switchback.agent.series.rules import UNLISTED, Listings, Rules, rules_of
-from switchback.node.stamper import GrantState, due
+from switchback.node.stamper import FOREVER_US, GrantState, due
 from switchback.spans import Span
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.series import SeriesRule
@@ -23,6 +23,13 @@ class Past:
 
     def __init__(self) -> None:
         self.grants: dict[str, ExperimentGrant] = {}
+        self._suspensions: dict[str, list[Span]] = {}
+        """By experiment, from when each was first seen until it was seen to have lifted."""
+
+    def was_suspended(self, name: str, span: Span) -> bool:
+        return any(
+            from_us < span[1] and span[0] < to_us for from_us, to_us in self._suspensions.get(name, ())
+        )
 
     def wanted(self, grant_state: GrantState, since_us: int) -> Rules:
         """The rules of blocks that end after this time, and of coming ones, which need a first reading."""
@@ -44,6 +51,17 @@ class Past:
             halted = grant.halted or old.halted
             self.grants[name] = msgspec.structs.replace(grant, runs=_joined([*earlier, *runs]), halted=halted)
         self.grants = {name: grant for name, grant in self.grants.items() if grant.runs}
+        self._suspensions = {
+            name: _suspensions(self._suspensions.get(name, []), grant.suspended, now_us)
+            for name, grant in self.grants.items()
+        }
+
+
+def _suspensions(spans: list[Span], is_suspended: bool, now_us: int) -> list[Span]:
+    spans = [each for each in spans if each[1] > now_us - MAX_AGE_US]
+    if spans and spans[-1][1] == FOREVER_US:
+        return spans if is_suspended else [*spans[:-1], (spans[-1][0], now_us)]
+    return [*spans, (now_us, FOREVER_US)] if is_suspended else spans
 
 
 def _between(runs: tuple[GrantedRun, ...], first: int, end: int) -> Iterator[GrantedRun]:
@@ -73,7 +91,7 @@ class Stamps:
         if grant_state.fix:
             past.remember(grant_state, grant_state.fix.at(monotonic_us).middle_us)
         self._decisions, _ = due(grant_state, monotonic_us)
-        self._grants, self._listings = list(past.grants.values()), listings
+        self._grants, self._listings, self._past = list(past.grants.values()), listings, past
         self._rules: dict[tuple[tuple[str, int], ...], Rules] = {}
 
     @property
@@ -129,7 +147,7 @@ class Stamps:
             stamp = Stamp(grant.name, run.version, block, Arm(arm), Status.CONFIRMED)
             if now and now.status.is_stopped:
                 stamp = msgspec.structs.replace(stamp, arm=Arm.CONTROL, status=now.status)
-            elif not whole or grant.halted:
+            elif not whole or grant.halted or self._past.was_suspended(grant.name, span):
                 stamp = msgspec.structs.replace(stamp, status=Status.MIXED)
             stamps.append(stamp)
         return tuple(stamps), time_us
