@@ -98,10 +98,10 @@ def test_a_doubt_reaches_as_far_as_an_interval_that_touched_it():
     assert (doubt.from_us, doubt.to_us) == (START + 20 * S, START + 31 * S)
 
 
-def stopped_agent(joins_first=()):
+def stopped_agent(joins_first=(), format=4):
     """The agent "p" stops at second 10, while its source "u" lives."""
     story, until_read = Story(), Uncertain("x", START + 20 * S, UNTIL_READ_US)
-    story.at(1, Leave(A, None), Leave(B, None), Join(C, "u", "source", START), *joins_first)
+    story.at(1, Upgrade(format), Leave(A, None), Leave(B, None), Join(C, "u", "source", START), *joins_first)
     report = SourceReport(uncertain=(until_read,), state=SourceState(left_by="p"))
     story.report(10, C, CacheReport(source=report))
     story.at(10, Leave(C, None))
@@ -127,6 +127,10 @@ def test_a_stopped_agents_source_is_named_until_it_has_an_owner_or_the_agent_is_
     assert [named_in(story, block) for block in (9, 10)] == [[(900, 950)], []]
 
 
+def test_a_log_of_format_3_is_replayed_as_its_own_server_read_it():
+    assert named_in(stopped_agent(format=3), 0) == []
+
+
 def test_a_last_report_that_comes_after_the_next_agent_leaves_nothing_open():
     story = stopped_agent([Join("d" * 32, "p", "reader", START + 10 * S), Leave("d" * 32, None)])
     assert named_in(story, 0) == []
@@ -135,6 +139,6 @@ def test_a_last_report_that_comes_after_the_next_agent_leaves_nothing_open():
 @pytest.mark.parametrize(("host", "network", "owns"), [("h", "1" * 12, True), ("other", "0" * 12, False)])
 def test_a_local_address_is_one_source_for_each_network(host, network, owns):
     story, names = Story(), [on_machine("t", "h", "0" * 12), on_machine("t", host, network)]
-    story.at(1, Join(C, names[0], "source", START), Join("d" * 32, names[1], "source", START))
+    story.at(1, Upgrade(4), Join(C, names[0], "source", START), Join("d" * 32, names[1], "source", START))
     assert uncounted_from_us(story.ledger.state, names[0], C)
     assert bool(uncounted_from_us(story.ledger.state, names[1], "d" * 32)) == owns

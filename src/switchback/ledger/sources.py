@@ -15,13 +15,13 @@ from switchback.errors import FormatError
 from switchback.ledger.roster import OWNER_KEPT_US, Owner, RosterEntry
 from switchback.ledger.state import State
 from switchback.wire.batch import Batch
-from switchback.wire.series import UNTIL_READ_US, SourceReport, is_same_start
+from switchback.wire.series import UNTIL_READ_US, SourceReport, SourceState, is_same_start
 from switchback.wire.source_names import identity_of
 
 
 def claim(state: State, stream_id: str) -> None:
     stream = state.roster.streams[stream_id]
-    _claim(state, stream_id, name := identity_of(stream.node))
+    _claim(state, stream_id, name := _key(state, stream.node))
     if state.roster.owners[name].stream == stream_id and (server := _server_of(stream)):
         _claim(state, stream_id, server)
 
@@ -33,6 +33,11 @@ def take_back(state: State, stream_id: str) -> None:
     if (last := state.roster.owners.get(key)) and last.ended_us is None and stream.born_us >= last.from_us:
         _close(state, [each for each in _left(state) if each.left_by == stream.node])
         state.roster.owners[key] = Owner(stream_id, state.at_us, None, state.at_us)
+
+
+def _key(state: State, name: str) -> str:
+    """Of a source's owner. Before format 4 that was its whole name."""
+    return name if state.format <= 3 or name in state.roster.owners else identity_of(name)
 
 
 def _left_by(agent: str) -> str:
@@ -69,7 +74,7 @@ def _claim(state: State, stream_id: str, name: str) -> None:
     roster = state.roster
     last = roster.owners.get(name)
     if last is None or (last.stream != stream_id and last.ended_us is not None):
-        _close(state, [each for each in _left(state) if name in (identity_of(each.node), _server_of(each))])
+        _close(state, [each for each in _left(state) if name in (_key(state, each.node), _server_of(each))])
     if last is None:
         from_us = min((tally.plan.start_us for tally in state.tallies), default=state.at_us) - OWNER_KEPT_US
         roster.owners[name] = Owner(stream_id, max(from_us, state.restored_us or 0), None)
@@ -82,7 +87,7 @@ def _claim(state: State, stream_id: str, name: str) -> None:
 def release(state: State, stream_id: str) -> None:
     """The stream has ended."""
     stream = state.roster.streams[stream_id]
-    for name in identity_of(stream.node), _server_of(stream):
+    for name in _key(state, stream.node), _server_of(stream):
         if (owner := state.roster.owners.get(name)) and owner.stream == stream_id:
             owner.ended_us = stream.ended_us
 
@@ -95,13 +100,13 @@ def uncounted_from_us(state: State, name: str, stream_id: str) -> int | None:
     owners, stream = state.roster.owners, state.roster.streams.get(stream_id)
     if stream and (its := owners.get(_server_of(stream))) and its.stream != stream_id:
         return None
-    owner = owners.get(identity_of(name)) or owners.get(_left_by(name))
+    owner = owners.get(_key(state, name)) or owners.get(_left_by(name))
     return owner.from_us if owner and owner.stream == stream_id else None
 
 
 def reads_another_process(state: State, stream: RosterEntry) -> bool:
     """Than the owner of its name does, as when each machine resolves that name to a container of its own."""
-    owner = state.roster.owners.get(identity_of(stream.node))
+    owner = state.roster.owners.get(_key(state, stream.node))
     its = state.roster.streams.get(owner.stream) if owner else None
     starts_us = [each.source.started_us if each and each.source else 0 for each in (stream, its)]
     return all(starts_us) and not is_same_start(*starts_us)
@@ -109,14 +114,18 @@ def reads_another_process(state: State, stream: RosterEntry) -> bool:
 
 def check_owner(state: State, name: str, batch: Batch) -> None:
     """An operator can mark a stream as gone while its grant lasts. Its heir then counts in its place."""
-    owner = state.roster.owners.get(identity_of(name))
+    owner = state.roster.owners.get(_key(state, name))
     if owner and any(owner.stream != batch.stream or each.last_us < owner.from_us for each in batch.groups):
         raise FormatError("another agent has taken this source over")
 
 
 def take(state: State, stream_id: str, report: SourceReport) -> None:
     roster, stream = state.roster, state.roster.streams[stream_id]
-    owner = roster.owners.get(identity_of(stream.node))
+    if state.format <= 3 and report.state:  # The server that wrote this log read no more of it.
+        report = msgspec.structs.replace(
+            report, state=SourceState(report.state.problems, report.state.server)
+        )
+    owner = roster.owners.get(_key(state, stream.node))
     if owner and owner.before and owner.stream == stream_id:
         if before := roster.streams.get(owner.before):
             before.gaps = tuple(
@@ -151,7 +160,7 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
 def _leave_open(state: State, stream_id: str, agent: str) -> None:
     """A last report may be delivered only after the next agent, or the next owner, has begun."""
     roster, stream = state.roster, state.roster.streams[stream_id]
-    owner, left_us = roster.owners.get(identity_of(stream.node)), stream.watermark_us
+    owner, left_us = roster.owners.get(_key(state, stream.node)), stream.watermark_us
     is_back = any(each.node == agent and each.born_us >= left_us for each in roster.streams.values())
     if is_back or (owner and owner.stream != stream_id):
         _close(state, [stream])
