@@ -236,6 +236,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
 - [A first retention deleted what young blocks needed](bug-idle-pins-expire-young-blocks.md)
 - [Importing a server's code turned `_created` off for the whole process](bug-import-turns-off-created.md)
+- [An increase that began in a suspension was confirmed once that had lifted](bug-increase-across-a-suspension.md)
 - [An interrupted `remove` could not be run again](bug-interrupted-remove.md)
 - [An interrupted restore of a split cluster could not be run again](bug-interrupted-restore-of-split-cluster.md)
 - [An interrupted rotation skipped a step](bug-interrupted-rotate-skips-a-step.md)
@@ -265,6 +266,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [plan promised 80% power for a quantile, or from hourly history, and gave far less](bug-plan-promised-too-much.md)
 - [Workers that became another user had no spool](bug-preloaded-workers-have-no-spool.md)
 - [The OpenFeature provider answered from another node's request](bug-provider-uses-another-nodes-request.md)
+- [A rare error was included where the successes beside it were washout](bug-rare-delta-starts-late.md)
 - [A ratio's effect by cluster had the wrong sign](bug-ratio-by-cluster-wrong-sign.md)
 - [A ratio was centred on blocks that its estimate left out](bug-ratio-centred-on-other-blocks.md)
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
