@@ -32,6 +32,12 @@ STALL_US = 3_200_000
 """A server whose machine still receives is left once it has owed a word for this long."""
 FAILOVER_US = 5 * SECOND_US
 """The most that losing a server may cost, from a batch's cut to its answer."""
+RECORD_WINDOW_US = 5 * SECOND_US
+"""An agent's clients have this long to send it a measurement."""
+LONGEST_REQUEST_US = 60 * SECOND_US
+"""A stamp from an agent confirms nothing that finishes later."""
+CALLS_KEPT_US = 2 * 3600 * SECOND_US
+"""A record call's id is remembered for this long. An agent takes no call that is over an hour old."""
 
 
 def seal_delay_us(block_us: int) -> int:

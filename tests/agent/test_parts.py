@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from switchback.agent.apps.measurements import MAX_MEASUREMENTS, Sorted, parse, sort_out, to_rows
-from switchback.agent.apps.receipts import KEPT_US, Receipts
+from switchback.agent.apps.receipts import Receipts
 from switchback.agent.apps.signed_stamps import SignedStamps, Signer
 from switchback.agent.cache.actuator import ActuatorError, Lookups, Reading
 from switchback.agent.cache.command import Command
@@ -17,6 +17,7 @@ from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import Choice, Decision
+from switchback.timing import CALLS_KEPT_US
 from switchback.wire.stamp import Arm, Stamp, Status
 
 S = 1_000_000
@@ -190,4 +191,4 @@ def test_a_receipt_stands_unless_its_batch_certainly_never_existed(tmp_path, got
         receipts.settle()
     heir = Receipts(tmp_path / "receipts", boot)
     assert heir.claim(calls[:1], path, 0, NOW) == [retry]
-    assert heir.claim(calls[2:], path, 0, NOW + KEPT_US + 1) == ["new"]
+    assert heir.claim(calls[2:], path, 0, NOW + CALLS_KEPT_US + 1) == ["new"]

@@ -1,9 +1,13 @@
 """A record call counts once, whichever of a cluster's agents it is sent to."""
 
+import json
 import time
+from random import randrange
 
+from switchback.timing import RECORD_WINDOW_US
 from tests.agent.rig import Agent, call
 from tests.agent.test_http import DEPTHS, confirmed, measurement
+from tests.waiting import until
 
 
 def test_a_call_that_is_retried_to_another_agent_is_stored_once(rig, one_server):
@@ -32,3 +36,37 @@ def test_a_call_that_is_retried_to_another_agent_is_stored_once(rig, one_server)
     assert sum(sum(block["counts"].values()) + block["late"] for block in blocks) == 9030
     assert not any("no_stamp" in block["excluded"] for block in blocks)
     assert rig.json("audit", "prefetch")["ok"]
+
+
+def test_an_id_counts_once_at_any_agent_however_the_call_is_written(rig):
+    def post(agent, name, rows, **style):
+        body = json.dumps({"id": name, "measurements": rows}, **style).encode()
+        assert call(f"{agent.url}/v1/record", body)[0] == 202
+
+    rig.create("prefetch", block="2s", arms=DEPTHS, clusters=("a",))
+    first, second = (Agent(rig, "--cluster", "a", "--name", name, "--listen", 0) for name in "12")
+    confirmed(second)
+    stamp = confirmed(first)["metadata"]["stamp"]
+    ten = [measurement(stamp, x=number, y=1) for number in range(10)]
+    large = [
+        measurement(stamp, **dict.fromkeys("abcdefghijklmnopqrstuvx", randrange(999) / 10))
+        for _ in range(9000)
+    ]
+    for name, rows in ("small", ten), ("large", large):
+        post(first, name, rows)
+        post(second, name, rows[::-1], sort_keys=True)
+    rewritten = rig.sealed_past("prefetch", "a", time.time())
+    assert not any(block["missing"] for block in rewritten)
+    for agent, value in (first, 1), (second, 2):
+        post(agent, "reused", [measurement(confirmed(agent)["metadata"]["stamp"], x=value)] * 3)
+    blocks = rig.sealed_past("prefetch", "a", time.time())
+    assert sum(sum(block["counts"].values()) + block["late"] for block in blocks) == 9013
+    assert [(gap["reason"], gap["count"]) for block in blocks for gap in block["missing"]] == [("dropped", 3)]
+    assert rig.json("audit", "prefetch")["ok"]
+
+
+def test_an_agent_that_takes_calls_answers_for_the_seconds_before_it_began(rig):
+    rig.create("prefetch", block="1h", arms=DEPTHS, clusters=("a",))
+    Agent(rig, "--cluster", "a", "--listen", 0)
+    (node,) = until(lambda: rig.json("nodes", "a"))
+    assert node["watermark_us"] < time.time() * 1e6 - RECORD_WINDOW_US + 100_000

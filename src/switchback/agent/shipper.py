@@ -2,20 +2,20 @@
 
 import asyncio
 import contextlib
-import sqlite3
 from pathlib import Path
 from typing import NamedTuple
 
-from switchback.agent.apps.measurements import Table, to_rows
+from blake3 import blake3
+
+from switchback.agent.apps.measurements import Sorted, to_rows
 from switchback.agent.apps.receipts import Outcome, Receipts
 from switchback.agent.cache.observer import CacheObserver, Observations
-from switchback.agent.stream import AgentStream
+from switchback.agent.stream import AgentStream, CallRows
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
-from switchback.timing import next_turn_us
+from switchback.timing import RECORD_WINDOW_US, next_turn_us
+from switchback.wire.vouch import CallId
 
-RECORD_WINDOW_US = 5 * SECOND_US
-"""The watermark stays this far behind, to give clients time to batch."""
 MAX_WAITING_BYTES = 16 << 20
 _CALL_OVERHEAD_BYTES = 1024
 _BETWEEN_CUTS_S = 0.01
@@ -26,7 +26,7 @@ _LOOK_US = 100_000, SECOND_US
 class _Call(NamedTuple):
     id: str
     digest: bytes
-    table: Table
+    found: Sorted
     answer: "asyncio.Future[Outcome | None]"
 
 
@@ -45,13 +45,13 @@ class Shipper:
         self._cut_us = 0
         self._phase = stream.link.random.random()
 
-    async def submit(self, call: str, digest: bytes, table: Table, size_bytes: int) -> Outcome:
+    async def submit(self, call: str, digest: bytes, found: Sorted, size_bytes: int) -> Outcome:
         """Return once the measurements are in the spool, or are known to have been there."""
         if self._stopping or self._waiting_bytes >= MAX_WAITING_BYTES:
             raise UnavailableError("The agent is stopping, or has too many calls waiting. Try again.")
         self._waiting_bytes += size_bytes + _CALL_OVERHEAD_BYTES
         answer: asyncio.Future[Outcome | None] = asyncio.get_running_loop().create_future()
-        self._calls.append(_Call(call, digest, table, answer))
+        self._calls.append(_Call(call, digest, found, answer))
         self._wanted.set()
         if (outcome := await asyncio.shield(answer)) is None:
             raise UnavailableError("The agent's spool or disk is full. Try again.")
@@ -90,26 +90,34 @@ class Shipper:
         now = self._stream.now()
         outcomes: list[Outcome] = []
         if now and self._stream.has_room:
-            outcomes = await self._claim(calls, now.low_us)
+            seq, receipts = self._stream.spool.progress.next_seq, self._receipts
+            if receipts and calls:
+                ids = [(call.id, call.digest) for call in calls]
+                outcomes = await asyncio.to_thread(receipts.claim, ids, self._spool_path, seq, now.low_us)
             new = [
-                (
-                    int.from_bytes(call.digest[:8]) >> 11,
-                    to_rows(call.table),
-                )  # The wire's numbers have 53 bits.
+                _to_spool(call, now.low_us)
                 for call, outcome in zip(calls, outcomes, strict=False)
                 if outcome == "new"
             ]
             seen, self._cut_us = self._observer.take() if self._observer else Observations(), now.low_us
-            self._stream.cut((), seen, now.low_us if last else self._watermark_us(now.low_us), new)
-            if self._receipts and outcomes:
-                self._receipts.settle()
+            watermark_us = now.low_us if last else self._watermark_us(now.low_us)
+            if receipts and new:
+                if self._stream.cut_calls(new, seen, watermark_us):
+                    receipts.settle()
+                else:
+                    receipts.void(seq)
+                    new, outcomes = [], []
+            if not new:
+                self._stream.cut((), seen, watermark_us)
         for index, call in enumerate(calls):
             call.answer.set_result(outcomes[index] if outcomes else None)
 
-    async def _claim(self, calls: list[_Call], now_us: int) -> list[Outcome]:
-        """Empty if the disk refuses."""
-        if self._receipts and calls:
-            ids, seq = [(call.id, call.digest) for call in calls], self._stream.spool.progress.next_seq
-            with contextlib.suppress(sqlite3.OperationalError):
-                return await asyncio.to_thread(self._receipts.claim, ids, self._spool_path, seq, now_us)
-        return []
+
+def _to_spool(call: _Call, now_us: int) -> CallRows:
+    call_id = CallId(_to_number(blake3(call.id.encode()).digest()), call.found.contents, now_us // SECOND_US)
+    return CallRows(_to_number(call.digest), call_id, to_rows(call.found.table))
+
+
+def _to_number(digest: bytes) -> int:
+    """The wire's numbers have 53 bits."""
+    return int.from_bytes(digest[:8]) >> 11

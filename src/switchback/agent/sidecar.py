@@ -139,7 +139,7 @@ async def _serve(
     if not isinstance(folder, DiskFolder):
         raise InputError(f"The agent cannot write in {spools}. Make room, or give another --state-dir.")
     role: Role = "agent" if target else "app" if options.listen else "reader"
-    stream = open_stream(link_config, folder, stream_id, options.name, role)
+    stream = open_stream(link_config, folder, stream_id, options.name, role, takes_calls=bool(receipts))
     sources = Sources(link_config, spools, options.name)
     scraper = Scraper(options.scraping, sources) if options.scraping else None
     receiver = Receiver(stream, sources) if options.otlp else None

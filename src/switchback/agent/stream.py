@@ -2,8 +2,10 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from copy import copy
 from functools import partial
 from random import Random
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -16,16 +18,25 @@ from switchback.node.link import tls
 from switchback.node.link.config import LinkConfig
 from switchback.node.spool.folder import Folder
 from switchback.node.spool.orphans import boot_id
-from switchback.node.spool.records import Origin
+from switchback.node.spool.records import Origin, SpooledBatch
 from switchback.node.spool.spool import Spool
+from switchback.timing import RECORD_WINDOW_US
 from switchback.wire.batch import Rows
 from switchback.wire.messages import Grant, Role
 from switchback.wire.node_report import NodeReport
-from switchback.wire.vouch import CacheQuestion, CacheReport, CacheState
+from switchback.wire.vouch import CacheQuestion, CacheReport, CacheState, CallId
 
 CLOSE_TIMEOUT_S = 5.0
 ROOM_NEEDED_BYTES = 128 << 20
 """More than the largest cut."""
+
+
+class CallRows(NamedTuple):
+    """Rows that came from no record call have neither a digest nor an id."""
+
+    digest: int | None
+    id: CallId | None
+    rows: list[Rows]
 
 
 class AgentStream(GrantHolder):
@@ -52,25 +63,39 @@ class AgentStream(GrantHolder):
     def has_committed(self, debt: bytes = b"", members: tuple[str, ...] = ()) -> bool:
         return (self.debt, self._members) == (debt, members) and self._committed_seq > self._debt_seq
 
-    def cut(
-        self,
-        rows: Sequence[Rows],
-        seen: Observations,
-        watermark_us: int,
-        calls: Sequence[tuple[int, list[Rows]]] = (),
-    ) -> None:
-        """Each of the record `calls`, a digest and its rows, gets batches that hold no other rows.
+    def cut(self, rows: Sequence[Rows], seen: Observations, watermark_us: int) -> None:
+        """What the disk refuses waits in memory."""
+        self.spool.log(self._batches_of([CallRows(None, None, [*rows, *seen.rows])], seen, watermark_us))
+        self._ship(seen)
 
-        A treatment waits until its debt is committed, so a new debt does not wait for the commit tick.
-        """
-        parts: list[tuple[int | None, list[Rows]]] = list(calls)
-        if rows or seen.rows or not calls:
-            parts.append((None, [*rows, *seen.rows]))
-        (call, last), node, batches = parts.pop(), self.describe(), []
-        for digest, its_rows in parts:
-            batches += self.spool.batches_of(its_rows, None, False, (), CacheReport(node=node, call=digest))
-        report = replace(seen.report or CacheReport(), node=node, call=call) if node else seen.report
-        self.spool.log(batches + self.spool.batches_of(last, watermark_us, True, seen.dropped, report))
+    def cut_calls(self, calls: Sequence[CallRows], seen: Observations, watermark_us: int) -> bool:
+        """Each call gets batches that hold no other rows. Unless the disk takes them all, nothing is cut."""
+        spool, before, dropped = self.spool, copy(self.spool.progress), self.spool.dropped
+        parts = [*calls, CallRows(None, None, list(seen.rows))] if seen.rows else calls
+        batches = self._batches_of(parts, seen, watermark_us)
+        if spool.dropped == dropped and spool.log(batches):
+            self._ship(seen)
+            return True
+        for batch in batches:
+            if entry := spool.backlog.entries.get(batch.seq):
+                spool.backlog.remove(entry)
+        spool.progress, spool.dropped = before, dropped
+        return False
+
+    def _batches_of(
+        self, parts: Sequence[CallRows], seen: Observations, watermark_us: int
+    ) -> list[SpooledBatch]:
+        (*first, last), node, batches = parts, self.describe(), []
+        for each in first:
+            own = CacheReport(node=node, call=each.digest, call_id=each.id)
+            batches += self.spool.batches_of(each.rows, None, False, (), own)
+        report = seen.report
+        if node:
+            report = replace(report or CacheReport(), node=node, call=last.digest, call_id=last.id)
+        return batches + self.spool.batches_of(last.rows, watermark_us, True, seen.dropped, report)
+
+    def _ship(self, seen: Observations) -> None:
+        """A treatment waits until its debt is committed, so a new debt does not wait for the commit tick."""
         state = seen.report.state if seen.report else None
         if state and (state.debt, state.members) != (self.debt, self._members):
             self.debt, self._members, self._debt_seq = (
@@ -119,13 +144,21 @@ def link_config_of(config: ClientConfig, cluster: str) -> LinkConfig:
     )
 
 
-def open_stream(link_config: LinkConfig, folder: Folder, stream: str, name: str, role: Role) -> AgentStream:
-    return AgentStream(link_config, new_spool(link_config, folder, stream, name, role))
+def open_stream(
+    link_config: LinkConfig, folder: Folder, stream: str, name: str, role: Role, *, takes_calls: bool = False
+) -> AgentStream:
+    """Record calls can be about the time before it began, so it then answers for that too."""
+    age_us = RECORD_WINDOW_US if takes_calls else 0
+    return AgentStream(link_config, new_spool(link_config, folder, stream, name, role, age_us))
 
 
-def new_spool(link_config: LinkConfig, folder: Folder, stream: str, name: str, role: Role) -> Spool:
+def new_spool(
+    link_config: LinkConfig, folder: Folder, stream: str, name: str, role: Role, age_us: int = 0
+) -> Spool:
     now_us = link_config.clock.monotonic_us()
-    origin = Origin(stream, name, role, boot_id(), now_us, link_config.clock.wall_us() - now_us)
+    origin = Origin(
+        stream, name, role, boot_id(), max(0, now_us - age_us), link_config.clock.wall_us() - now_us
+    )
     spool = Spool(folder, origin)
     spool.log([])
     return spool

@@ -315,8 +315,7 @@ class Ledger:
 
     def _take_report(self, stream_id: str, stream: RosterEntry, report: CacheReport) -> None:
         state = self.state
-        if report.call is not None:
-            calls.note(state, report.call, stream_id)
+        calls.note(state, report, stream_id)
         if report.node and report.node.flips and state.format > 2:
             until_us = max(stream.watermark_us, stream.latest_us + 1)
             state.caches.restores.take(stream_id, report.node.flips, stream.born_us, until_us, state.at_us)

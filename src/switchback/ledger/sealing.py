@@ -4,12 +4,15 @@ A block may seal when:
 
 1. each stream on the roster has a watermark past its end, has ended, or is missing;
 2. `NEWBORN_WAIT_US` has passed since its end, since the last of those reports, and since its owner's start;
-3. no Hello that is still queued comes from a stream born before its end; and
-4. the block before it has sealed.
+3. no Hello that is still queued comes from a stream born before its end;
+4. the block before it has sealed; and
+5. if an agent has been taking record calls, its clients have had their time, and the wait has passed again.
 
 Rule 2 is for nodes born during a cut of the network, which need not be long enough for anyone to notice.
 A cut that hides such a node also holds up its neighbours' reports, so the last report comes after the cut
 has healed, and the newborn node registers within the wait.
+
+Rule 5 is for an agent that restarts. While it runs, its own watermark gives its clients their time.
 
 In a cluster of several shards, all this must have held in every one before any closes its part of the seal.
 `server.ingest.joint_sealing` has the order in which they do so.
@@ -31,7 +34,13 @@ from switchback.ledger.state import State
 from switchback.schedule.experiment import DEFAULT_MISSING_AFTER_US, Experiment
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
-from switchback.timing import NEWBORN_WAIT_US, report_window_us
+from switchback.timing import (
+    BATCH_INTERVAL_US,
+    LONGEST_REQUEST_US,
+    NEWBORN_WAIT_US,
+    RECORD_WINDOW_US,
+    report_window_us,
+)
 
 AWAY_US = 3 * SECOND_US
 """A stream that owes a report and is heard more often than this is catching up."""
@@ -69,7 +78,7 @@ def due(
         if (
             plan.experiment in stuck
             or found[plan.experiment] >= most
-            or state.at_us < plan.end_us + NEWBORN_WAIT_US
+            or state.at_us < _soonest_us(state, plan)
             or state.worked_us < tally.held_until_worked_us
             or unregistered_born_us < plan.end_us
             or awaits_any(plan)
@@ -148,7 +157,7 @@ def next_step_us(state: State, transit_us: int) -> int | None:
         expected_us = _reported_us(tally.plan) + transit_us
         if expected_us <= state.at_us < expected_us + AWAY_US and any(awaited(state, tally.plan)):
             expected_us = state.at_us + transit_us
-        times_us += expected_us, max(held_us, tally.plan.end_us + NEWBORN_WAIT_US)
+        times_us += expected_us, max(held_us, _soonest_us(state, tally.plan))
     return min((time_us for time_us in times_us if time_us > state.at_us), default=None)
 
 
@@ -168,6 +177,13 @@ def note_report(state: State, stream: RosterEntry, until_us: float, held_back_us
     for tally in state.tallies:
         if tally.plan.end_us <= until_us and stream.owes(tally.plan):
             tally.held_until_worked_us = max(tally.held_until_worked_us, wait_ends_us)
+
+
+def _soonest_us(state: State, plan: BlockPlan) -> int:
+    """An agent hands out stamps until its next report is due, and a request may end long after its stamp."""
+    since_us = plan.start_us - LONGEST_REQUEST_US - BATCH_INTERVAL_US
+    has_clients = state.served_apps_us is not None and state.served_apps_us >= since_us
+    return plan.end_us + RECORD_WINDOW_US * has_clients + NEWBORN_WAIT_US
 
 
 def _reported_us(plan: BlockPlan) -> int:

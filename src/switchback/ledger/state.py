@@ -58,6 +58,10 @@ class State(msgspec.Struct, array_like=True):
     """The stream that delivered each recent record call, oldest first; see `ledger.calls`."""
     last_call_us: int = 0
     debts: Debts = msgspec.field(default_factory=Debts)
+    call_ids: dict[int, tuple[int, int, int]] = {}
+    """Like `calls`, by the digest of the id: the stream, and the call's `contents` and `taken_s`."""
+    served_apps_us: int | None = None
+    """When an agent that takes record calls last reported."""
 
     @property
     def is_split(self) -> bool:

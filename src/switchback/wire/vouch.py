@@ -110,6 +110,17 @@ class DriverReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Experiments that its callback is not meant for."""
 
 
+class CallId(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What names a record call, however its client wrote it."""
+
+    digest: Count
+    """Of its id."""
+    contents: Count
+    """A checksum of its measurements, in any order."""
+    taken_s: Count
+    """When its agent took it."""
+
+
 class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The cache is the one with the stream's node name. The batch's watermark covers vouches too."""
 
@@ -130,3 +141,4 @@ class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     call: Count | None = None
     """A digest of the record call that the batch's rows came from. Only one stream's copy is stored."""
     driver: DriverReport | None = None
+    call_id: CallId | None = None

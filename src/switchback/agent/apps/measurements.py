@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from operator import itemgetter
 from typing import Annotated, Any
+from zlib import crc32
 
 import msgspec
 from msgspec import Meta
@@ -19,6 +20,7 @@ from msgspec import Meta
 from switchback.agent.apps.signed_stamps import SignedStamps, Signer
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
+from switchback.timing import LONGEST_REQUEST_US
 from switchback.wire import _columns
 from switchback.wire.batch import Rows
 from switchback.wire.labels import Columns, LabelLimit, with_labels
@@ -28,7 +30,6 @@ from switchback.wire.stamp import Stamp, mixed_unless
 MAX_MEASUREMENTS = 10_000
 MAX_AGE_US = 3600 * SECOND_US
 """Shorter than receipts are kept, so that a call whose receipt has gone is refused."""
-LONGEST_REQUEST_US = 60 * SECOND_US
 CLOCK_SLACK_US = SECOND_US
 _ROWS_A_TURN = 100
 
@@ -53,9 +54,12 @@ class Sorted(msgspec.Struct):
     unstamped: int = 0
     """Had no stamps, or none that was signed with this agent's key."""
     stale: int = 0
+    contents: int = 0
+    """A checksum of the measurements, which neither their order nor the way they were written changes."""
 
 
 _decoder = msgspec.json.Decoder(RecordCall)
+_encode_sorted = msgspec.json.Encoder(order="deterministic").encode
 
 
 def parse(body: bytes) -> RecordCall:
@@ -79,6 +83,7 @@ def sort_out(call: RecordCall, signer: Signer, now_us: int, wall_us: int, into: 
                 f"measurements[{index}].time_ms is {each.time_ms:.0f}, but the agent's clock says "
                 f"{wall_us // 1000}. Give milliseconds since 1970, from within the last hour."
             )
+        into.contents = (into.contents + crc32(_encode_sorted(each))) % (1 << 32)
         time_us = now_us - age_us
         stamps: tuple[Stamp, ...] = ()
         signed = signer.check(each.stamp) if type(each.stamp) is str else _merge(each.stamp or (), signer)

@@ -5,18 +5,21 @@ marked as unsure, with the number that its batch is about to get. The mark is cl
 be sent. A new agent that finds the mark looks in the dead one's spool: if the batch is not there, it never
 existed, and the receipt is void. After a reboot the spool proves nothing, so the receipt stands: a call can
 then be lost, but is never counted twice.
+
+A full disk may refuse the batch, and then the removal of its receipts too. Later batches get its number, so
+the spool no longer tells. An empty file, which needs no room, then says from which number the marks are void.
 """
 
+import contextlib
 import sqlite3
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
-from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.node.spool.records import read_cuts
+from switchback.timing import CALLS_KEPT_US
 
-KEPT_US = 2 * 3600 * SECOND_US
 _FORMAT = 1
 _SCHEMA = f"""
     CREATE TABLE IF NOT EXISTS receipts (id TEXT PRIMARY KEY, digest BLOB, at_us INTEGER) WITHOUT ROWID;
@@ -33,7 +36,9 @@ class Receipts:
 
     def __init__(self, path: Path, boot: str) -> None:
         """Open before any old spool is adopted."""
-        self._boot = boot
+        self._boot, self._path = boot, path
+        self._void_seq: int | None = None
+        """The receipts that are marked with this number, or a later one, have no batch."""
         try:
             self._db = db = sqlite3.connect(path, check_same_thread=False)
             if db.execute("PRAGMA user_version").fetchone()[0] > _FORMAT:
@@ -41,21 +46,57 @@ class Receipts:
             db.execute("PRAGMA journal_mode = WAL")
             db.executescript(_SCHEMA)
             with db:
+                for note in self._void_notes():
+                    self._remove_from(int(note.suffix[1:]))
                 unsure = db.execute("SELECT DISTINCT spool, seq FROM unsure WHERE boot = ?", (boot,))
                 if boot and any(_never_cut(Path(spool), seq) for spool, seq in unsure.fetchall()):
                     db.execute("DELETE FROM receipts WHERE id IN (SELECT id FROM unsure)")
                 db.execute("DELETE FROM unsure")
-        except sqlite3.Error as error:
+            self._end_void()
+        except (sqlite3.Error, OSError) as error:
             raise InputError(
                 f"{path} cannot be used ({error}). Delete it, if no client is retrying a record call."
             ) from error
 
     def claim(self, calls: Sequence[tuple[str, bytes]], spool: Path, seq: int, now_us: int) -> list[Outcome]:
-        """Each call is an id and its body's digest. Cut the new ones as batch `seq`, then call `settle`."""
+        """Each call is an id and its body's digest. Empty if the disk refuses.
+
+        Cut the new ones as batch `seq` and call `settle`, or else call `void`.
+        """
+        try:
+            outcomes = self._claim(calls, spool, seq, now_us)
+            if self._void_seq is not None:
+                self._end_void()
+        except (sqlite3.Error, OSError):
+            self.void(seq)  # A commit that has failed may still be on the disk.
+            return []
+        return outcomes
+
+    def settle(self) -> None:
+        """If the disk refuses, the next claim clears the marks, and till then the spool bears them out."""
+        with contextlib.suppress(sqlite3.Error):
+            self._db.execute("PRAGMA synchronous = NORMAL")
+            with self._db as db:
+                db.execute("DELETE FROM unsure")
+
+    def void(self, seq: int) -> None:
+        """Take back the last claim. The next claim, or the next agent, removes its receipts."""
+        if self._void_seq is None:
+            self._void_seq = seq
+        with contextlib.suppress(OSError):
+            Path(f"{self._path}-void.{self._void_seq}").touch()
+
+    def close(self) -> None:
+        self._db.close()
+
+    def _claim(self, calls: Sequence[tuple[str, bytes]], spool: Path, seq: int, now_us: int) -> list[Outcome]:
         outcomes: list[Outcome] = []
         self._db.execute("PRAGMA synchronous = FULL")
         with self._db as db:
-            db.execute("DELETE FROM receipts WHERE at_us < ?", (now_us - KEPT_US,))
+            if self._void_seq is not None:
+                self._remove_from(self._void_seq)
+            db.execute("DELETE FROM unsure")
+            db.execute("DELETE FROM receipts WHERE at_us < ?", (now_us - CALLS_KEPT_US,))
             for call, digest in calls:
                 if found := db.execute("SELECT digest FROM receipts WHERE id = ?", (call,)).fetchone():
                     outcomes.append("duplicate" if found[0] == digest else "conflict")
@@ -65,13 +106,16 @@ class Receipts:
                     outcomes.append("new")
         return outcomes
 
-    def settle(self) -> None:
-        self._db.execute("PRAGMA synchronous = NORMAL")
-        with self._db as db:
-            db.execute("DELETE FROM unsure")
+    def _remove_from(self, seq: int) -> None:
+        self._db.execute("DELETE FROM receipts WHERE id IN (SELECT id FROM unsure WHERE seq >= ?)", (seq,))
 
-    def close(self) -> None:
-        self._db.close()
+    def _void_notes(self) -> list[Path]:
+        return list(self._path.parent.glob(f"{self._path.name}-void.*"))
+
+    def _end_void(self) -> None:
+        for note in self._void_notes():
+            note.unlink()
+        self._void_seq = None
 
 
 def _never_cut(spool: Path, seq: int) -> bool:

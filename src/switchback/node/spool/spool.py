@@ -141,7 +141,9 @@ class Spool:
     ) -> list[SpooledBatch]:
         """They must be logged. The last moves the watermark, and has `lost` and all of `cache`."""
         progress, offset_us = self.progress, self._offset_us
-        in_each = cache and CacheReport(node=cache.node, call=cache.call, driver=cache.driver)
+        in_each = cache and CacheReport(
+            node=cache.node, call=cache.call, driver=cache.driver, call_id=cache.call_id
+        )
         vague, groups = self._part_vague(groups)
         parts, held_us, final_us = list(split(vague, self._batch_bytes)), None, None
         doubted = len(parts)
@@ -170,12 +172,13 @@ class Spool:
             batches.append(self._append(self._encode([], final_us, lost, cache), final_us))
         return batches
 
-    def log(self, batches: list[SpooledBatch]) -> None:
-        """Write them as one record, with `progress` as it now stands."""
+    def log(self, batches: list[SpooledBatch]) -> bool:
+        """Write them as one record, with `progress` as it now stands. False if they are only in memory."""
         if batches:
             self.progress.fix = self._fix
-        if not self.backlog.add(Cut(self.origin, self.progress, batches)):
+        if not (written := self.backlog.add(Cut(self.origin, self.progress, batches))):
             self.remove_page(self.progress.page)  # Or else an adopter would cut its rows again.
+        return written
 
     def _part_vague(self, groups: list[Rows]) -> tuple[list[Rows], list[Rows]]:
         """A source's rows stand for spans of time, and it dates them itself."""

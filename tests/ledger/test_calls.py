@@ -1,0 +1,69 @@
+"""A block waits for an agent's clients though the agent restarts, and a call's id is not taken for ever."""
+
+import msgspec
+import pytest
+
+from switchback.ledger import calls, sealing
+from switchback.ledger.ledger import Ledger
+from switchback.ledger.records import Deliver, Leave
+from switchback.wire.batch import decode_batch, encode_batch
+from switchback.wire.node_report import NodeReport
+from switchback.wire.vouch import CacheReport, CallId
+from tests.ledger.driver import T0, Driver, S, rows
+
+A, B = "0" * 31 + "a", "0" * 31 + "b"
+
+
+def batch_of(stream, second, report, *groups):
+    batch = decode_batch(encode_batch(stream, 0, T0 + round(second * S), groups))
+    return msgspec.structs.replace(batch, cache=report)
+
+
+@pytest.mark.parametrize(
+    ("serves_apps", "left_s", "block", "seals_s"),
+    [
+        (True, 59.8, 0, 68),
+        (True, 60.1, 0, 68),
+        (True, 30, 0, 68),
+        (True, 59.8, 1, 128),
+        (True, 30, 2, 183),
+        (False, 59.8, 0, 63),
+    ],
+)
+def test_a_block_waits_for_the_clients_of_an_agent_that_has_left(serves_apps, left_s, block, seals_s):
+    driver = Driver()
+    driver.open(block)
+    driver.join(A)
+    last = batch_of(A, left_s, CacheReport(node=NodeReport(serves_apps=serves_apps)))
+    driver.at(left_s).apply(Deliver(msgspec.msgpack.encode(last), 0, False))
+    driver.apply(Leave(A, None))
+    driver.ledger = Ledger.restore(driver.ledger.checkpoint())
+    assert driver.at(seals_s - 0.1).seal() == []
+    assert sealing.next_step_us(driver.ledger.state, 0) == T0 + seals_s * S
+    assert len(driver.at(seals_s).seal()) == 1
+
+
+@pytest.mark.parametrize(
+    ("digest", "call_id", "repeat", "named"),
+    [
+        (1, None, True, False),
+        (2, CallId(7, 70, 3600), True, False),
+        (2, CallId(7, 71, 3600), True, True),
+        (2, CallId(8, 70, 0), False, False),
+        (2, CallId(7, 71, 7200), False, False),
+    ],
+    ids=[
+        "from an older agent",
+        "written anew",
+        "other measurements",
+        "another id",
+        "an id that is free again",
+    ],
+)
+def test_a_call_is_known_by_its_bytes_or_its_id(digest, call_id, repeat, named):
+    state = Driver().at(10).ledger.state
+    calls.note(state, first := CacheReport(call=1, call_id=CallId(7, 70, 0)), A)
+    assert not calls.is_repeat(state, batch_of(A, 0, first))
+    second = batch_of(B, 0, CacheReport(call=digest, call_id=call_id), rows([], [1, 2]))
+    assert calls.is_repeat(state, second) == repeat
+    assert [each.count for each in calls.drops_of(state, second)] == [2] * named
