@@ -51,7 +51,7 @@ class Core:
         self.health = health = HealthMonitor(clock, copies_needed)
         self.catalog = catalog = Catalog(meta, self._now, first_tokens, self._catalog_changed)
         self.time = FleetTime(membership, health, meta, clock, copies_needed, catalog)
-        self.halts = Halts(catalog, self._catalog_changed)
+        self.halts = Halts(catalog, self._catalog_changed, clock, self.time.left_off_us)
         self.shards: Mapping[str, OwnedShard] = {}
         """Only an owner has any."""
         self._catalog_reads = asyncio.Queue[CatalogRead]()

@@ -21,6 +21,7 @@ It then begins no earlier than the servers left off.
 """
 
 import asyncio
+import contextlib
 import logging
 from math import inf
 from statistics import median_high, median_low
@@ -29,9 +30,11 @@ import msgspec
 
 from switchback.api.status import JUMP_US, Jump
 from switchback.clock import DRIFT_PPM, SECOND_US, Fix, Interval, ServerClock, drift_us, observe
+from switchback.errors import UnavailableError
 from switchback.metadata.store import MetaStore, Outcome
 from switchback.schedule.experiment import DEFAULT_LEASE_US
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.open_blocks import all_sealed
 from switchback.server.placement.briefing import MOST_WITNESSES
 from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat import Bookmark
@@ -101,6 +104,8 @@ class FleetTime:
         self._waiting_since_us = inf
         self._accepted: Jump | None = None
         """The last that an operator accepted."""
+        self._all_sealed_us = -inf
+        """When no block was last found to wait for its seal."""
         self._checks = TimeChecks()
         self._set_us = -inf
         """When this server last set fleet time, by a jump or a start."""
@@ -129,6 +134,10 @@ class FleetTime:
         """This server's last, from before it restarted."""
         self._recalled = bookmark
 
+    def left_off_us(self) -> int:
+        """Fleet time as this server last had it before it started. 0 if it never did."""
+        return self._recalled.fleet_us if self._recalled else 0
+
     def bookmark(self) -> Bookmark | None:
         if (now := self.now()) is None:
             return self._recalled
@@ -154,12 +163,24 @@ class FleetTime:
         calls = TimeCalls(membership, health, self._clock, ask, self._hear, lambda: self.fix is None)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(calls.run())
+            tasks.create_task(self._watch_seals())
             while True:
                 if health.own() > Health.DOUBTED:
                     self._carry_on()
                     if membership.assignment.time_keeper == membership.name:
                         self._keep()
                 await asyncio.sleep((ASK_EVERY_US if self.fix else TURN_US) / SECOND_US)
+
+    async def _watch_seals(self) -> None:
+        """Only while this server would jump."""
+        while True:
+            await asyncio.sleep(ASK_EVERY_US / SECOND_US)
+            assignment, jump = self._membership.assignment, self.wanted_jump()
+            if assignment.time_keeper == self._membership.name and jump and abs(jump.by_us) > JUMP_US:
+                asked_us = self._clock.monotonic_us()
+                with contextlib.suppress(UnavailableError):
+                    sealed = await all_sealed(self._meta, assignment, self._catalog.clusters())
+                    self._all_sealed_us = asked_us if sealed else -inf
 
     def _hear(self, name: str, sent_us: int, reading: Reading) -> None:
         now_us, keeper = self._clock.monotonic_us(), self._membership.assignment.time_keeper
@@ -338,6 +359,9 @@ class FleetTime:
             and abs(accepted.from_us - jump.from_us) < _ACCEPTANCE_LASTS_US
         ):
             return True
+        begun = any(each.experiment.start_us <= jump.from_us for each in self._catalog.histories.values())
+        if begun and now_us - self._all_sealed_us > _READING_LASTS_US:
+            return False  # A node that is cut off would find that its backlog is dated wrongly.
         if jump.by_us < 0:
             return self._catalog.at_rest_since(jump.from_us + jump.by_us)
         # Nodes check their clocks when they report, so a block's last batches must be in first.

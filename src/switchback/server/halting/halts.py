@@ -3,6 +3,9 @@
 Control and excluded is always safe, and a halt is final. So a server may act on one alone: it marks the
 experiment as halted in its grants, and names it to the nodes that it has to turn away. It tries to commit the
 halt until that works. The commit is dated when it happens, since until then other servers may extend leases.
+
+Results end when the halt was asked for. A server without fleet time cannot say when that is, and its wall
+clock may be wrong. So it notes its own clocks, and works out the date from the halt's age when it commits.
 """
 
 import asyncio
@@ -12,6 +15,7 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 
+from switchback.clock import ServerClock, SystemClock
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule.versions import History, Trip
 from switchback.server.catalog.catalog import Catalog
@@ -30,6 +34,8 @@ class AskedHalt(msgspec.Struct, frozen=True):
     by: str
     """A credential's id. Empty if the halt is automatic."""
     trip: Trip | None = None
+    undated: tuple[str, int] | None = None
+    """The server's boot and monotonic clock, if it had no fleet time. `asked_us` is then its wall clock."""
 
 
 class KnownExperiment(msgspec.Struct, frozen=True):
@@ -46,8 +52,18 @@ class LastRead(msgspec.Struct, frozen=True):
 
 
 class Halts:
-    def __init__(self, catalog: Catalog, regrant: Callable[[], None] = lambda: None) -> None:
-        """`regrant` gives every connected node a new grant."""
+    def __init__(
+        self,
+        catalog: Catalog,
+        regrant: Callable[[], None] = lambda: None,
+        clock: ServerClock | None = None,
+        left_off_us: Callable[[], int] = lambda: 0,
+    ) -> None:
+        """`regrant` gives every connected node a new grant.
+
+        `left_off_us` gives the last fleet time that this server had before it started.
+        """
+        self._clock, self._left_off_us = clock or SystemClock(), left_off_us
         self.uncommitted: Mapping[str, AskedHalt] = {}
         self._catalog = catalog
         self._regrant = regrant
@@ -82,6 +98,11 @@ class Halts:
         if added:
             self._regrant()
 
+    def asked_now(self, by: str) -> AskedHalt:
+        if now := self._catalog.now():
+            return AskedHalt(now.middle_us, by)
+        return AskedHalt(self._clock.wall_us(), by, undated=(self._clock.boot(), self._clock.monotonic_us()))
+
     def ask(self, name: str, halt: AskedHalt) -> None:
         """It holds on this process at once."""
         known = self.last_read.experiments
@@ -93,7 +114,7 @@ class Halts:
         """Of a halt that waits. On UnavailableError it goes on waiting."""
         halt = self.uncommitted[name]
         try:
-            history = await self._catalog.halt(name, halt.by, halt.trip, halt.asked_us)
+            history = await self._catalog.halt(name, halt.by, halt.trip, self._date_us(halt))
         except InputError:
             self._forget(name)
             raise
@@ -113,6 +134,16 @@ class Halts:
                             await self.commit(name)
                 except InputError as error:
                     log.warning("dropping the halt of %s: %s", name, error)
+
+    def _date_us(self, halt: AskedHalt) -> int:
+        if halt.undated is None:
+            return halt.asked_us
+        now_us, (boot, monotonic_us) = self._catalog.known_now().middle_us, halt.undated
+        if boot and boot == self._clock.boot():
+            age_us = self._clock.monotonic_us() - monotonic_us
+        else:
+            age_us = self._clock.wall_us() - halt.asked_us
+        return max(now_us - max(age_us, 0), self._left_off_us())
 
     def _forget(self, name: str) -> None:
         self.obey({other: halt for other, halt in self.uncommitted.items() if other != name})

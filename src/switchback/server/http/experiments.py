@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-import time
 from collections.abc import Callable, Collection, Coroutine
 from typing import Annotated, Any
 
@@ -124,9 +123,9 @@ def routes(
     @open_to_halt_role
     async def halt(request: web.Request) -> Summary | PartialHalt:
         """Put every node on control, for good. With no quorum it holds on this server, which answers 503."""
-        name, now = request.match_info["name"], catalog.now()
+        name = request.match_info["name"]
         rules.check_name("name", name)
-        asked = AskedHalt(now.middle_us if now else time.time_ns() // 1000, caller(request).id)
+        asked = halts.asked_now(caller(request).id)
         halts.ask(name, asked)
         saving = asyncio.create_task(disk.save())
         if pass_on and name in halts.last_read.experiments:

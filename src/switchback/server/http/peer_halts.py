@@ -25,7 +25,8 @@ class PassedHalt(msgspec.Struct, frozen=True):
 def routes(halts: Halts) -> list[web.RouteDef]:
     async def take(request: web.Request) -> web.Response:
         passed = await read_json(request, PassedHalt)
-        halts.ask(passed.name, passed.halt)
+        # Another server's own clocks mean nothing here.
+        halts.ask(passed.name, halts.asked_now(passed.halt.by) if passed.halt.undated else passed.halt)
         return json_response(None)
 
     return [web.post(ROOT + "/halts", take)]

@@ -162,7 +162,9 @@ class OwnedShards:
         shard.drop_ledger(Stage.RELEASED)
 
     def _load(self, shard: OwnedShard) -> ShardLoad:
-        streams = len(shard.senders.by_stream)
-        return shard.meter.load(
+        streams, held, now = len(shard.senders.by_stream), shard.held, self._time.now()
+        load = shard.meter.load(
             self.clock.monotonic_us(), self.name, shard.epoch, streams, shard.measurements
         )
+        sealed = held and now and not held.ledger.state.unsealed() and held.plans_due(now.high_us) == []
+        return replace(load, sealed=bool(sealed))

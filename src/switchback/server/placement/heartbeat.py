@@ -41,6 +41,8 @@ class ShardLoad(msgspec.Struct, frozen=True, array_like=True):
     process: str = ""
     unused: bool = False
     """No node has needed it for a long time."""
+    sealed: bool = False
+    """So is every block that has begun."""
 
 
 class Bookmark(msgspec.Struct, frozen=True, array_like=True):
