@@ -3,6 +3,7 @@
 import contextlib
 import json
 import threading
+import time
 
 import pytest
 
@@ -81,6 +82,18 @@ def test_an_app_that_asks_applies_it_and_a_metric_that_it_lacks_is_urgent(rig, a
     assert (
         "Nobody applies" not in said and "metric x" not in said and "othing applied" not in json.dumps(found)
     )
+
+
+def test_labels_are_not_listed_as_metrics(rig):
+    agent = Agent(rig, "--cluster", "a", "--listen", 0)
+    rig.create(block="1s", clusters=("a",), arms=POOLS, metrics=("x", "error"))
+
+    def said():
+        row = {"time_ms": time.time() * 1000, "metrics": {"x": 1}, "labels": {"route": "search"}}
+        call(f"{agent.url}/v1/record", {"id": str(time.time_ns()), "measurements": [row]})
+        return "The nodes there record" in (text := urgent(rig)) and text
+
+    assert "The nodes there record x." in until(said)
 
 
 def test_an_app_behind_an_agent_applies_it_once_it_evaluates_a_flag(rig):

@@ -13,6 +13,7 @@ import pytest
 from switchback.api.totals import TotalsView
 from switchback.cli.client import Client
 from switchback.config import TLS_NAME
+from switchback.errors import InputError
 from switchback.schedule.experiment import MINUTE_US
 from switchback.wire import messages as wire
 from switchback.wire.addresses import host_and_port
@@ -47,6 +48,9 @@ def test_a_plan_from_the_servers_totals_is_the_plan_from_the_same_history_in_a_f
     one_server.down()
     one_server.up()
 
+    for beyond in "minutes=0", "minutes=1441", "days=0":
+        with pytest.raises(InputError, match="out of range"):
+            Client().get(f"/v1/totals?metric=latency_ms&{beyond}", type=TotalsView)
     totals = Client().get("/v1/totals?metric=latency_ms&cluster=b", type=TotalsView)
     assert (totals.clusters, totals.start_us, totals.counts[0][:MINUTES]) == (["b"], start_us, [4] * MINUTES)
     assert totals.sums[0][:MINUTES] == list(map(math.fsum, values["b"].reshape(MINUTES, -1)))

@@ -276,6 +276,11 @@ def test_the_page_command_needs_no_certificate_and_no_token(one_server, page):
                 page.request.get(f"{origin}/v1/status", headers={"Authorization": f"Bearer {key}"}).status
                 == 404
             )
+            for header in {"Host": "elsewhere.example"}, {"Origin": "http://elsewhere.example"}:
+                signed = {"Authorization": f"Bearer {key}", **header}
+                assert page.request.get(f"{origin}/v1/pages/fleet", headers=signed).status == 403
+            page.goto(f"{origin}/#key={key[:-1]}")  # As the key of an earlier run would be.
+            expect(page.get_by_role("alert")).to_contain_text("from an earlier run. Open the address")
         finally:
             running.terminate()
 

@@ -110,7 +110,7 @@ def mark(cluster: str, targets: tuple[str, ...], silent: bool, gone: bool, as_js
         raise InputError("Name the nodes to mark, or give --silent.")
     client, root = Client(), f"/v1/clusters/{segment(cluster)}"
     roster, look = client.get(f"{root}/nodes", type=list[Node]), f"`switchback nodes {cluster}` lists them."
-    chosen = [node for node in roster if silent and is_dead(node)]
+    chosen = [node for node in roster if silent and is_dead(node) and not node.connected]
     ended: list[str] = []
     for target in dict.fromkeys(targets):
         named = [node for node in roster if target in (node.node, node.stream)]

@@ -23,6 +23,10 @@ from switchback.errors import InputError, SwitchbackError
 from switchback.web import render
 
 _PAGE_PATH = re.compile(r"/v1/pages(/[\w:-][\w.:%-]*)+", re.ASCII)
+_LOOPBACK = re.compile(r"(127\.0\.0\.1|localhost|\[::1\])(:[0-9]+)?", re.IGNORECASE)
+"""Any port will do, since a tunnel may have another."""
+_KEY_PREFIX = "page-"
+_OPEN = "Open the address that `switchback page` printed."
 _TIMEOUT_S = 12
 
 
@@ -31,7 +35,7 @@ _TIMEOUT_S = 12
 @click.option("--no-browser", is_flag=True, help="Only print the address.")
 def page(port: int, no_browser: bool) -> None:
     """Open the web page in a browser, signed in and with no certificate warning. Runs until Ctrl-C."""
-    config, key = own_config(), secrets.token_urlsafe(24)
+    config, key = own_config(), _KEY_PREFIX + secrets.token_urlsafe(24)
     if not (token := config.reader_token or config.admin_token):
         raise InputError("This command needs `reader_token` or `admin_token` in the client configuration.")
     try:
@@ -53,17 +57,22 @@ def _handler(config: ClientConfig, token: str, key: str) -> type[BaseHTTPRequest
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
+            host = self.headers.get("Host", "")
+            if not _LOOPBACK.fullmatch(host) or self.headers.get("Origin") not in (None, f"http://{host}"):
+                return self._fail(HTTPStatus.FORBIDDEN, _OPEN)
             if self.path in fixed:
                 kind, text = fixed[self.path]
                 return self._send(HTTPStatus.OK, kind, text.encode())
             scheme, _, given = self.headers.get("Authorization", "").partition(" ")
             if scheme != "Bearer" or not re.fullmatch("[!-~]+", given):
-                return self._fail(HTTPStatus.UNAUTHORIZED, "Open the address that `switchback page` printed.")
+                return self._fail(HTTPStatus.UNAUTHORIZED, _OPEN)
+            is_key = secrets.compare_digest(given, key)
+            if given.startswith(_KEY_PREFIX) and not is_key:
+                return self._fail(HTTPStatus.UNAUTHORIZED, f"This address is from an earlier run. {_OPEN}")
             if not _PAGE_PATH.fullmatch(self.path):
                 return self._fail(HTTPStatus.NOT_FOUND, "There is no such page.")
             try:
-                sent = token if secrets.compare_digest(given, key) else given
-                status, answer = client.ask_any("GET", self.path, None, sent)
+                status, answer = client.ask_any("GET", self.path, None, token if is_key else given)
             except SwitchbackError as error:
                 return self._fail(HTTPStatus.SERVICE_UNAVAILABLE, str(error).partition("\n")[0])
             self._send(status, "text/html" if status == HTTPStatus.OK else "application/json", answer)

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from switchback.analysis.report import FIX_RECORDING, Verdict
 from switchback.api.blocks import Node, WaitingBlock
 from switchback.api.status import Concern, Phase, ServerStatus
+from switchback.clock import SECOND_US
 from switchback.schedule.views import Summary
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wording.format import NAMED, count, listed, size, span
@@ -21,6 +22,8 @@ LABELS = {
     "exclusions": "Losing blocks",
 }
 """For a list of experiments, by kind."""
+_CATCHING_UP_US = 3 * SECOND_US
+"""A node that delivers a backlog is heard more often."""
 _STOPPED = (
     "Too few are left to acknowledge or seal anything. Nodes spool their measurements, and run control "
     "when their lease ends."
@@ -90,12 +93,15 @@ def _of_etcd(servers: Sequence[ServerStatus], stopped: bool, others_down: bool) 
 
 
 def is_dead(node: Node) -> bool:
-    """One that has been away for less time may only be on its way to another server."""
-    return not node.connected and node.silent_us > BATCH_INTERVAL_US
+    """One that has been away for less time may only be on its way to another server.
+
+    A frozen process keeps its connection, but one that works speaks in every interval.
+    """
+    return node.silent_us > BATCH_INTERVAL_US * (2 if node.connected else 1)
 
 
 def of_wait(block: WaitingBlock, experiments: Sequence[str], now_us: int) -> Concern:
-    """`block` is the oldest that waits in its cluster."""
+    """`block` is the oldest that waits in its cluster, for each of `experiments`."""
     waited = f"Block {block.block:,} of {block.cluster} has waited {span(max(now_us - block.end_us, 0))}"
     holds_up = f"That holds up {listed(experiments)}"
     if not block.waiting_for:
@@ -111,7 +117,9 @@ def of_wait(block: WaitingBlock, experiments: Sequence[str], now_us: int) -> Con
             "afterwards is late."
         )
     else:
-        text = f"{waited} for {first.node}, which is catching up{more}. {holds_up}."
+        heard = first.silent_us < _CATCHING_UP_US
+        state = "is catching up" if heard else f"was last heard {span(first.silent_us)} ago"
+        text = f"{waited} for {first.node}, which {state}{more}. {holds_up}."
     return Concern("wait", text, command or f"switchback nodes {block.cluster}", True, list(experiments))
 
 
@@ -120,6 +128,7 @@ def mark_command(cluster: str, nodes: Sequence[Node], among: int) -> str:
     if not (dead := [node for node in nodes if is_dead(node)]):
         return ""
     many = len(dead) > NAMED or len(dead) == len(nodes) < among
+    many &= not any(node.connected for node in dead)  # `--silent` leaves those out.
     return shlex.join(["switchback", "mark", cluster, *(["--silent"] if many else map(_target, dead))])
 
 

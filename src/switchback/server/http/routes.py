@@ -50,7 +50,10 @@ def _route(
             named = {name: _read(request, name, kinds[name]) for name in kinds if name in request.query}
             if absent := [field.name for field in fields if field.required and field.name not in named]:
                 raise InputError(f"The query needs `{absent[0]}`.")
-            given["query"] = hints["query"](**named)
+            try:
+                given["query"] = msgspec.convert(named, hints["query"])
+            except msgspec.ValidationError as error:
+                raise InputError(f"The query is out of range: {error}.") from error
         if "body" in hints:
             given["body"] = await read_json(request, hints["body"])
         answer = await handler(request, **given)

@@ -16,6 +16,7 @@ from switchback.schedule.rules import suggestion
 from switchback.schedule.versions import History
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.results.sources import SourceTrouble, of_sources, troubles_of
+from switchback.wire.labels import MARK
 from switchback.wire.limits import MAX_METRICS
 from switchback.wording.format import listed
 
@@ -54,7 +55,8 @@ def sights_of(shard: OwnedShard) -> Iterator[Sight]:
         read = set(closed or ()).union(*(tally.read_metrics() for tally in tallies))
         if (unread := [metric for metric in first.metrics if metric not in read]) and known is None:
             groups = (group for sender in shard.senders.by_stream.values() for group in sender.meter.groups)
-            known = sorted({name for group in groups for name in group.metrics})[:MAX_METRICS]
+            columns = {column for group in groups for column in group.metrics}
+            known = sorted(column for column in columns if not column.startswith(MARK))[:MAX_METRICS]
         yield Sight(state.cluster, name, due, unread, applied(state, tallies[-1]), known or [], troubles)
 
 

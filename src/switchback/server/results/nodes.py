@@ -16,6 +16,7 @@ from switchback.wording.format import listed, span
 
 BEHIND_US = 3 * timing.BATCH_INTERVAL_US
 """A node is behind if its watermark is older than this."""
+_PLACED_WITHIN_US = timing.FAILOVER_US
 
 Histories = Mapping[str, History]
 
@@ -26,6 +27,8 @@ def with_overdue(histories: Histories, waiting: Sequence[WaitingBlock], now_us: 
     def overdue(block: WaitingBlock) -> bool:
         if (history := histories.get(block.experiment)) is None:
             return False
+        if history.halted_us is not None and block.end_us > history.halted_us:
+            return False  # No result rests on it.
         late_us = now_us - block.end_us - timing.seal_delay_us(history.experiment.block_us)
         return late_us > (timing.SEAL_COMMIT_US if block.waiting_for else BEHIND_US)
 
@@ -35,8 +38,9 @@ def with_overdue(histories: Histories, waiting: Sequence[WaitingBlock], now_us: 
 def of_silence(
     histories: Histories, waiting: Sequence[WaitingBlock], rosters: Sequence[RosterSummary], now_us: int
 ) -> Iterator[Concern]:
-    stuck = sorted((block for block in waiting if block.overdue), key=attrgetter("cluster", "end_us"))
-    by_cluster = {cluster: list(blocks) for cluster, blocks in groupby(stuck, attrgetter("cluster"))}
+    place = attrgetter("end_us", "cluster", "block")
+    stuck = sorted((block for block in waiting if block.overdue), key=place)
+    stuck_clusters = {block.cluster for block in stuck}
     running = [
         (history, _clusters_now(history, now_us)) for history in _in_state(histories, now_us, "running")
     ]
@@ -45,10 +49,10 @@ def of_silence(
         covering = [history for history, clusters in running if roster.cluster in clusters]
         if covering and (dead := _of_dead_cluster(roster, covering)):
             yield dead
-        elif covering and roster.cluster not in by_cluster:
+        elif covering and roster.cluster not in stuck_clusters:
             later += _of_slowest(roster, covering, now_us)
-    for blocks in sorted(by_cluster.values(), key=lambda blocks: blocks[0].end_us):
-        yield concerns.of_wait(blocks[0], sorted({block.experiment for block in blocks}), now_us)
+    for _, (first, *alike) in groupby(stuck, place):
+        yield concerns.of_wait(first, sorted(block.experiment for block in (first, *alike)), now_us)
     yield from later
 
 
@@ -104,6 +108,16 @@ def of_empty_clusters(histories: Histories, served: set[str], joined: set[str], 
         )
         found.append(Concern("nodes", text))
     return found
+
+
+def of_unserved(histories: Histories, unserved: set[str], now_us: int | None) -> Iterator[Concern]:
+    """A cluster gets its owner a moment after the first experiment names it."""
+    versions = (version for history in histories.values() for version in history.versions)
+    settled = (v for v in versions if now_us is None or now_us - v.created_us > _PLACED_WITHIN_US)
+    if lacking := unserved and unserved & {cluster for v in settled for cluster in v.experiment.weights}:
+        text = f"No working owner answered for {listed(lacking)}, so their nodes and blocks are not shown."
+        names = sorted(name for name, history in histories.items() if lacking & history.clusters())
+        yield Concern("install", text, urgent=True, experiments=names)
 
 
 def wanted_clusters(histories: Histories, now_us: int) -> set[str]:

@@ -20,7 +20,6 @@ from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.wire.vouch import Trouble
 from switchback.wording import concerns, states
 from switchback.wording.disk import MAKE_ROOM, outlook
-from switchback.wording.format import listed
 
 _CACHE_WORDS = {
     "left_on_treatment": "MAY BE LEFT ON TREATMENT",
@@ -107,9 +106,9 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
     if not catalog.restoration.done:
         yield Concern("install", UNFINISHED, urgent=True)
     all_known = of_working_servers(reports) and not any(report.server.busy for report in reports)
-    if all_known and (unserved := catalog.clusters() - served):
-        text = f"No working owner answered for {listed(unserved)}, so their nodes and blocks are not shown."
-        yield Concern("install", text, urgent=True)
+    if all_known:
+        now = catalog.now()
+        yield from nodes.of_unserved(catalog.histories, catalog.clusters() - served, now and now.middle_us)
     for report in reports:
         if (server := report.server).storage and server.storage.full:
             text = (

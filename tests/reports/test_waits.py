@@ -1,0 +1,56 @@
+"""What `status` and the page say about blocks that wait, and clusters with no owner, is true."""
+
+import pytest
+from msgspec.structs import replace
+
+from switchback.api.blocks import Node, WaitingBlock
+from switchback.schedule.versions import History
+from switchback.server.results import nodes
+from tests.analysis.worlds import experiment
+
+S = 1_000_000
+PLAN = experiment()
+NOW = PLAN.start_of(8)
+HISTORIES = {name: History.begin(replace(PLAN, name=name)) for name in "abc"}
+
+
+def waiting(name, block, silent_s=60, connected=False, awaited=1):
+    node = Node("0" * 32, "app", "app", connected, 0, silent_s * S, False)
+    return WaitingBlock(name, "cache", block, PLAN.start_of(block + 1), 0, awaited, [node])
+
+
+def said(*blocks, histories=HISTORIES):
+    return list(nodes.of_silence(histories, nodes.with_overdue(histories, blocks, NOW), [], NOW))
+
+
+@pytest.mark.parametrize(
+    ("silent_s", "words", "command"),
+    [
+        (1, "is catching up", "switchback nodes cache"),
+        (12, "was last heard", "switchback nodes cache"),
+        (25, "has been silent", "switchback mark cache app"),
+    ],
+)
+def test_a_connected_node_is_catching_up_only_while_it_is_heard(silent_s, words, command):
+    (concern,) = said(waiting("a", 2, silent_s, connected=True, awaited=30))
+    assert words in concern.text and concern.command == command
+
+
+def test_each_experiment_is_told_of_its_own_block():
+    found = said(waiting("a", 2), waiting("b", 5), waiting("c", 2))
+    assert [(each.text[:7], each.experiments) for each in found] == [
+        ("Block 2", ["a", "c"]),
+        ("Block 5", ["b"]),
+    ]
+
+
+def test_a_block_after_a_halt_holds_nothing_up():
+    halted = {"a": replace(HISTORIES["a"], halted_us=PLAN.start_of(3) + S)}
+    assert [len(said(waiting("a", block), histories=halted)) for block in (2, 3, 4)] == [1, 0, 0]
+
+
+def test_a_cluster_with_no_owner_concerns_its_own_experiments_once_it_could_have_one():
+    histories = {"a": HISTORIES["a"], "new": History.begin(replace(PLAN, name="new", weights={"z": 1}), NOW)}
+    assert list(nodes.of_unserved(histories, {"z"}, NOW + S)) == []
+    (concern,) = nodes.of_unserved(histories, {"z"}, NOW + 6 * S)
+    assert concern.urgent and concern.experiments == ["new"]
