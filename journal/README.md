@@ -182,6 +182,8 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 Each says who found the bug, how it showed, its cause, its fix and its test.
 
+- [On a full disk the agent accepted calls that it did not keep, or crashed](bug-agent-202-on-a-full-disk.md)
+- [An agent's restart sealed a block before its clients' 5 s were up](bug-agent-restart-seals-early.md)
 - [Two live agents with one name vouched for each other's caches](bug-agents-of-one-name.md)
 - [analyze shipped a rollout, and runs without twelve hours on treatment](bug-analyze-shipped-a-rollout.md)
 - [`audit` passed over damaged late rows](bug-audit-misses-damaged-late-rows.md)
@@ -190,6 +192,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [Blocks sealed without a source's counts, and named nothing](bug-blocks-sealed-short-unnamed.md)
 - [`clock --accept` ran a finished experiment again](bug-clock-accept-reruns-finished-experiment.md)
+- [Fleet time jumped while blocks still waited for a node that was cut off](bug-clock-jump-excludes-backlog.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
 - [A counter named X_count had the counter X added to it](bug-count-selector-adds-a-counter.md)
 - [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
@@ -258,7 +261,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](bug-one-bad-bit-ends-backups.md)
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
 - [A corrected clock, or one point dated ahead, moved requests under the other arm](bug-otlp-clock-moves-requests.md)
+- [The page and `status` said things that were not so](bug-page-false-statements.md)
 - [The page and the first line said untrue things beside a verdict](bug-page-misstated-a-verdict.md)
+- [A partial halt was dated by one server's wall clock](bug-partial-halt-dated-by-wall-clock.md)
 - [A paused or starved door kept a halt from its nodes](bug-paused-door-delays-a-halt.md)
 - [A time keeper whose clock stood still set the whole fleet back](bug-paused-keeper-sets-time-back.md)
 - [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)
@@ -278,7 +283,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server that was made for a restore took no halt without a quorum](bug-restore-server-waits-before-listening.md)
 - [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)
 - [A reused seed address made the agent drive another deployment](bug-reused-seed-address.md)
+- [A record call that was written anew counted again at another agent](bug-rewritten-call-counts-twice.md)
 - [After a credential's rotation, mixed requests were included](bug-rotation-breaks-baggage.md)
+- [After a token was rotated, agents refused each other's stamps](bug-rotation-splits-agents-stamps.md)
 - [Rotating the certificates stranded every spool](bug-rotation-strands-spools.md)
 - [Seals lack a node that was born in a cut, or a cut-off clone, and name nobody](bug-seals-lack-unknown-nodes.md)
 - [A server that could not reach S3 was given shards, and kept them](bug-server-without-s3-keeps-shards.md)

@@ -65,6 +65,24 @@ def test_an_id_counts_once_at_any_agent_however_the_call_is_written(rig):
     assert rig.json("audit", "prefetch")["ok"]
 
 
+def test_agents_take_each_others_stamps_across_a_rotation_of_their_token(rig, monkeypatch):
+    file = rig.folder / "node.toml"
+    issued = rig.json("credentials", "issue", "node", "--cluster", "*", "--out", file)
+    rig.create("prefetch", arms=DEPTHS, clusters=("a",))
+
+    def agent(name, config):
+        with monkeypatch.context() as patch:
+            patch.setenv("SWITCHBACK_CONFIG", str(config))
+            return Agent(rig, "--cluster", "a", "--name", name, "--listen", 0)
+
+    before = agent("before", file)
+    rig.cli("credentials", "rotate", issued["id"], "--out", rotated := rig.folder / "rotated.toml")
+    after = agent("after", rotated)
+    for giver, taker in (before, after), (after, before):
+        row = measurement(confirmed(giver)["metadata"]["stamp"], x=1)
+        assert call(f"{taker.url}/v1/record", {"id": taker.url, "measurements": [row]})[1]["unstamped"] == 0
+
+
 def test_an_agent_that_takes_calls_answers_for_the_seconds_before_it_began(rig):
     rig.create("prefetch", block="1h", arms=DEPTHS, clusters=("a",))
     Agent(rig, "--cluster", "a", "--listen", 0)

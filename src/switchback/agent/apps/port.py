@@ -106,6 +106,12 @@ class Port:
             ),
         ]
 
+    def _follow_key(self) -> bool:
+        """False until there is a grant, without which no stamp can be made or checked."""
+        if grant := self._stream.link.grant:
+            self._signer.follow(grant.signing_key)
+        return grant is not None
+
     async def _evaluate(self, request: web.Request, key: str | None) -> web.Response:
         try:
             msgspec.json.decode(await read_body(request, MAX_BODY_BYTES) or b"{}", type=Evaluation)
@@ -113,7 +119,7 @@ class Port:
             code = "INVALID_CONTEXT" if isinstance(error, msgspec.ValidationError) else "PARSE_ERROR"
             return failure(400, f'{error}. Send {{"context": {{}}}}.', code, key)
         grant_state, now_us = self._stream.grant_state, self._clock.monotonic_us()
-        if not (self._stream.ready and grant_state.fix):
+        if not (self._follow_key() and grant_state.fix):
             return failure(503, _NOT_READY, key=key)
         if self._moment.grant_state is not grant_state or now_us >= self._moment.until_us:
             self._moment = _Moment(grant_state, now_us)
@@ -132,7 +138,7 @@ class Port:
     async def _record(self, request: web.Request) -> web.Response:
         body = await read_body(request, MAX_BODY_BYTES)
         call = parse(body)
-        if (now := self._stream.now()) is None:
+        if not self._follow_key() or (now := self._stream.now()) is None:
             raise UnavailableError("The agent has not reached a Switchback server yet. Try again.")
         found = Sorted()
         for _ in sort_out(call, self._signer, now.middle_us, self._clock.wall_us(), found):
