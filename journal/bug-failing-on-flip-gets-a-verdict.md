@@ -16,7 +16,8 @@ A cache's driver raised on every try for treatment. All 11,100 rows of another n
 ## Fix
 
 A driver vouches only for spans in which its call had succeeded, and the rest are doubts for the whole cluster. That also covers a
-callback that hangs, or outlasts the washout. `status` names the node and its error.
+callback that hangs, or outlasts the washout. `status` names the node and its error. A node that is not shared, and whose
+treatment has always failed, no longer counts as applying the setting, so the verdict is withheld if nothing else did.
 
 ## Test
 

@@ -30,7 +30,8 @@ A model tester of the fix, and our own promise check, found five faults in it.
 - The manual's callback raises `KeyError` for an unrelated experiment, which then counted nothing. Now it is taken not to drive that one.
 - A driver that was marked as gone could still exit in its cut. Now it is in doubt until its lease ends.
 - An exit on one machine cost 1.3 s of treatment and almost none of control, which withheld a true gain. Shared drivers now take the same
-  steps in both arms, and look for a neighbour's restore ten times a second.
+  steps in both arms, and look for a neighbour's restore ten times a second. A restart still costs about half a second, so
+  one every 4 s in blocks of 5 s leaves too little for a verdict.
 
 The ledger still cannot tell whether two drivers with no names drive one thing or two. It takes them for one, as the manual says.
 

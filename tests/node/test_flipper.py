@@ -146,6 +146,22 @@ async def test_control_is_owed_after_a_halt_until_a_call_for_it_succeeds():
 
 
 @simulated
+async def test_a_node_counts_as_applying_an_experiment_unless_its_treatment_has_always_failed():
+    def asked():
+        return decode_batch(list(node.received.batches.values())[-1]).cache.node.asked
+
+    with World() as world:
+        world.platform.pattern, settings = b"\1", Settings()
+        settings.fails = lambda *call: True
+        node = world.node(apply=settings)
+        await asyncio.sleep(5)
+        assert asked() == ()
+        settings.fails = lambda *call: False
+        await asyncio.sleep(5)
+        assert asked() is None
+
+
+@simulated
 async def test_a_callback_that_fails_leaves_time_to_close_the_stream():
     with World() as world:
         world.platform.pattern = b"\1"

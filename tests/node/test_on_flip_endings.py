@@ -152,6 +152,38 @@ thread.start()
     assert run(program).stdout == "joined\n"
 
 
+@pytest.mark.xfail(strict=True, reason="the stream has closed, and no hook runs after the last exit handler")
+def test_what_a_thread_records_during_a_slow_later_exit_handler_is_stored_or_named(platform):
+    program = """
+import atexit, threading
+def work():
+    closed.wait()
+    node.begin().record(n=1)
+closed, thread = threading.Event(), threading.Thread(target=work, daemon=True)
+atexit.register(lambda: (closed.set(), thread.join()))
+node = switchback.connect("cache-01")
+assert node.wait_ready(90)
+thread.start()
+"""
+    run(program)
+    assert platform.values() == [1] or closes(platform) != [Close()]
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells the SDK that the app's loop is about to close")
+def test_an_on_flip_that_needs_the_app_s_own_loop_restores_control_at_an_ordinary_exit(platform):
+    program = """
+import asyncio, switchback.node.process
+switchback.node.process.EXIT_TIMEOUT_S = 1
+async def main():
+    loop = asyncio.get_running_loop()
+    async def write(arm): os.write(1, f"{arm} ".encode())
+    def on_flip(_, arm, __): asyncio.run_coroutine_threadsafe(write(arm), loop).result()
+    assert await switchback.connect("cache-01", on_flip=on_flip).wait_ready_async(90)
+asyncio.run(main())
+"""
+    assert run(program).stdout == "treatment control "
+
+
 CHILD = """
 setting = {}
 def on_flip(experiment, arm, settings):

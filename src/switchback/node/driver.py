@@ -42,10 +42,11 @@ class Driver:
     def report(self, fix: Fix, now_us: int, interval_us: int, gives_tokens: bool, asks: Asks) -> CacheReport:
         flipper, (machine, shared, is_cache, named) = self._flipper, self._reach
         granted = [grant.name for grant in flipper.granted]
-        asks.names = {*asks.names, *granted} - flipper.ignored.keys()
+        unapplied = flipper.ignored.keys() | {name for name, ever in flipper.treated.items() if not ever}
+        asks.names = {*asks.names, *granted} - unapplied
         asked = asks.so_far(granted, now_us)
         node = NodeReport(
-            asked if flipper.ignored else None,
+            asked if unapplied else None,
             flips=flipper.report(machine, fix, interval_us) if shared else None,
         )
         serves_others = shared or (is_cache and not gives_tokens)

@@ -80,6 +80,8 @@ class Flipper:
         self.finished = False
         self.ignored: dict[str, set[str]] = {}
         """The experiments that the callback is not meant for, with the settings by which that showed."""
+        self.treated: dict[str, bool] = {}
+        """For each experiment whose treatment it has tried, whether that has ever succeeded."""
         self.sure_us = 0
         """Until then, it knew of every running experiment whether the callback is meant for it."""
         self._tried: set[str] = set()
@@ -376,6 +378,9 @@ class Flipper:
             self._called[name] = choice.settings, began_us
             self.failure = self.failure if self._retries else ""
             self._set(name, choice)
+        if choice.arm is Arm.TREATMENT:
+            self.treated[name] = self.treated.pop(name, False) or self._applied[name] == choice
+            self.treated = dict([*self.treated.items()][-MAX_GROUPS:])
         if name not in self._tried:
             self._tried.add(name)
             self.has_news |= self._held_back
