@@ -46,7 +46,8 @@ async def test_no_measurement_is_included_that_finished_outside_the_kept_window(
         later(after_s + delay_s * (not source.startswith(("s1", "etcd"))), source, *rest)
 
     fields = {"block_us": 4_000_000, "washout_us": 1_000_000, "blocks": 10}
-    await world.users.write("create", experiment := world.experiment("alpha", [CLUSTER], **fields))
+    experiment = world.experiment("alpha", [CLUSTER], **fields)
+    assert await world.users.write("create", experiment)
     monkeypatch.setattr(network, "_later", uplink_is_slow)
     world.node(CLUSTER, rate=50)
     while true_us() < experiment.end_us + 500_000:

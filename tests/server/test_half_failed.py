@@ -22,7 +22,7 @@ async def serving(servers, nodes=4, missing_after_s=5, **fields):
     for _ in range(nodes):
         world.node(CLUSTER, rate=5)
     fields = {"blocks": 60, "missing_after_us": missing_after_s * SECOND_US, **fields}
-    await world.users.write("create", world.experiment("alpha", [CLUSTER], **fields))
+    assert await world.users.write("create", world.experiment("alpha", [CLUSTER], **fields))
     await asyncio.sleep(5)
     return world
 
@@ -33,7 +33,7 @@ def seals(world):
 
 async def assert_whole(world):
     await world.settle()
-    assert not any(seal.missing for seal in seals(world))
+    assert seals(world) and not any(seal.missing for seal in seals(world))
     assert not any(node.stream.stats().late for node in world.nodes)
     assert broken_promises(world.evidence, Stored(world.install)) == {}
 
@@ -81,7 +81,7 @@ async def test_a_server_that_takes_no_calls_loses_its_shards_for_as_long(api, mo
 async def test_a_server_without_its_bucket_has_no_shard_and_is_not_senior(failing):
     world = await started(3)
     clusters = [f"cache-{number}" for number in range(12)]
-    await world.users.write("create", world.experiment("alpha", clusters, start_us=2 * 10**15))
+    assert await world.users.write("create", world.experiment("alpha", clusters, start_us=2 * 10**15))
     machines = list(world.install.machines.values())
     await asyncio.sleep(3)
     machines.sort(key=lambda machine: not machine.server.core.is_senior)
@@ -95,7 +95,7 @@ async def test_a_server_without_its_bucket_has_no_shard_and_is_not_senior(failin
 @pytest.mark.parametrize("missing_after_s", [1, 10])
 @simulated
 async def test_a_hung_door_gets_no_node_named(missing_after_s):
-    world = await serving(1, missing_after_s=missing_after_s, blocks=25)
+    world = await serving(1, missing_after_s=missing_after_s, blocks=24)
     world.install.machines["s1"].server.workers[DOOR].process.pause()
     await assert_whole(world)
 

@@ -43,7 +43,7 @@ async def test_clusters_that_the_assignment_has_no_room_for_seal_and_fail_over(m
     monkeypatch.setattr(assigner, "_MOST_IDLE", 2)
     world = await started(3)
     clusters = [f"cache-{number:02}" for number in range(12)]
-    await world.users.write("create", world.experiment("alpha", clusters, blocks=10))
+    assert await world.users.write("create", world.experiment("alpha", clusters, blocks=10))
     for cluster in clusters[6:]:
         world.node(cluster, rate=5)
     await asyncio.sleep(8)
@@ -71,14 +71,14 @@ def test_a_backlog_is_tallied_without_a_walk_through_every_open_block(monkeypatc
     log.join("a", born=0)
     for block in range(blocks):
         log.open(block, block_us=4 * SECOND_US)
-    for block in range(blocks):
-        log.send("a", None, driver.rows([driver.stamp(block)], [4 * block + 2]))
     start_us = BlockPlan.start_us
     monkeypatch.setattr(
         BlockPlan, "start_us", property(lambda plan: looks.append(1) or start_us.__get__(plan))
     )
+    for block in range(blocks):
+        log.send("a", None, driver.rows([driver.stamp(block)], [4 * block + 2]))
     tallies = log.ledger.tallies()
-    assert len(looks) < 20 * blocks and [sum(tally.confirmed) for tally in tallies] == [1] * blocks
+    assert len(looks) < 50 * blocks and [sum(tally.confirmed) for tally in tallies] == [1] * blocks
     replayed = Ledger.empty("c")
     for step in log.log:
         replayed.replay(step)
@@ -132,6 +132,17 @@ def grant(name, versions, arm_bytes=0, blocks=2):
 def test_an_experiment_that_has_ended_makes_room_in_a_full_grant():
     running = [grant(f"e{number:02}", 1, blocks=100) for number in range(MAX_EXPERIMENTS)]
     assert grant_size.fitted([grant("a", 1), *running], 3 * SECOND_US) == tuple(running)
+
+
+@simulated
+async def test_the_catalog_fits_its_grants(monkeypatch):
+    monkeypatch.setattr(grant_size, "MAX_EXPERIMENTS", 1)
+    world = await started()
+    assert await world.users.write("create", world.experiment("alpha", ["c"], blocks=2))
+    await asyncio.sleep(6)
+    assert await world.users.write("create", world.experiment("beta", ["c"]))
+    await asyncio.sleep(1)
+    assert [each.name for each in world.install.machines["s1"].server.core.catalog.grants("c")] == ["beta"]
 
 
 @pytest.mark.parametrize("read_s", [0, 5, 19])

@@ -27,7 +27,7 @@ async def serving(servers):
     world = await started(servers)
     node = world.node(CLUSTER, rate=5)
     fields = {"block_us": 5 * SECOND_US, "blocks": 40, "missing_after_us": 5 * SECOND_US}
-    await world.users.write("create", world.experiment("alpha", [CLUSTER], **fields))
+    assert await world.users.write("create", world.experiment("alpha", [CLUSTER], **fields))
     await asyncio.sleep(3)
     return world, node
 

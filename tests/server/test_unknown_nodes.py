@@ -14,7 +14,7 @@ async def running():
     world = await started()
     node = world.node(CLUSTER)
     fields = {"blocks": 20, "missing_after_us": 5 * SECOND_US}
-    await world.users.write("create", world.experiment("alpha", [CLUSTER], **fields))
+    assert await world.users.write("create", world.experiment("alpha", [CLUSTER], **fields))
     await asyncio.sleep(4)
     return world, node
 
