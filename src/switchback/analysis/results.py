@@ -45,9 +45,8 @@ def results(panel: Panel, history: History, settles_within_us: int | None = None
     found = with_set_asides(history, partial(_judged, panel, history, settles_within_us))
     if found.verdict in SHIPPABLE:
         found = despite_earlier_looks(found, _before_edits(panel, history, settles_within_us))
-    if found.seals and _arms(history.version_at(found.seals.last_block).experiment) != _arms(
-        history.experiment
-    ):
+    judged = history.version_at(found.seals.last_block).experiment if found.seals else history.experiment
+    if _arms(judged) != _arms(history.experiment):
         headline = f"{found.headline} That is about the settings before the last edit, and not the new ones."
         found = msgspec.structs.replace(found, headline=headline)
     return found
@@ -108,9 +107,13 @@ def _before_edits(
     grid, end = history.experiment, sealed_everywhere(history, panel.sealed_until)
     start, arms = _restart(history, end), _arms(history.version_at(end - 1).experiment)
     aside = set_aside_pairs(history)
-    for before, after in pairwise(history.versions):
-        restarts = _question(before) != _question(after)
-        if after.first_block >= end or not (restarts or cuts_off(before.experiment, after.experiment)):
+    edits = [(before, after) for before, after in pairwise(history.versions) if after.first_block < end]
+    is_cut = False
+    for before, after in reversed(edits):
+        cuts = _question(before) != _question(after) or cuts_off(before.experiment, after.experiment)
+        is_cut |= cuts
+        # A margin that was widened before the cut has hidden the harm from the look at the cut.
+        if not (cuts or (is_cut and edit_notes([before, after]))):
             continue
         then = History(versions=history.versions[: before.number], suspensions=history.suspensions)
         made = min(grid.block_at(after.created_us), after.first_block) // 2 * 2
