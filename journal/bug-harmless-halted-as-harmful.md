@@ -11,6 +11,8 @@
 | A job in every other block halted 13 of 192 | The rule on sealed blocks guessed from earlier pairs how often they differ by chance. | The pairs must also pass a sign test at the coin's odds: eight of eight at the start, and ten later. An edit is no new start. |
 | A treatment that cut misses | Traffic was the count of the primary metric's values. | Traffic is the number of the apps' measurements, or the most frequent metric of the primary's kind. |
 
+With a job in every other block, 14 of 3,000 harmless experiments on one cluster now halt, and 9 of 3,000 on two.
+
 **What lost.** Asking for both orders of the arms among the harmed pairs is not enough: a job that straddles pairs, or is staggered
 over two clusters, shows in both. Counting each order as a toss fails likewise, since under `matched` one toss decides both.
 

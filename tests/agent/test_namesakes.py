@@ -4,8 +4,11 @@ import pytest
 
 from switchback.ledger.caches import Caches
 from switchback.ledger.namesakes import HANDOVER_US, namesake_of
+from switchback.ledger.records import Upgrade
 from switchback.schedule.grants import Schedule
 from switchback.wire.vouch import CacheReport, CacheState, Vouch
+from tests.agent.test_doubts import agent
+from tests.agent.test_doubts import new_owner as new_owner
 from tests.reports.logs import BLOCK_S, T0, S, history
 
 PLANS = Schedule(history()).plans("a", 0, T0 + 100 * S)
@@ -66,3 +69,12 @@ def test_a_namesakes_debt_stands_until_it_is_retired():
     report(caches, 6, retired=True)
     report(caches, 7, agent=2, instance=8)
     assert not caches.troubles("a", {"v"}, PLANS, T0 + 7 * S)
+
+
+@pytest.mark.parametrize("format", [3, 4])
+async def test_a_log_that_an_older_server_wrote_replays_without_what_it_could_not_read(new_owner, format):
+    owner = await new_owner()
+    said = {"unaffected": VERSION, "state": CacheState(T0, driven=VERSION)}
+    await owner.tick(20, Upgrade(format), agent("g"), *owner.apps(0), owner.report("g", 20, **said))
+    await owner.settle(20)
+    assert bool(owner.seals[0].doubts) == (format == 4)

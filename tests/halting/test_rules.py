@@ -110,12 +110,12 @@ def test_a_metric_that_often_differs_by_chance_needs_a_longer_run():
     ],
     ids=["every-other-block", "staggered", "across-pairs", "begins-later"],
 )
-def test_a_periodic_job_halts_at_most_one_harmless_experiment_in_a_hundred(coin, clusters, busy):
+def test_a_periodic_job_halts_hardly_any_harmless_experiment(coin, clusters, busy):
     def rate(_, block, row):
         return 50.5 if busy(block, row) else 20.5
 
     runs = [watch(PLAIN, rate, clusters, 40, coin=coin, seed=seed) for seed in range(100)]
-    assert sum(trip is not None for trip, _ in runs) <= 2
+    assert sum(trip is not None for trip, _ in runs) <= 2  # One in a hundred, and its sampling error.
 
 
 def test_fewer_values_of_the_primary_are_not_fewer_requests():

@@ -189,6 +189,9 @@ class Ledger:
         elif cache is not None:
             if record.clock_in_doubt:
                 cache = msgspec.structs.replace(cache, vouches=(), idle=())
+            if cache.state and state.format < 4:  # The server that wrote this log knew no such fields.
+                known = msgspec.structs.replace(cache.state, driven=(), agent=0, may_return=False)
+                cache = msgspec.structs.replace(cache, state=known)
             state.caches.take(stream.node, cache, (t.plan for t in state.tallies), state.at_us)
         if (folding := self._folding) is None:
             folding = self._folding = Fold.for_tallies(state.tallies)
