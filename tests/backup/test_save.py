@@ -222,3 +222,16 @@ def test_a_lost_link_cuts_off_nothing_that_an_earlier_backup_has(moments, tmp_pa
     for _ in range(2):
         assert back_up(new, lacking, moment.snapshot).backup.lost == check(new).lost == [lost]
     assert back_up(new, moment.fetch, moment.snapshot).backup.lost == check(new).lost == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="Damage to one cluster's seals ends the backup of all."
+)
+def test_a_lost_seal_leaves_a_backup_of_the_other_clusters(moments, tmp_path):
+    folder, moment = BackupFolder(tmp_path), moments[1]
+    lost = heads_of(moment.snapshot)["busy"].reports
+
+    async def lacking(refs):
+        return b"".join([bytes(ref.size) if ref == lost else await moment.fetch([ref]) for ref in refs])
+
+    assert back_up(folder, lacking, moment.snapshot).backup == check(folder)
