@@ -196,10 +196,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
 - [A counter named X_count had the counter X added to it](bug-count-selector-adds-a-counter.md)
 - [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
+- [One cut link between servers kept a dead node from being named](bug-cut-link-excuses-every-silence.md)
 - [A server that took no calls kept its shards, and healthy nodes were named](bug-deaf-server-keeps-shards.md)
 - [A door that had lost etcd and one peer sent all its nodes away](bug-doors-empty-without-etcd-and-a-peer.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
 - [A cluster that was drained during a hold gave a quantile a false effect](bug-drained-cluster-moved-a-quantile.md)
+- [A node with a backlog stayed with a dead server for a minute](bug-draining-node-waits-for-a-dead-server.md)
 - [A setting that an edit dropped stayed on treatment](bug-dropped-setting-stays-on-treatment.md)
 - [Early looks spent 10% of error where the manual said 1%](bug-early-looks-spent-ten-percent.md)
 - [Removing a guardrail or a cluster turned harmful into Ship it](bug-edit-cleared-harm.md)
@@ -291,6 +293,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server that could not reach S3 was given shards, and kept them](bug-server-without-s3-keeps-shards.md)
 - [After a clock was set back, caches and sources stayed in the future](bug-set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
+- [After a short pause of a server's machine, rows were included in the wrong block](bug-short-pause-misdates-rows.md)
 - [Correcting one server's clock excluded healthy nodes' rows](bug-slewed-server-excludes-the-fleet.md)
 - [Harm that creeps or heals slowly runs for hours](bug-slow-harm.md)
 - [Over a slow link, rows from the washout were included](bug-slow-link-misdates-rows.md)

@@ -63,3 +63,20 @@ async def test_no_measurement_is_included_that_finished_outside_the_kept_window(
     included = [row for row in kept if not row.clock_in_doubt]
     assert len(included) > len(kept) / 2 if delay_s else included == kept
     assert all(980_000 <= into_block_us(finished_us[row.n]) < 3_820_000 for row in included)
+
+
+@simulated
+async def test_a_cut_does_not_make_a_quick_link_count_as_slow():
+    with World() as world:
+        node = await world.ready_node()
+        node.record(20_000)
+        while not any(size > 100_000 for _, size in node.stream.link._open[0]._flying):
+            await asyncio.sleep(0.0001)
+        world.set("cut", *world.states)
+        await asyncio.sleep(30)
+        node.record(400_000)
+        world.set("up", *world.states)
+        assert node.stream.link.slowness > 1
+        while node.stream.stats().acknowledged < 100_000:
+            await asyncio.sleep(0.001)
+        assert node.stream.stats().acknowledged < 400_000 and node.stream.link.slowness == 1

@@ -180,11 +180,8 @@ async def test_an_owner_takes_nothing_from_a_caller_that_is_no_server(first):
     assert await socket.read() == b""
 
 
-@pytest.mark.parametrize("peak", [4, missed(3, "one second has four")])
 @simulated
-async def test_joiners_that_never_stop_share_two_commits_a_second_and_a_lone_one_does_not_wait(
-    peak,
-):
+async def test_joiners_that_never_stop_share_two_commits_a_second_and_a_lone_one_does_not_wait():
     world = await started()
     await RawClient.join(world)
 
@@ -198,7 +195,7 @@ async def test_joiners_that_never_stop_share_two_commits_a_second_and_a_lone_one
             await RawClient.connect(world, hello=True)
             await asyncio.sleep(0.05)
         by_second.append(commits() - before)
-    assert sum(by_second[5:]) <= 46 and max(by_second[5:]) <= peak
+    assert sum(by_second[5:]) <= 46 and max(by_second[5:]) <= 3
     await asyncio.sleep(10)
     for _ in range(5):
         began_us = true_us()

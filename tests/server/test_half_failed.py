@@ -186,3 +186,33 @@ async def test_doors_keep_their_nodes_while_etcd_and_one_server_are_down():
     heal()
     world.install.machines["s3"].start()
     await assert_whole(world)
+
+
+@simulated
+async def test_new_nodes_that_pass_a_cut_off_door_excuse_no_dead_node():
+    world = await serving(3, nodes=2)
+    owner = world.install.owner(CLUSTER).name
+    dead = await RawClient.connect(world, f"{owner}:7400", hello=True)
+    assert await dead.next(Ack)
+    world.network.cut((owner,), (next(name for name in world.install.machines if name != owner),))
+    await asyncio.sleep(3)
+    dead.socket.abort()
+    for _ in range(60):
+        job = world.node(CLUSTER, rate=1)
+        await asyncio.sleep(0.5)
+        job.close(30)
+    assert {gap.stream for seal in seals(world) for gap in seal.missing} == {dead.stream}
+
+
+@simulated
+async def test_a_node_whose_only_door_cannot_reach_its_owner_is_not_named():
+    world = await serving(3, nodes=1, missing_after_s=12, blocks=30)
+    owner = world.install.owner(CLUSTER).name
+    door, third = (name for name in world.install.machines if name != owner)
+    heals = [world.network.cut((owner,), (door,))]
+    await asyncio.sleep(5)
+    heals.append(world.network.cut((world.nodes[0].place,), (owner, third)))
+    await asyncio.sleep(40)
+    for heal in heals:
+        heal()
+    await assert_whole(world)

@@ -7,10 +7,13 @@ import pytest
 
 from switchback.clock import SECOND_US
 from switchback.server.steady_clock import SteadyClock
+from tests.server.clients import CLUSTER
 from tests.server.test_fleet_time import errors_us
 from tests.server.test_time_under_faults import keeper, serving
+from tests.simulation.test_one_speaker import included
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
+from verification.simulation.rawlog import Stored
 
 
 @pytest.mark.parametrize("pause_s", [0.6, 1.5, 8])
@@ -38,3 +41,27 @@ def test_a_servers_clock_ignores_a_slew_and_counts_sleep(monkeypatch):
     for which, passed_s in zip(clocks_s, (12, 13, 13 + 60), strict=True):
         clocks_s[which] += passed_s
     assert clock.monotonic_us() - began_us == (12 + 60) * SECOND_US
+
+
+@pytest.mark.parametrize("seed", range(4))
+@simulated
+async def test_no_row_is_included_in_the_wrong_block_after_a_short_pause_of_a_door_s_machine(seed):
+    world = await serving(3, seed, block_s=4, blocks=12)
+    for _ in range(8):
+        world.node(CLUSTER, rate=30)
+    (history,) = world.histories()
+    start_us, block_us = history.experiment.start_us, history.experiment.block_us
+    followers = [machine for machine in world.install.machines.values() if machine.name != keeper(world)]
+    for block in range(4, 12, 2):
+        paused = followers[block // 2 % 2]
+        await asyncio.sleep((start_us + block * block_us - true_us()) / SECOND_US - 1.9)
+        paused.server.process.pause()
+        await asyncio.sleep(1.8)
+        paused.clock.booted_us -= 1_800_000
+        paused.server.process.resume()
+    await world.settle()
+    rows = list(included(Stored(world.install).logs[CLUSTER]))
+    finished_us = [(plan, world.evidence.requests[row.n].finished_us) for plan, row in rows]
+    assert len(rows) > 5000 and all(
+        p.start_us - 50_000 <= at_us < p.end_us + 50_000 for p, at_us in finished_us
+    )

@@ -32,6 +32,9 @@ def test_it_finds_the_storm_if_the_heartbeat_waits_behind_the_work(monkeypatch):
             spend(process, cpu_s)
 
     monkeypatch.setattr(Process, "spend", spend_together)
-    found = simulate(crowd(1, "swamped"))
-    assert found.wrongly_down > 0 and found.handshakes_a_stream > LIMITS["swamped"][1]
+    for seed in range(1, 5):  # A shard moves only if some other server happens to be able just then.
+        found = simulate(crowd(seed, "swamped"))
+        assert found.wrongly_down > 0 and found.handshakes_a_stream > LIMITS["swamped"][1]
+        if found.wrongly_moved:
+            break
     assert found.wrongly_moved > 0

@@ -35,6 +35,8 @@ VAGUE_US = 100_000
 ARRIVES_WITHIN_US = 10 * SECOND_US
 STEADY_AFTER_US = 4 * SECOND_US
 """A clock that has kept time for this long is no longer taken to be slewing."""
+SET_BACK_US = 100_000
+"""A server that puts the time back by more may have been paused, and takes a few seconds to find out."""
 
 
 class Dating(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -125,10 +127,14 @@ class FixKeeper:
         self.fix: Fix | None = None
         self._anchor: Fix | None = None
         """An older fix, since a slew hardly shows between two round trips that are close together."""
+        self.settled_us = 0
+        """An earlier round trip bears out no batch, since the time has just been put back."""
 
     def observe(self, sent_us: int, answer: Interval, received_us: int) -> Fix:
         old, anchor = self.fix, self._anchor or self.fix
         fix = observe(old and old._replace(drift_ppm=DRIFT_PPM), sent_us, answer, received_us)
+        if old and is_set_back(old, fix):
+            self.settled_us = received_us + STEADY_AFTER_US
         if old is None or anchor is None:
             anchor = fix
         elif max(_gap_us(old, fix), _gap_us(anchor, fix)) > TOLERANCE_US:
@@ -139,6 +145,12 @@ class FixKeeper:
             anchor = fix
         self.fix, self._anchor = fix, anchor
         return fix
+
+
+def is_set_back(earlier: Fix, later: Fix) -> bool:
+    """A Ping that waited out the pause has a long round trip, which hides most of the gap."""
+    low_us = earlier.at(later.monotonic_us).low_us
+    return later.then.high_us < low_us and low_us - later.then.low_us > SET_BACK_US
 
 
 def _gap_us(earlier: Fix, later: Fix, drift_ppm: int = DRIFT_PPM) -> int:

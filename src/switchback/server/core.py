@@ -152,7 +152,7 @@ class OwnerCore(Core):
             self.halts.obey(briefing.halts)
         if briefing.catalog:
             self.owned.obey()
-        self.feeds.sweep(self.membership.assignment, self.membership.name)
+        self.feeds.sweep(self.membership.assignment)
 
     def _catalog_changed(self) -> None:
         self._grants_due.set()

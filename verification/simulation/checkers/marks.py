@@ -11,9 +11,13 @@ from verification.simulation.story import seconds
 def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
     for cluster, asked_us, answered_us, answer in evidence.marks:
         log, when = stored.logs[cluster], seconds(answered_us)
-        meanwhile = [record for record, _, at_us in log.records if asked_us <= at_us <= answered_us]
+        meanwhile = [
+            (record.stream, record.gone, record.by)
+            for record, _, at_us in log.records
+            if isinstance(record, Mark) and asked_us <= at_us <= answered_us
+        ]
         for node in answer.marked:
-            if Mark(node.stream, answer.gone, "operator") not in meanwhile:
+            if (node.stream, answer.gone, "operator") not in meanwhile:
                 yield f"{node.node} was answered as marked at {when}, and no such mark was committed"
         for stream in answer.absent:
             if _on_roster_throughout(log, stream, asked_us, answered_us):

@@ -16,7 +16,7 @@ from switchback.node.link.patience import Patience
 from switchback.node.link.state import LinkState, Sender
 from switchback.node.spool.backlog import Entry
 from switchback.node.stamper import FOREVER_US
-from switchback.timing import BATCH_INTERVAL_US
+from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US
 from switchback.wire import messages as wire
 from switchback.wire.packing import smaller_copy
 from switchback.wire.rounding import Rounding
@@ -88,8 +88,12 @@ class Session:
             return wire.Refuse("forked", "the server has a batch that was not cut here")
         spool.answer(ack)
         self._credit_bytes = ack.credit_bytes
+        before_bytes = self._flying_bytes
         while self._flying and self._flying[0][0] < ack.next_seq:
             self._flying_bytes -= self._flying.popleft()[1]
+        if link.slowness > 1 and (sent_bytes := before_bytes - self._flying_bytes) >= FIRST_CREDIT_BYTES:
+            took_us = now_us - self.patience.owed_us - COMMIT_TICK_US
+            link.slowness = min(link.slowness, max(1, 1 + 2 * took_us // (sent_bytes * UPLOAD_US_PER_BYTE)))
         self.patience.owed_us = now_us if self._flying or self._closing else FOREVER_US
         if not self.acked and link.sender is not Sender.COURIER:
             self._renew_us = min(self._renew_us, now_us + self.patience.answer_within_us)
@@ -109,6 +113,11 @@ class Session:
     @property
     def _upload_us_per_byte(self) -> int:
         return UPLOAD_US_PER_BYTE * self._link.slowness
+
+    @property
+    def _slower_us(self) -> int:
+        """An Ack follows the first batch, so only that needs the allowance for a slow link."""
+        return self._flying[0][1] * (self._upload_us_per_byte - UPLOAD_US_PER_BYTE) if self._flying else 0
 
     def _start_from(self, expected_seq: int) -> None:
         self.next_seq = max(expected_seq, self._link.spool.unanswered_seq)
@@ -181,8 +190,8 @@ class Session:
             self._add_batches(messages, now_us)
         except OSError as error:
             _log.warning("Cannot read the spool just now: %s", error)
-        if link.slowness > 1:  # Even a Ping that goes first may share a TLS record with a batch.
-            upload_us = self._flying_bytes * self._upload_us_per_byte
+        if link.slowness > 1 and self._flying:  # A Ping that goes first may share a TLS record with a batch.
+            upload_us = self._flying[0][1] * self._upload_us_per_byte
         # In short blocks most batches are near an edge, and must wait for a Pong anyway.
         can_wait = link.interval_us == BATCH_INTERVAL_US and patience.owed_us == FOREVER_US
         can_wait &= bool(messages) and all(isinstance(each, wire.Send) and each.can_wait for each in messages)
@@ -198,7 +207,7 @@ class Session:
             if not can_wait:
                 patience.ask(now_us, max(0, upload_us))
         if messages:
-            patience.wrote(now_us + self._flying_bytes * self._upload_us_per_byte)
+            patience.wrote(now_us + self._flying_bytes * UPLOAD_US_PER_BYTE + self._slower_us)
         return messages
 
     def _renew(self, now_us: int, can_wait: bool) -> wire.Renew:
@@ -237,7 +246,8 @@ class Session:
                 return  # An Ack from beyond a gap says nothing of the batches before it.
             if (terms := self._clock_terms(entry, link.fix, now_us)) is None:
                 if self._pinged_seq is None:
-                    self._ping_us = min(self._ping_us, self._pinged_us + PING_GAP_US)
+                    soonest_us = max(self._pinged_us + PING_GAP_US, link.fix_keeper.settled_us)
+                    self._ping_us = min(self._ping_us, soonest_us)
                 return
             data = spool.backlog.read(entry) if entry else None
             self.next_seq += 1
@@ -275,6 +285,8 @@ class Session:
             in_time = left_us > self.patience.answer_within_us
             return not in_time, dating.deadline_us if in_time else None
         contradicted = dating.contradicted_by(fix)
+        if fix.monotonic_us < link.fix_keeper.settled_us and not contradicted:
+            return None
         cut_before_seq, trip_us = self._last_trip
         # A slow round trip can hide an error as long as itself, which is harmless far from a block's edge.
         roughly_checked = entry.seq < cut_before_seq and 2 * trip_us < dating.margin_us

@@ -15,7 +15,7 @@ from zlib import crc32
 import msgspec
 
 from switchback.clock import Fix
-from switchback.node.dating import dating_of, in_doubt, vague_spans_us
+from switchback.node.dating import dating_of, in_doubt, is_set_back, vague_spans_us
 from switchback.node.spool.backlog import Backlog, Entry
 from switchback.node.spool.batching import keep_between, part_at, split, to_columns
 from switchback.node.spool.folder import Folder
@@ -59,11 +59,14 @@ class Spool:
         self._unproven = 0
         """Acknowledged in answers that were cut short, which have no checksum, since the last whole one."""
         self._fix: Fix | None = None
+        self._was_set_back = False
+        """Since the last cut. Its rows then rest on two fixes, of which one is wrong."""
         self._share_bytes = limit_bytes // 16
         folder.limit_bytes = limit_bytes
 
     def see_fix(self, fix: Fix) -> None:
         progress = self.progress
+        self._was_set_back |= self._fix is not None and is_set_back(self._fix, fix)
         self._fix, progress.fix = fix, progress.fix or fix
         if (progress.watermark_us or 0) > fix.then.high_us:  # A clock was ahead. Rows must not be too.
             progress.watermark_us = low_us = fix.then.low_us
@@ -175,7 +178,7 @@ class Spool:
     def log(self, batches: list[SpooledBatch]) -> bool:
         """Write them as one record, with `progress` as it now stands. False if they are only in memory."""
         if batches:
-            self.progress.fix = self._fix
+            self.progress.fix, self._was_set_back = self._fix, False
         if not (written := self.backlog.add(Cut(self.origin, self.progress, batches))):
             self.remove_page(self.progress.page)  # Or else an adopter would cut its rows again.
         return written
@@ -213,6 +216,8 @@ class Spool:
         batch = msgspec.structs.replace(batch, follows=follows, cache=cache)
         data = msgspec.msgpack.encode(batch)
         dating = progress.fix and dating_of(batch, progress.fix, self.grants)
+        if dating and self._was_set_back:
+            dating = in_doubt(dating.fix)
         return SpooledBatch(seq, batch.count, watermark_us is None, data, follows, floor_us, dating)
 
     def _append(self, batch: SpooledBatch, watermark_us: int | None) -> SpooledBatch:

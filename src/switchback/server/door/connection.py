@@ -116,6 +116,11 @@ class Connection(asyncio.Protocol):
         self._read_on(True)
         self._take_all(early)
 
+    @property
+    def owed_us(self) -> int:
+        """For how long the node has waited for an answer."""
+        return self._door.clock.monotonic_us() - self._waiting_us if self._waiting_us else 0
+
     def hello_again(self) -> Hello:
         """For an owner that has not heard of the node. It asks for no answer that the node has had."""
         return replace(self.hello, unanswered_seq=max(self.hello.unanswered_seq, self._next_seq))

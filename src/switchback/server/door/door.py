@@ -20,6 +20,7 @@ from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.briefing import MOST_WITNESSES, Admissions, Briefing, Report
 from switchback.server.placement.health import HUNG_AFTER_US, HealthMonitor
 from switchback.server.placement.heartbeat import Member
+from switchback.wire.calling import tag_of
 from switchback.wire.messages import PROTOCOL, Hello
 
 MAX_STRANGERS = 10_000
@@ -32,7 +33,8 @@ UNREACHABLE_AFTER_US = HUNG_AFTER_US + 5 * SECOND_US
 """An owner that is silent for this long, and has not been replaced, is silent only to this door."""
 CUT_OFF_AFTER_US = 2 * SECOND_US
 """An owner that has not answered for this long learns from the assignment that its nodes are waiting."""
-_CUT_OFF_TOLD_US = 3 * SECOND_US
+_KEPT_OUT_US = 5 * SECOND_US
+"""How long a door goes on saying so. A node that it sends on twice in this time has found no better door."""
 _SWEEP_US = 250_000
 
 
@@ -72,8 +74,10 @@ class Door:
         self._witnesses: dict[str, int] = {}
         self._feeds: dict[str, tuple[Feed, asyncio.Task[None]]] = {}
         """By address."""
-        self._kept_waiting_us: dict[str, int] = {}
-        """By an owner's address: when this door last had nodes for it, and could not reach it."""
+        self._kept_out_us: dict[int, int] = {}
+        """By a cluster's tag: when one of its nodes last waited in vain for an owner that is out of reach."""
+        self._sent_on_us: dict[str, int] = {}
+        """By stream: when it was last refused for that."""
         self._tasks = asyncio.TaskGroup()
         self._refusals: Counter[str] = Counter()
         self._cut_off = True
@@ -124,18 +128,16 @@ class Door:
                 task.cancel()
 
     def _report(self) -> Report:
-        since_us = self.clock.monotonic_us() - _CUT_OFF_TOLD_US
-        waiting = self._kept_waiting_us = {
-            key: us for key, us in self._kept_waiting_us.items() if us > since_us
-        }
-        members, feeds = self._assignment.members.values(), (feed for feed, _ in self._feeds.values())
+        since_us, feeds = self.clock.monotonic_us() - _KEPT_OUT_US, (feed for feed, _ in self._feeds.values())
+        self._kept_out_us = {tag: us for tag, us in self._kept_out_us.items() if us > since_us}
+        self._sent_on_us = {stream: us for stream, us in self._sent_on_us.items() if us > since_us}
         return Report(
             ready=self.serving and self._time is not None,
             connections=sum(map(len, self._admitted.values())),
             refusals=dict(self._refusals),
             denials=self._access.denials(),
             witnesses=dict(self._witnesses),
-            cut_off_owners=tuple(member.name for member in members if member.ingest_address in waiting),
+            kept_out=tuple(self._kept_out_us),
             cannot_call=tuple({feed.server: 0 for feed in feeds if feed.silent_us >= UNREACHABLE_AFTER_US}),
         )
 
@@ -237,11 +239,14 @@ class Door:
             apart = feed.server in self._health.contact.apart
             lost = feed.silent_us >= (_SWEEP_US if apart else UNREACHABLE_AFTER_US)
             cut_off_after_us = UNREACHABLE_AFTER_US // 2 if behind else CUT_OFF_AFTER_US
-            if feed.numbers and (lost or feed.silent_us >= cut_off_after_us):
-                self._kept_waiting_us[address] = self.clock.monotonic_us()
+            if feed.silent_us >= cut_off_after_us:
+                for cluster in {
+                    each.hello.cluster for each in feed.numbers if each.owed_us >= cut_off_after_us
+                }:
+                    self._kept_out_us[tag_of(cluster)] = self.clock.monotonic_us()
             if lost and (not behind or feed.silent_us >= 2 * UNREACHABLE_AFTER_US):
                 for connection in list(feed.numbers):
-                    connection.refuse("unavailable", "this server cannot reach the shard's owner")
+                    self._send_on(connection)
             if feed.numbers:
                 feed.probe_if_quiet()
             elif feed.silent_us >= CUT_OFF_AFTER_US and self._is_owners(address):
@@ -249,6 +254,13 @@ class Door:
             else:
                 del self._feeds[address]
                 task.cancel()
+
+    def _send_on(self, connection: Connection) -> None:
+        hello, now_us = connection.hello, self.clock.monotonic_us()
+        if hello.stream in self._sent_on_us:
+            self._kept_out_us[tag_of(hello.cluster)] = now_us
+        self._sent_on_us[hello.stream] = now_us
+        connection.refuse("unavailable", "this server cannot reach the shard's owner")
 
     def _is_owners(self, address: str) -> bool:
         return any(member.ingest_address == address for member in self._assignment.members.values())

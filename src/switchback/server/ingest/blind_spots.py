@@ -34,14 +34,13 @@ class BlindSpots:
         self._forget_hangs(now_us)
         return now_us - self._hangs[0][0] if self._hangs else 0
 
-    def follow(self, assignment: Assignment, owner: str) -> None:
+    def follow(self, assignment: Assignment) -> None:
         self._lasts_us = LASTS_US + assignment.redial_us
-        if owner in assignment.cut_off_owners:
-            self.note_kept_out()
+        self.note_kept_out(assignment.kept_out)
         if assignment.door_lag_s:
             self.note_hang(self._clock.monotonic_us() - assignment.door_lag_s * SECOND_US - 2 * HEARTBEAT_US)
 
-    def note_kept_out(self, tags: Iterable[int] | None = None) -> None:
+    def note_kept_out(self, tags: Iterable[int] | None) -> None:
         until_us = self._clock.monotonic_us() + self._lasts_us
         self._kept_out_until_us.update(dict.fromkeys([None] if tags is None else tags, until_us))
 

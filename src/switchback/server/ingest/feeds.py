@@ -100,9 +100,9 @@ class Feeds:
     def admits(self, token: str) -> bool:
         return secrets.compare_digest(token.encode(), self._token)
 
-    def sweep(self, assignment: Assignment, owner: str) -> None:
+    def sweep(self, assignment: Assignment) -> None:
         """A machine that loses power closes nothing, and its nodes would seem to be connected."""
-        self.blind_spots.follow(assignment, owner)
+        self.blind_spots.follow(assignment)
         live, now_us = (
             {name for name, server in assignment.servers.items() if server.live},
             self.clock.monotonic_us(),

@@ -38,6 +38,7 @@ from switchback.server.ingest import limits
 from switchback.server.ingest.archiver import NO_ANSWERS, Archiver, OldAnswers
 from switchback.server.ingest.senders import Sender
 from switchback.server.ingest.splitting import TRAFFIC_SPAN_US
+from switchback.server.time_checks import APART_US, HOLD_US
 from switchback.wire.batch import Batch, checksum_of, decode_batch
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Ack, Close, Closed, Hello, LateAnswer, Refuse, Send
@@ -114,11 +115,12 @@ class StepBuilder:
     def take(self, sender: Sender) -> int | None:
         """Apply the sender's next message, and return the work that it was, in bytes.
 
-        None if the message stays where it is, since it needs the archive or another lane, or its Ack is full.
+        None if the message stays where it is, since it needs the archive or another lane, its Ack is full,
+        or it is early.
         """
         owed = self._owed.get(sender) or self._owed.setdefault(sender, _PendingAnswer())
         message, work_bytes, before_bytes = sender.inbox[0], 0, self._ledger.work_bytes
-        if owed.late_bytes >= limits.TURN_ANSWERS_BYTES:
+        if owed.late_bytes >= limits.TURN_ANSWERS_BYTES or self._is_early(sender):
             return None
         if not self._ledger.state.holds(sender.hello.stream, sender.hello.role):
             self.send_away(sender, AttachAgain())
@@ -137,6 +139,15 @@ class StepBuilder:
                 return None
         sender.take()
         return _MESSAGE_COST_BYTES + work_bytes + self._ledger.work_bytes - before_bytes
+
+    def _is_early(self, sender: Sender) -> bool:
+        """Whether its door had the next batch at a time that this owner has not reached.
+
+        This machine's clock has then stood still, and until that is made up, rows would be dated too soon.
+        """
+        message, state = sender.inbox[0], self._ledger.state
+        came_us = (message.watermark_at_most_us or 0) if isinstance(message, Send) else 0
+        return came_us > state.at_us + APART_US and sender.held_back_us(state.worked_us) < HOLD_US
 
     def greet_again(self, sender: Sender) -> None:
         """Take the next message only if it is a Hello that needs no record: its stream is on the roster."""

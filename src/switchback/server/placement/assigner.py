@@ -97,7 +97,7 @@ class Assigner:
         )
         new = replace(last, assigner=self._name, time_keeper=keeper.name if keeper else "", members=members)
         door_lag_s = max((heartbeat.door_lag_s for heartbeat in live), default=0)
-        new = replace(new, cut_off_owners=_cut_off_owners(members.values(), live), door_lag_s=door_lag_s)
+        new = replace(new, kept_out=_kept_out(live), door_lag_s=door_lag_s)
         if self._is_starting(new, heartbeats[self._name], now_us):
             owners = last.owners if any(heartbeat.at_us for heartbeat in live) else {}
             return replace(
@@ -234,10 +234,9 @@ def _members(
     return members
 
 
-def _cut_off_owners(members: Iterable[Member], live: Collection[Heartbeat]) -> tuple[str, ...]:
-    all_are = not any(each.takes_nodes for each in live)
-    named = {owner for heartbeat in live for owner in heartbeat.cut_off_owners}
-    return tuple(each.name for each in members if each.worker_of and (all_are or each.name in named))
+def _kept_out(live: Collection[Heartbeat]) -> tuple[int, ...] | None:
+    tags = {tag for heartbeat in live for tag in heartbeat.kept_out}
+    return tuple(sorted(tags)) if len(tags) <= MAX_SHARDS and any(each.takes_nodes for each in live) else None
 
 
 def _able_servers(assignment: Assignment) -> set[str]:

@@ -34,8 +34,8 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     hands."""
     overflows: bool = False
     """Some clusters of experiments are not named, and belong to their default owners."""
-    cut_off_owners: tuple[str, ...] = ()
-    """Some of their nodes may be kept from them by a fault of the servers."""
+    kept_out: tuple[int, ...] | None = ()
+    """The tags of the clusters that have nodes which a fault of the servers keeps out. None for all."""
     door_lag_s: int = 0
     """For how long some door has hung. Nobody knows whose nodes are calling it."""
 

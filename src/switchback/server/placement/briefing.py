@@ -57,6 +57,6 @@ class Report(msgspec.Struct, frozen=True):
     denials: list[Denial] = []
     witnesses: dict[str, int] = {}
     """While there is no fleet time: how far some nodes put it ahead of the monotonic clock, by stream."""
-    cut_off_owners: tuple[str, ...] = ()
+    kept_out: tuple[int, ...] = ()
     cannot_call: tuple[str, ...] = ()
     """As in a heartbeat. These six are a door's."""

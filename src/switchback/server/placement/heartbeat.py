@@ -77,8 +77,8 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):
     """Then it cannot watch for harm, so any other server is senior to it."""
     cannot_call: tuple[str, ...] = ()
     """The servers that live, and take no calls from this one or its doors."""
-    cut_off_owners: tuple[str, ...] = ()
-    """Those that its doors have nodes for, and cannot reach."""
+    kept_out: tuple[int, ...] = ()
+    """The tags of the clusters whose nodes wait in vain at its doors, which cannot reach their owners."""
     door_lag_s: int = 0
     """For how long one of its doors has not answered it, if that is overdue."""
     takes_nodes: bool = True

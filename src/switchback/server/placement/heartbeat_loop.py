@@ -148,7 +148,7 @@ class HeartbeatLoop:
         heartbeat = self._heartbeat()
         put = {self._key: msgspec.msgpack.encode(heartbeat), **self._time.puts()}
         asked_for = heartbeat.loads.keys() - self._assignment.owners.keys()
-        paths = heartbeat.cannot_call, heartbeat.cut_off_owners, heartbeat.door_lag_s
+        paths = heartbeat.cannot_call, heartbeat.kept_out, heartbeat.door_lag_s
         gist = (
             heartbeat.since_revision,
             heartbeat.has_time,
@@ -209,7 +209,7 @@ class HeartbeatLoop:
             owners=owners,
             reader_fails=self._readers.failing or contact.bucket_works is False,
             cannot_call=tuple(sorted(contact.apart.union(*(report.cannot_call for report in reports)))),
-            cut_off_owners=tuple(sorted({owner for report in reports for owner in report.cut_off_owners})),
+            kept_out=tuple(sorted({tag for report in reports for tag in report.kept_out})),
             door_lag_s=self._workers.lag_s("door"),
             takes_nodes="door" not in self._workers.lacking(),
         )
