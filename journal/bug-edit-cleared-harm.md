@@ -11,7 +11,9 @@ guardrail fell under six pairs, and the removed cluster was diluted. Edits of th
 
 A verdict for shipping is withheld if the run, as it stood at such an edit, was `harmful`, `worse` or `withheld`. The same goes for
 `harmful` and `worse` before an edit that starts the analysis again with the same arms. Every edit of the clusters is noted.
-An earlier edit of a margin is judged as it stood too, or two edits in a row would clear the harm.
+
+A second model tester cleared harm in two steps, by widening a margin and then cutting off the data. Judging the run as it stood at the
+first step missed harm that was proved later. So the look at the cut is judged under every earlier definition too.
 
 ## Tests
 

@@ -10,7 +10,10 @@ Such requests are excluded as `mixed` in the block where they end, and `uncounte
 ## Fix
 
 The check `outlasting` takes the requests that were excluded after the washout in blocks with `mixed` ones, and asks whether the verdict
-stands if either arm served them all. It does so for the primary metric, each guardrail, and each quantile's tail. It works on old seals.
+stands if either arm served them all. It does so for the primary metric, each guardrail, and each quantile's tail. It needs no new seal.
+
+A second model tester then shipped requests that hang until the flip back, and so end in control's washout. Those are now charged to the
+block before, and count as far as the arms differ in them. A block of the first release has no totals of excluded requests for either test.
 
 ## What was tried or weighed
 
@@ -20,4 +23,4 @@ withheld too, and needs a longer washout.
 
 ## Tests
 
-The last three tests of `tests/analysis/test_untreated.py`.
+The last four tests of `tests/analysis/test_untreated.py`.

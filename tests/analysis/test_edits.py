@@ -94,16 +94,20 @@ def test_a_set_aside_does_not_clear_the_harm_that_stood_at_an_edit():
     )
 
 
-def test_harm_is_not_cleared_by_widening_its_margin_and_then_cutting_off_its_data():
+@pytest.mark.parametrize("harm_from", [0, 14])
+def test_harm_is_not_cleared_by_widening_its_margin_and_then_cutting_off_its_data(harm_from):
     wider = replace(FIRST, metrics=LATENCY | {"cpu_ms": Metric("lower", margin_percent=50)})
     history = replace(History.begin(FIRST), horizon=14).extended(wider, FIRST.start_of(13))
-    history = replace(history, horizon=22).extended(replace(wider, coin="fleet"), FIRST.start_of(21))
+    history = replace(history, horizon=60).extended(replace(wider, coin="fleet"), FIRST.start_of(59))
 
     def draw(random, seal):
-        means = {"latency_ms": 19 - 3 * seal.plan.arm, "cpu_ms": 10 + 2 * seal.plan.arm}
+        means = {
+            "latency_ms": 19 - 3 * seal.plan.arm,
+            "cpu_ms": 10 + 2 * seal.plan.arm * (seal.plan.block >= harm_from),
+        }
         return {name: random.normal(mean, 0.2, (SLICES, 50)) for name, mean in means.items()}
 
-    sealed = recorded(FIRST, draw, range(22)) + recorded(history.experiment, draw, range(22, 60))
+    sealed = recorded(FIRST, draw, range(60)) + recorded(history.experiment, draw, range(60, 90))
     assert answer(sealed, history).verdict == "withheld"
 
 

@@ -104,7 +104,7 @@ def with_stragglers(latency_ms, error, metrics, requests=2000, arm=1):
 )
 def test_harm_in_requests_that_end_in_a_later_block_withholds_the_verdict(latency_ms, error, metrics):
     found = with_stragglers(latency_ms, error, metrics)
-    assert found.verdict == "withheld" and "requests outlast the washout" in found.headline
+    assert found.verdict == "withheld" and "requests that outlast their block" in found.headline
 
 
 def test_treatment_is_not_worse_for_want_of_controls_slowest_requests():
@@ -114,3 +114,29 @@ def test_treatment_is_not_worse_for_want_of_controls_slowest_requests():
 def test_stragglers_that_could_not_change_the_answer_are_borne():
     metrics = {"latency_ms": Metric("lower", (0.9,)), "error": Metric("lower", margin=0.01)}
     assert with_stragglers(500, 1, metrics).verdict == "better"
+
+
+@pytest.mark.parametrize(("arms", "verdict"), [((1,), "withheld"), ((0, 1), "better")])
+@pytest.mark.parametrize("ratio", [None, ("error", "one")])
+def test_requests_that_hang_until_a_flip_are_charged_to_the_arm_that_held_them(arms, verdict, ratio):
+    name = "rate" if ratio else "error"
+    plan = experiment(
+        1, 12, metrics={"latency_ms": Metric("lower"), name: Metric("lower", margin=0.001, ratio=ratio)}
+    )
+
+    def draw(random, seal):
+        latency_ms = random.normal(19 - 3 * seal.plan.arm, 2, (SLICES, 1000))
+        return {"latency_ms": latency_ms, "error": 0 * latency_ms, "one": np.ones_like(latency_ms)}
+
+    sealed, stuck, rest = recorded(plan, draw), 0, (0,) * (SLICES - 1)
+    for block in range(1, plan.blocks):
+        stuck += 60 * (sealed[block - 1].plan.arm in arms)
+        if sealed[block].plan.arm != sealed[block - 1].plan.arm:
+            counts = (stuck + 300, *rest)
+            totals = {
+                "error": ExcludedSummary(counts, (stuck, *rest)),
+                "one": ExcludedSummary(counts, counts),
+            }
+            excluded, stuck = {"mixed": (stuck, *rest), "applying": (300, *rest)}, 0
+            sealed[block] = replace(sealed[block], excluded=excluded, excluded_metrics=totals)
+    assert answer(sealed, History.begin(plan)).verdict == verdict

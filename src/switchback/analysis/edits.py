@@ -29,16 +29,20 @@ def edit_notes(seen: list[Version]) -> list[str]:
     ]
 
 
-def despite_edits(
-    results: Results, seen: list[Version], verdict_under: Callable[[Experiment], Verdict]
-) -> Results:
+def earlier_definitions(seen: list[Version]) -> list[Experiment]:
     experiments = [version.experiment for version in seen]
     earlier = {
         (tuple(before.metrics.items()), before.settles_within_us): before
         for before, after in pairwise(experiments)
         if any(_changes_of_rule(before, after))
     }
-    worst = min((results.verdict, *map(verdict_under, earlier.values())), key=_WORST_FIRST.index)
+    return list(earlier.values())
+
+
+def despite_edits(
+    results: Results, seen: list[Version], verdict_under: Callable[[Experiment], Verdict]
+) -> Results:
+    worst = min((results.verdict, *map(verdict_under, earlier_definitions(seen))), key=_WORST_FIRST.index)
     if worst == results.verdict:
         return results
     reason = f"Without an edit that was made after numbers could be seen, the verdict would be `{worst}`."

@@ -32,7 +32,7 @@ _CAUSES = {
     "traffic": "the two arms did not serve the same requests",
     "recorded": "treatment changes which requests record {}",
     "uncounted_harm": "treatment did harm in requests that the estimate leaves out",
-    "outlasting": "requests outlast the washout, and either arm may have served them",
+    "outlasting": "requests that outlast their block could change the answer",
     "carry_over": _CARRY_OVER,
     "previous_arm": _CARRY_OVER,
     "long_holds": _CARRY_OVER,

@@ -7,6 +7,7 @@ divided into parts, and so every server gives the same answer.
 
 from array import array
 from collections.abc import Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import msgspec
@@ -25,8 +26,8 @@ FORMAT = 4
 
 SLICES_USED = KEPT.stop
 """The guard window is of no use here."""
-METRIC_FIELDS = 2 * SLICES_USED + 5
-"""Each slice's count, each slice's sum, the kept invalid values, and `_left_out`."""
+METRIC_FIELDS = 2 * SLICES_USED + 7
+"""Each slice's count, each slice's sum, the kept invalid values, `_left_out` and `_carried_over`."""
 LABEL_FIELDS = 2
 """The kept window's count and sum. There may be hundreds of these series, so they have no slices."""
 _STUCK = (
@@ -215,7 +216,7 @@ class PartBuilder:
         self._digests += bytes.fromhex(digest)
         for name, summary in seal.metrics.items():
             by_slice = *summary.slice_counts[:SLICES_USED], *summary.slice_sums[:SLICES_USED]
-            left_out = _left_out(summary, seal.excluded_metrics.get(name))
+            left_out = *_left_out(summary, seal.excluded_metrics.get(name)), *_carried_over(seal, name)
             self._metric(name)[0].append(place, (*by_slice, sum(summary.slice_invalid[KEPT]), *left_out))
         for key, summary in seal.by_label.items():
             self._metric(key, by_label=True)[0].append(place, (summary.count, summary.sum))
@@ -263,6 +264,14 @@ def _exclusion_cause(seal: Seal) -> str:
         return f"{seal.doubts[0].cache} was down or unconfirmed"
     reason = max(seal.excluded, key=lambda each: sum(seal.excluded[each]), default="")
     return reason and f"requests were excluded as `{reason}`"
+
+
+def _carried_over(seal: Seal, name: str) -> tuple[float, float]:
+    """The excluded count and sum in those slices of the washout that have `mixed` requests."""
+    mixed, excluded = seal.excluded.get(Status.MIXED.label, ())[: KEPT.start], seal.excluded_metrics.get(name)
+    if not (mixed and excluded):
+        return 0, 0
+    return sum(compress(excluded.slice_counts, mixed)), sum(compress(excluded.slice_sums, mixed))
 
 
 def _left_out(summary: MetricSummary, excluded: ExcludedSummary | None) -> tuple[float, ...]:

@@ -62,6 +62,7 @@ class Ratio:
             excluded=left_out(top.excluded, bottom.excluded),
             washout=left_out(top.washout, bottom.washout),
             strays=left_out(top.strays, bottom.strays),
+            carried=left_out(top.carried, bottom.carried),
         )
 
     def by_cluster(self) -> Floats:

@@ -19,7 +19,13 @@ import msgspec
 import numpy as np
 
 from switchback.analysis.decision import analyze
-from switchback.analysis.edits import cuts_off, despite_earlier_looks, despite_edits, edit_notes
+from switchback.analysis.edits import (
+    cuts_off,
+    despite_earlier_looks,
+    despite_edits,
+    earlier_definitions,
+    edit_notes,
+)
 from switchback.analysis.from_series import as_made, from_series
 from switchback.analysis.guardrails import SHIPPABLE
 from switchback.analysis.halting.verdicts import despite_suspicion, touched
@@ -61,17 +67,8 @@ def _judged(
         notes.append("`settles_within` was given for this look alone, after the numbers could be seen.")
     seen = _seen_versions(history, table.first_block, table.first_block + 2 * table.pairs)
 
-    def verdict_under(experiment: Experiment) -> Verdict:
-        series = as_made(_series(panel, history, experiment, table, aside), table, panel, experiment)
-        settles_us = experiment.settles_within_us if declared_us is None else declared_us
-        return analyze(_as_recorded(replace(table, series=series, settles_within_us=settles_us))).verdict
-
-    def again(more: Collection[int] = (), as_scheduled: bool = False) -> Results:
-        other = read_run(panel, history, {*aside, *more}, as_scheduled=as_scheduled)[0]
-        return analyze(replace(other, settles_within_us=table.settles_within_us))
-
-    found, suspended = despite_suspensions(analyze(table), table, partial(again, as_scheduled=True), again)
-    found = despite_edits(found, seen, verdict_under)
+    found, suspended = _with_suspensions(panel, history, table, aside)
+    found = despite_edits(found, seen, partial(_verdict_under, panel, history, table, aside, declared_us))
     notes += suspended
     first = history.version_at(table.first_block).experiment
     found, unapplied = despite_unapplied(found, panel, table, first)
@@ -94,6 +91,31 @@ def _judged(
     return found, table
 
 
+def _with_suspensions(
+    panel: Panel, history: History, table: Table, aside: Collection[int]
+) -> tuple[Results, list[str]]:
+    def again(more: Collection[int] = (), as_scheduled: bool = False) -> Results:
+        end = table.first_block + 2 * table.pairs
+        other = read_run(panel, history, {*aside, *more}, end, as_scheduled)[0]
+        series = {name: other.series[name] for name in table.series}
+        return analyze(replace(other, series=series, settles_within_us=table.settles_within_us))
+
+    return despite_suspensions(analyze(table), table, partial(again, as_scheduled=True), again)
+
+
+def _verdict_under(
+    panel: Panel,
+    history: History,
+    table: Table,
+    aside: Collection[int],
+    declared_us: int | None,
+    experiment: Experiment,
+) -> Verdict:
+    series = as_made(_series(panel, history, experiment, table, aside), table, panel, experiment)
+    settles_us = experiment.settles_within_us if declared_us is None else declared_us
+    return analyze(_as_recorded(replace(table, series=series, settles_within_us=settles_us))).verdict
+
+
 def _as_recorded(table: Table) -> Table:
     """A guardrail that was never recorded, as when it was misspelt, showed nobody any numbers."""
     series = {name: each for name, each in table.series.items() if name == table.primary or each.counts.any()}
@@ -107,13 +129,9 @@ def _before_edits(
     grid, end = history.experiment, sealed_everywhere(history, panel.sealed_until)
     start, arms = _restart(history, end), _arms(history.version_at(end - 1).experiment)
     aside = set_aside_pairs(history)
-    edits = [(before, after) for before, after in pairwise(history.versions) if after.first_block < end]
-    is_cut = False
-    for before, after in reversed(edits):
-        cuts = _question(before) != _question(after) or cuts_off(before.experiment, after.experiment)
-        is_cut |= cuts
-        # A margin that was widened before the cut has hidden the harm from the look at the cut.
-        if not (cuts or (is_cut and edit_notes([before, after]))):
+    for before, after in pairwise(history.versions):
+        restarts = _question(before) != _question(after)
+        if after.first_block >= end or not (restarts or cuts_off(before.experiment, after.experiment)):
             continue
         then = History(versions=history.versions[: before.number], suspensions=history.suspensions)
         made = min(grid.block_at(after.created_us), after.first_block) // 2 * 2
@@ -123,23 +141,26 @@ def _before_edits(
         for until in {made - 4, made - 2, made, after.first_block}:
             if _arms(then.version_at(until - 1).experiment) != arms:
                 continue
-            verdict = _verdict_until(panel, then, until, (), declared_us)
-            if verdict == "withheld" and aside:
-                verdict = _verdict_until(panel, then, until, aside, declared_us)
+            verdicts = [*_verdicts_until(panel, then, until, aside, declared_us)]
+            if aside:  # It may clear a failed check, and never harm.
+                whole = _verdicts_until(panel, then, until, (), declared_us)
+                verdicts += [each for each in whole if each != "withheld"]
             # A failed check is about the blocks that it saw, so it ends with them when the run starts again.
-            if verdict != "withheld" or until > start:
-                yield after, verdict
+            yield from ((after, each) for each in verdicts if each != "withheld" or until > start)
 
 
-def _verdict_until(
+def _verdicts_until(
     panel: Panel, history: History, until: int, aside: Collection[int], declared_us: int | None
-) -> Verdict:
-    table = _as_recorded(read_run(panel, history, aside, until)[0])
+) -> Iterator[Verdict]:
+    """At that block: the run's own, and those under its earlier definitions."""
+    table = read_run(panel, history, aside, until)[0]
     if table.pairs < MIN_PAIRS:
-        return "undecided"
+        return
     table = table if declared_us is None else replace(table, settles_within_us=declared_us)
-    first = history.version_at(table.first_block).experiment
-    return despite_unapplied(analyze(table), panel, table, first)[0].verdict
+    found = _with_suspensions(panel, history, _as_recorded(table), aside)[0]
+    yield despite_unapplied(found, panel, table, history.version_at(table.first_block).experiment)[0].verdict
+    for experiment in earlier_definitions(_seen_versions(history, table.first_block, until)):
+        yield _verdict_under(panel, history, table, aside, declared_us, experiment)
 
 
 def _after_trip(found: Results, trip: Trip) -> Conclusion:

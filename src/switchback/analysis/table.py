@@ -153,6 +153,8 @@ class Series:
     """If values came in a source's buckets: the histograms of their lower and of their upper edges."""
     strays: Totals | None = None
     """Those of `excluded` that are in a block with `mixed` requests, and so may be from an earlier block."""
+    carried: Totals | None = None
+    """Excluded in a part of the washout that has `mixed` requests, which began in the block before."""
     parts: "tuple[Series, Series] | None" = None
     """A ratio's numerator and denominator. It has no sums of its own until it is measured."""
 
@@ -179,6 +181,7 @@ class Series:
             self.washout and Totals(*map(cut, self.washout)),
             self.edges and (merged(self.edges[0]), merged(self.edges[1])),
             self.strays and Totals(*map(cut, self.strays)),
+            self.carried and Totals(*map(cut, self.carried)),
             self.parts and (self.parts[0]._with(cut, merged), self.parts[1]._with(cut, merged)),
         )
 

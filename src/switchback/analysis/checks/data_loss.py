@@ -117,7 +117,7 @@ class DataLoss:
             hidden = self._one_sided_outages(outages, favoured, edge, reach) or hidden
         silenced = LossUnderLoad(measure, outages, self._unlabelled_lost).check(favoured, edge, reach)
         uncounted = check_uncounted(measure, edge) if Arm.TREATMENT in favoured else None
-        return list(filter(None, (hidden, silenced, uncounted, check_outlasting(measure, edge))))
+        return list(filter(None, (hidden, silenced, uncounted, check_outlasting(measure, edge, favoured))))
 
     def _hidden_effect(self, unseen: Floats, effect: float, room: float, reach: float) -> Check:
         gap = gap_by_arm(self._schedule, unseen, self._traffic[:, None]) or Estimate(0.0, 0.0, 1)
