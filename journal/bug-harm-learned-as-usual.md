@@ -16,7 +16,10 @@ plain mean, which one look with timeouts of 30 s raised for hours.
 - An edit carries over what is known of each cluster and metric that it keeps. A server that takes over just after an edit reads the
   seals of the version before.
 - No look is learned as further from usual than twice the gap to the bar, or the usual level itself, or ten failures. A minute before
-  the start is left out if it is over twice the median of those minutes.
+  the start is left out if it is over twice the level of the lowest third of their measurements. So is one under a treatment that has since been withdrawn.
+
+**What lost.** A model tester of the fixes broke a plain median of the minutes: a few idle ones outvoted the busy ones, and a harmless change was suspended. It also missed
+blips in a share of successes, and learned a first try's harm as usual for the second.
 
 **What is left.** The last ten minutes are in the reader's memory. An experiment that begins inside another's block, just as the
 watch changes servers, is like one whose nodes began with it.

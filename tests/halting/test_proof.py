@@ -66,15 +66,51 @@ async def test_of_two_experiments_that_begin_together_only_the_harmful_one_halts
     assert not rig.catalog.history("harmless").suspended(rig.world.now_us)
 
 
-@pytest.mark.parametrize("recorded", ["listed", "requests"])
-async def test_a_treatment_that_cuts_misses_loses_no_traffic(recorded):
-    other = "ms" if recorded == "listed" else "\x1frequests"
-    rig = Rig(
-        lambda at, _, treated: {other: (100, 5.5), "miss_ms": (5 if treated and at > 600 else 40, 99.5)}
-    )
-    await rig.catalog.create(plan("x", 0, {"miss_ms": PLAIN} | ({"ms": PLAIN} if other == "ms" else {})))
+@pytest.mark.parametrize("listed", [{}, {"ms": PLAIN}])
+async def test_a_treatment_that_cuts_misses_loses_no_traffic(listed):
+    rig = Rig(lambda at, _, treated: {"ms": (100, 5.5), "miss_ms": (5 if treated and at > 600 else 40, 99.5)})
+    await rig.catalog.create(plan("x", 0, {"miss_ms": PLAIN} | listed))
     await rig.run_until(1200)
     assert not rig.suspended_s("x")
+
+
+@pytest.mark.parametrize("listed", [{}, {"other_ms": PLAIN}])
+async def test_measurements_of_another_kind_hide_no_hang(listed):
+    rig = Rig(
+        lambda at, _, treated: {"other_ms": (900, 5.5), "ms": (0 if treated and at > 600 else 100, 9.5)}
+    )
+    await rig.catalog.create(plan("x", 0, {"ms": PLAIN} | listed))
+    await rig.run_until(670)
+    assert rig.suspended_s("x")
+
+
+def test_the_ledger_knows_which_metrics_are_recorded_together():
+    driver = Driver()
+    driver.open(0)
+    driver.join("s")
+    one = rows([stamp(0)], [1])
+    driver.at(20).send("s", 20, one, one._replace(columns=dict.fromkeys("xy", one.columns["x"])))
+    driver.ledger.checkpoint()
+    assert driver.ledger.kinds() == {("x",), ("x", "y")}
+
+
+@pytest.mark.parametrize("lag_s", [0, 10])
+async def test_an_experiment_that_breaks_a_shared_backend_halts_none_on_another_cluster(lag_s):
+    """With `lag_s`, the other cluster's reports come later, and so does its suspension."""
+    broken = {}
+
+    def serve(second, cluster, treated):
+        if cluster == "a":
+            broken[second] = "risky" in treated
+        if cluster == "b" and second < lag_s:
+            return {}
+        return {"x": (100, 0.3 if broken.get(second - lag_s * (cluster == "b")) else 0.002)}
+
+    rig = Rig(serve, "ab")
+    await rig.catalog.create(plan("risky", 0, {"x": LIMITED}, "a"))
+    await rig.catalog.create(plan("harmless", 0, {"x": LIMITED}, "b"))
+    await rig.run_until(4000)
+    assert list(rig.trips) == ["risky"]
 
 
 @pytest.mark.parametrize("outage_s", [25, 600])

@@ -21,8 +21,10 @@ from tests.schedule.world import S, experiment
 async def test_an_experiment_that_begins_inside_anothers_block_knows_what_is_usual(
     harmed, within_s, first_is_halted
 ):
-    rig = Rig(lambda _, __, treated: {"x": (100, 1.5), "ms": harmed if "second" in treated else (100, 20.5)})
-    await rig.catalog.create(plan("first", 0, {"x": PLAIN}, auto_halt=False))
+    rig = Rig(
+        lambda _, __, treated: {"other": (100, 1.5), "ms": harmed if "second" in treated else (100, 20.5)}
+    )
+    await rig.catalog.create(plan("first", 0, {"other": PLAIN}, auto_halt=False, lease_us=120 * S))
     await rig.run_until(200)
     if first_is_halted:
         await rig.catalog.halt("first", "")
@@ -93,3 +95,30 @@ def test_a_drained_cluster_hides_no_broken_limit():
 
     run = live(LIMITED, from_second(600), 700, requests, clusters=3, auto_halt=False)
     assert 600 < run.spans_s[0][0] <= 630
+
+
+@pytest.mark.parametrize(
+    ("better", "minutes", "usual"),
+    [
+        ("lower", [(12_000, 240_000.5), (60, 60.5), (60, 60.5)], 19.8),
+        ("higher", [(6000, 5994), (6000, 5000), (6000, 5994)], 0.999),
+    ],
+    ids=["idle-minutes-outvote-no-busy-one", "a-share-of-successes"],
+)
+def test_what_counts_as_a_blip_before_the_start(better, minutes, usual):
+    signals = signals_of(experiment(metrics={"x": replace(PLAIN, better=better)}, primary="x"))
+    before = Before(1, signals, 6000 * S, 6000 * S)
+    for age, totals in enumerate(minutes):
+        before.add(0, 99 - age, {"x": totals})
+    total, divisor, _ = before.typical()
+    assert np.isclose(total[0, 0] / divisor[0, 0], usual, 0.002)
+
+
+async def test_a_second_try_does_not_learn_the_first_ones_harm_as_usual():
+    rig = Rig(lambda _, __, treated: {"ms": (100, 80.5 if treated else 20.5)})
+    await rig.catalog.create(plan("first", 0, {"ms": PLAIN}, lease_us=120 * S))
+    await rig.run_until(300)
+    await rig.catalog.halt("first", "")
+    await rig.catalog.create(plan("second", 341, {"ms": PLAIN}))
+    await rig.run_until(400)
+    assert rig.suspended_s("second")[0] <= 386

@@ -27,7 +27,7 @@ def plan(name, start_s, metrics, clusters="a", first="T", **changes):
 
 class Rig:
     """`serve` takes the second, a cluster and its treated experiments, and gives each metric's count and
-    mean for one second."""
+    mean for one second. They are recorded together, but for those whose names begin with `other`."""
 
     def __init__(self, serve, clusters="a"):
         self.world, self.second = World(), -60
@@ -37,6 +37,7 @@ class Rig:
         self._serve, self._random = serve, np.random.default_rng(1)
         self._totals = {cluster: defaultdict(lambda: (0, 0.0)) for cluster in clusters}
         self._sent = {cluster: {} for cluster in clusters}
+        self._kinds = set()
         self._openings = {cluster: defaultdict(dict) for cluster in clusters}
         core = SimpleNamespace(
             catalog=self.catalog,
@@ -70,7 +71,13 @@ class Rig:
         worked_us = (self.second + 60) * S
         return [
             ShardTotals(
-                name, 1, worked_us, {k: (n, [s]) for k, (n, s) in sent.items()}, False, self._openings[name]
+                name,
+                1,
+                worked_us,
+                {k: (n, [s]) for k, (n, s) in sent.items()},
+                False,
+                self._openings[name],
+                frozenset(self._kinds),
             )
             for name, sent in self._sent.items()
         ]
@@ -96,7 +103,9 @@ class Rig:
                 in_block, off = True, any(one.covers(cluster) for one in history.suspended(now_us))
                 if history.halted_us is None and not off and arms(held.design, cluster, block, 1)[0]:
                     treated.add(name)
-        for metric, (count, mean) in self._serve(self.second, cluster, treated).items() if in_block else ():
+        served = self._serve(self.second, cluster, treated) if in_block else {}
+        self._kinds.add(tuple(name for name in served if not name.startswith("other")))
+        for metric, (count, mean) in served.items():
             total = self._random.binomial(count, mean) if mean <= 1 else count * mean
             before = self._totals[cluster][metric]
             self._totals[cluster][metric] = before[0] + count, before[1] + float(total)

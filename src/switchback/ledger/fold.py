@@ -29,8 +29,9 @@ _NAME_BYTES = 200
 
 RunningTotals = dict[str, tuple[int, list[float]]]
 """By metric: a count of valid values, and floats that add up to their sum exactly."""
-REQUESTS = MARK + "requests"
-"""Among running totals, it counts the apps' measurements. No metric can have this name."""
+Kinds = frozenset[tuple[str, ...]]
+"""The sets of metrics that measurements have had together."""
+_MOST_KINDS = 256
 OPENING_US = 5 * SECOND_US
 """The first moment of an experiment."""
 FIRST_MINUTES_US = 180 * SECOND_US
@@ -130,6 +131,11 @@ class Fold:
                 ):
                     add_total(added, name, *sums.total(column))
         return added
+
+    def kinds_with(self, kinds: Kinds) -> Kinds:
+        """Those, and as many of its own as there is room for."""
+        own = {tuple(name for name in metrics if not name.startswith(MARK)) for _, metrics, _ in self._sums}
+        return kinds.union(sorted(own - kinds)[: _MOST_KINDS - len(kinds)])
 
     def drain(self) -> Iterator[Piece]:
         held, self._sums = self._sums, {}

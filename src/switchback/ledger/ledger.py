@@ -24,7 +24,7 @@ import msgspec
 from switchback.ledger import appliers, calls, sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
-from switchback.ledger.fold import FIRST_MINUTES_US, REQUESTS, Fold, RunningTotals
+from switchback.ledger.fold import FIRST_MINUTES_US, Fold, Kinds, RunningTotals
 from switchback.ledger.merge import SealPart, merge
 from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import (
@@ -84,7 +84,7 @@ class Ledger:
         self._folding: Fold | None = None
         """What the tallies do not hold yet. Made when it is needed, as its cuts change with each block."""
         self._drained: RunningTotals = {}
-        self._requests = 0
+        self._kinds: Kinds = frozenset()
         self._openings: dict[int, RunningTotals] = {}
 
     @classmethod
@@ -196,8 +196,6 @@ class Ledger:
         if (folding := self._folding) is None:
             folding = self._folding = Fold.for_tallies(state.tallies)
         late = state.restored_us is not None
-        if stream.role == "app":
-            self._requests += batch.count
         for run in runs:
             first_us = run.first_us
             late |= first_us < state.sealed.until_us
@@ -241,8 +239,10 @@ class Ledger:
     def running_totals(self) -> RunningTotals:
         """Of what this object has taken for open blocks, whatever the stamp. No checkpoint holds them."""
         needed = {metric for tally in self.state.tallies for metric in tally.plan.metrics}
-        totals = self._folding.added_to(self._drained, needed) if self._folding else self._drained
-        return totals | {REQUESTS: (self._requests, [])}
+        return self._folding.added_to(self._drained, needed) if self._folding else self._drained
+
+    def kinds(self) -> Kinds:
+        return self._folding.kinds_with(self._kinds) if self._folding else self._kinds
 
     def openings(self) -> dict[int, RunningTotals]:
         """By start, the totals of the first moment of each experiment that has only just begun."""
@@ -304,7 +304,7 @@ class Ledger:
 
     def _fold(self) -> None:
         if self._folding is not None and not self._folding.is_empty:
-            self._drained = self.running_totals()
+            self._drained, self._kinds = self.running_totals(), self.kinds()
             sums = self._folding.drain_into(self.state.tallies, self._openings)
             self.work_bytes += sums * _SUM_BYTES + len(self.state.tallies) * _TALLY_BYTES
 

@@ -26,10 +26,10 @@ class Before:
         self._requests = np.zeros((clusters, KEPT_BINS * _MINUTES_A_BIN))
         """The latest minute comes first in both."""
 
-    def add(self, row: int, minute: int, totals: Totals) -> None:
+    def add(self, row: int, minute: int, totals: Totals, only_traffic: bool = False) -> None:
         """`minute` counts from 1970. Each of a cluster's shards may have a part of it."""
         for column, signal in enumerate(self._signals):
-            reading = signal.read(totals, 0)
+            reading = signal.read({} if only_traffic and not signal.is_traffic else totals, 0)
             if 0 <= self._start - minute < LATEST_MINUTES:
                 self._latest[:, row, column, self._start - minute] += reading
             if signal.is_traffic and minute < self._start and self._now - minute < self._requests.shape[1]:
@@ -58,14 +58,21 @@ class Before:
         return np.asarray(minutes.reshape(len(minutes), KEPT_BINS, _MINUTES_A_BIN).mean(axis=2))
 
     def _blips(self) -> Flags:
-        """The minutes that are far above the lower median. A mean cannot fall as far as it can rise."""
+        """The minutes that are far above the level of the lowest third of the measurements.
+
+        A mean cannot fall as far as it can rise. So a share of successes is judged by its failures.
+        """
         totals, divisors, counts = self._latest
-        levels = np.sort(over(totals, divisors), axis=2)
-        middle = (np.count_nonzero(divisors > 0, axis=2, keepdims=True) - 1) // 2
-        median = np.take_along_axis(levels, middle, axis=2)
         is_share = ((totals % 1 == 0) & (totals <= divisors)).all(axis=2, keepdims=True)
-        by_chance = MOST_EVENTS * np.where(is_share, 1, median * over(divisors, counts))
-        return np.asarray(((median > 0) | is_share) & (totals - FACTOR * median * divisors > by_chance))
+        of_successes = np.array([each.sign < 0 for each in self._signals], bool)[:, None]
+        totals = np.where(is_share & of_successes, divisors - totals, totals)
+        levels = over(totals, divisors)
+        order = np.argsort(levels, axis=2)
+        so_far = np.take_along_axis(divisors, order, axis=2).cumsum(axis=2)
+        third = np.argmax(so_far >= so_far[..., -1:] / 3, axis=2, keepdims=True)
+        low = np.take_along_axis(levels, np.take_along_axis(order, third, axis=2), axis=2)
+        by_chance = MOST_EVENTS * np.where(is_share, 1, low * over(divisors, counts))
+        return np.asarray(((low > 0) | is_share) & (totals - FACTOR * low * divisors > by_chance))
 
     def _reporting(self) -> Flags:
         return np.asarray(self._latest[..., :2].any(axis=(0, 2, 3)))

@@ -27,5 +27,5 @@ def _meaning(experiment: Experiment, signal: Signal) -> tuple[object, ...]:
     """What it measures, whatever its bar."""
     metric = experiment.metrics[signal.trip.metric]
     if signal.is_traffic:
-        return (frozenset(signal.counted) if metric.series else None,)
+        return (frozenset(signal.counted),)
     return signal.top, signal.bottom, signal.sign, metric.series, metric.per, metric.scale, metric.gauge

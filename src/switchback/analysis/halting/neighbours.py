@@ -1,4 +1,4 @@
-"""Other experiments on the same cluster, whose treatments may be the cause of a harm.
+"""Other experiments whose treatments may be the cause of a harm, on its cluster or through a shared backend.
 
 Harm that ends when two treatments are withdrawn together proves nothing against either. It is laid to the one
 that began later, if the other had run twice as long. To tell them apart, they resume one at a time.
@@ -27,9 +27,11 @@ def is_confounded(one: Suspension, neighbours: Sequence[History], now_us: int) -
     from_us, length_us = one.harmed_us + spell_us // 4, max(spell_us // 4, _LEAST_RUN_US)
     during_us = range(from_us, from_us + length_us, length_us // _SAMPLES)
     for other in neighbours:
+        withdrawn = {its.witness for its in _beside(other, one) if its.treated_us <= one.harmed_us + BLUR_US}
         ran = all(_is_treated(other, one.witness, at_us) for at_us in during_us)
-        left = not all(_is_treated(other, one.witness, at_us) for at_us in (one.recovered_us, now_us))
-        if not (ran and left) or _began_earlier(other, one):
+        if ran and not all(_is_treated(other, one.witness, at_us) for at_us in (one.recovered_us, now_us)):
+            withdrawn.add(one.witness)
+        if all(_began_earlier(other, cluster, one) for cluster in withdrawn):
             continue
         if not any(
             its.trip.metric != one.trip.metric and its.recovered_us is None for its in _beside(other, one)
@@ -65,14 +67,14 @@ def _beside(other: History, one: Suspension) -> Iterator[Suspension]:
     """Those that began during the same spell of harm."""
     assert one.recovered_us is not None
     for its in other.suspensions:
-        if its.covers(one.witness) and one.harmed_us <= its.from_us <= one.recovered_us + BLUR_US:
+        if one.harmed_us - BLUR_US <= its.from_us <= one.recovered_us + BLUR_US:
             yield its
 
 
-def _began_earlier(other: History, one: Suspension) -> bool:
+def _began_earlier(other: History, cluster: str, one: Suspension) -> bool:
     lead_us = max(age_us(one), _CLEARLY_LATER_US)
     instants_us = range(one.treated_us - lead_us, one.treated_us + 1, lead_us // _SAMPLES)
-    return all(_is_treated(other, one.witness, at_us) for at_us in (*instants_us, one.harmed_us))
+    return all(_is_treated(other, cluster, at_us) for at_us in (*instants_us, one.harmed_us - BLUR_US))
 
 
 def _is_treated(history: History, cluster: str, at_us: int) -> bool:

@@ -14,10 +14,9 @@ from numpy.typing import NDArray
 
 from switchback.analysis.halting.bars import FACTOR
 from switchback.analysis.halting.comparisons import RECENT_BLOCKS, KeptWindows, follows_the_coin
-from switchback.analysis.halting.signals import Floats, Signal, Totals, signals_of
+from switchback.analysis.halting.signals import REQUESTS, Floats, Signal, Totals, signals_of
 from switchback.analysis.halting.traffic import VANISHED_FACTOR
 from switchback.clock import SECOND_US
-from switchback.ledger.fold import REQUESTS
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import Trip, Version

@@ -6,10 +6,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from switchback.ledger.fold import REQUESTS
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.versions import Trip
+from switchback.wire.labels import MARK
 
+REQUESTS = MARK + "requests"
+"""In totals, the count of the most frequent metric that is recorded with the primary. None has this name."""
 Floats = NDArray[np.float64]
 Flags = NDArray[np.bool_]
 Totals = Mapping[str, tuple[float, float]]
@@ -68,9 +70,8 @@ def signals_of(experiment: Experiment) -> list[Signal]:
     counting = [name for name, metric in experiment.metrics.items() if not metric.gauge]
     if experiment.auto_halt and counting:
         name = experiment.primary_metric if experiment.primary_metric in counting else counting[0]
-        scraped = bool(experiment.metrics[name].series)
-        alike = [each for each in counting if bool(experiment.metrics[each].series) == scraped]
-        counted = [(experiment.metrics[each].ratio or (each,))[-1] for each in alike]
-        counted += [] if scraped else [REQUESTS]
-        signals.append(Signal(Trip(metric=name, rule="traffic_vanished"), -1, name, counted=tuple(counted)))
+        counts = {each: (experiment.metrics[each].ratio or (each,))[-1] for each in counting}
+        own, scraped = counts[name], [counts[each] for each in counting if experiment.metrics[each].series]
+        counted = scraped if experiment.metrics[name].series else [own, REQUESTS]
+        signals.append(Signal(Trip(metric=name, rule="traffic_vanished"), -1, own, counted=tuple(counted)))
     return signals

@@ -18,7 +18,7 @@ from aiohttp import web
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.hedge import first_answer
-from switchback.ledger.fold import RunningTotals, add_total
+from switchback.ledger.fold import Kinds, RunningTotals, add_total
 from switchback.ledger.shards import cluster_of
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
@@ -44,6 +44,7 @@ class ShardTotals(msgspec.Struct, frozen=True, array_like=True):
     """Most of its nodes are waiting for it. Their traffic is only late, so its time counts less."""
     openings: dict[int, RunningTotals] = {}
     """See `Ledger.openings`."""
+    kinds: Kinds = frozenset()
 
 
 class Watching(msgspec.Struct, frozen=True):
@@ -64,6 +65,11 @@ class Growth(NamedTuple):
 class Differences:
     def __init__(self) -> None:
         self._last: dict[str, ShardTotals] = {}
+        self._kinds: defaultdict[str, set[tuple[str, ...]]] = defaultdict(set)
+
+    def companions(self, cluster: str, metric: str) -> set[str]:
+        """The metrics that the cluster has recorded together with that one."""
+        return {name for kind in self._kinds[cluster] if metric in kind for name in kind}
 
     def opening(self, start_us: int) -> dict[str, Growth]:
         """By cluster, the first moment of the experiments that began then."""
@@ -85,6 +91,7 @@ class Differences:
             if old and new.epoch < old.epoch:
                 continue
             self._last[new.shard], cluster = new, cluster_of(new.shard)
+            self._kinds[cluster] |= new.kinds
             if old and _continues(old, new):
                 worked_us[cluster] += (new.worked_us - old.worked_us) // (
                     _SLOWER_WHEN_BEHIND if new.is_behind else 1

@@ -9,6 +9,7 @@ import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from itertools import compress
 
 import numpy as np
 
@@ -16,7 +17,7 @@ from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.evidence import BLUR_US
 from switchback.analysis.halting.recent import RecentBlocks
-from switchback.analysis.halting.signals import Floats, Totals, signals_of
+from switchback.analysis.halting.signals import REQUESTS, Floats, signals_of
 from switchback.analysis.halting.suspending import Suspender
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
@@ -28,7 +29,7 @@ from switchback.schedule.versions import History, Trip
 from switchback.server.core import Core
 from switchback.server.halting.growth import Differences, Growth, TotalsSource, Watching
 from switchback.server.halting.halts import AskedHalt
-from switchback.server.halting.lately import Lately
+from switchback.server.halting.lately import Lately, Seen
 from switchback.server.results.reader import Reader
 from switchback.spans import Span
 
@@ -49,7 +50,7 @@ class _Watched:
     recent: RecentBlocks
     unread: dict[str, int] = field(default_factory=dict)
     """By cluster, the first block whose seal it has not had."""
-    lately: Sequence[tuple[str, int, Totals]] = ()
+    lately: Sequence[Seen] = ()
     """What its clusters had reported inside other blocks, when the watch over it began."""
     earlier: Suspender | None = None
     """Of the version before, until it has recalled what is usual."""
@@ -103,11 +104,26 @@ class HarmWatch:
         answers = await self._source.of_install(Watching(self._unseen, failing))
         self._unseen = frozenset(self._core.membership.assignment.owners) - {each.shard for each in answers}
         growth = self._differences.take(answers)
-        self._lately.add(growth, now_us)
+        self._lately.add(growth, self._treated(), now_us)
         for name, watched in self._watched.items():
             async with _contained(name):
                 with _noting_failure(watched, "look", now_us):
                     await self._decide(name, watched.suspender, growth, now_us)
+
+    def _treated(self) -> Iterator[tuple[str, str]]:
+        for name, watched in self._watched.items():
+            exposure = watched.suspender.exposure
+            yield from ((cluster, name) for cluster in compress(exposure.rows, exposure.treated))
+
+    def _with_requests(self, suspender: Suspender, growth: Mapping[str, Growth]) -> dict[str, Growth]:
+        """A request need not record the primary. But measurements of another kind are not its traffic."""
+        found = {cluster: growth[cluster] for cluster in suspender.exposure.rows if cluster in growth}
+        for signal in (each for each in suspender.signals if REQUESTS in each.counted):
+            for cluster, (totals, seconds) in found.items():
+                names = self._differences.companions(cluster, signal.top) & totals.keys()
+                requests = max((totals[name] for name in names), default=(0, 0))
+                found[cluster] = Growth(totals | {REQUESTS: requests}, seconds)
+        return found
 
     def _watch(self, history: History, now_us: int) -> _Watched | None:
         version, old = (
@@ -135,9 +151,10 @@ class HarmWatch:
         history = self._core.catalog.history(name)
         if now_us < history.experiment.start_us + FIRST_MINUTES_US:
             suspender.missed = _reading(suspender, self._differences.opening(history.experiment.start_us))
+        reading = _reading(suspender, self._with_requests(suspender, growth))
         others = self._core.catalog.histories.values() if history.suspended(now_us) else ()
         neighbours = [one for one in others if one.name != name and one.end_us > now_us - _NEIGHBOURS_US]
-        suspensions, trip = suspender.look(history, _reading(suspender, growth), now_us, neighbours)
+        suspensions, trip = suspender.look(history, reading, now_us, neighbours)
         if suspensions != history.suspensions:
             for one in suspensions[len(history.suspensions) :]:
                 log.warning("suspending %s on %s: %s", name, one.where, one.trip)
@@ -193,8 +210,8 @@ class HarmWatch:
         before = Before(
             len(rows), watched.suspender.signals, experiment.start_of(version.first_block), now_us
         )
-        for cluster, number, seen in watched.lately:
-            before.add(rows[cluster], number, seen)
+        for seen in watched.lately:
+            before.add(rows[seen.cluster], seen.minute, seen.totals, only_traffic=seen.outdated)
         heads, _ = await self._reader.follower.snapshot(experiment.name, experiment.weights)
         for shard, head in heads.items():
             async for minutes in read_totals(self._reader.store, head, before.since_us):

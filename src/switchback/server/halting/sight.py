@@ -16,7 +16,7 @@ from switchback.analysis.halting.signals import signals_of
 from switchback.clock import SECOND_US
 from switchback.errors import FormatError
 from switchback.ledger.columns import runs_of
-from switchback.ledger.fold import REQUESTS, Fold, RunningTotals, add_total
+from switchback.ledger.fold import Fold, RunningTotals, add_total
 from switchback.ledger.payload import unpack_payload
 from switchback.ledger.shards import cluster_of
 from switchback.schedule.versions import History
@@ -86,7 +86,11 @@ class Sight:
                             add_total(totals, metric, *total)
                 is_behind = len(shard.senders.waiting()) - heard > len(shard.senders.by_stream) / 2
                 worked_us, openings = held.ledger.state.worked_us + seen.frozen_us, held.ledger.openings()
-                found.append(ShardTotals(name, shard.epoch, worked_us, totals, is_behind, openings))
+                found.append(
+                    ShardTotals(
+                        name, shard.epoch, worked_us, totals, is_behind, openings, held.ledger.kinds()
+                    )
+                )
         return found
 
     def pass_second(self) -> None:
@@ -150,6 +154,4 @@ def _peek(sender: Sender, waiting: _Waiting, now_us: int) -> None:
                 for run in runs_of(batch, unpack_payload(batch), 0, now_us):
                     (fold := Fold([0], None)).add(run)
                     waiting.totals = fold.added_to(waiting.totals, ())
-                if sender.hello.role == "app":
-                    add_total(waiting.totals, REQUESTS, batch.count)
     waiting.peeked = len(sender.inbox)
