@@ -6,7 +6,7 @@ that began later, if the other had run twice as long. To tell them apart, they r
 
 from collections.abc import Iterator, Sequence
 
-from switchback.analysis.halting.evidence import BLUR_US, FLIP_US, LONGEST_REST_US, age_us
+from switchback.analysis.halting.evidence import BLUR_US, FLIP_US, LONGEST_REST_US, age_us, lag_us
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.versions import History, Suspension
@@ -26,8 +26,13 @@ def is_confounded(one: Suspension, neighbours: Sequence[History], now_us: int) -
     spell_us = one.from_us - one.harmed_us
     from_us, length_us = one.harmed_us + spell_us // 4, max(spell_us // 4, _LEAST_RUN_US)
     during_us = range(from_us, from_us + length_us, length_us // _SAMPLES)
+    since_us = one.from_us - lag_us(one) / 2 - _CLEARLY_LATER_US  # Harm outlasted any earlier withdrawal.
     for other in neighbours:
-        withdrawn = {its.witness for its in _beside(other, one) if its.treated_us <= one.harmed_us + BLUR_US}
+        withdrawn = {
+            its.witness
+            for its in _beside(other, one)
+            if its.treated_us <= one.harmed_us + BLUR_US and its.from_us >= since_us
+        }
         ran = all(_is_treated(other, one.witness, at_us) for at_us in during_us)
         if ran and not all(_is_treated(other, one.witness, at_us) for at_us in (one.recovered_us, now_us)):
             withdrawn.add(one.witness)
