@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from switchback.clock import SECOND_US, Interval
-from switchback.ledger.records import Join, Mark, Sealed
+from switchback.ledger.records import Join, Mark, Record, Sealed
 from switchback.ledger.seal import Seal
 from switchback.wire.stamp import Status
 from verification.simulation.evidence import Client, Evidence, Served
@@ -188,10 +188,18 @@ def _gone_fairly(
                 yield f"request {n} of {served.client.name} was confirmed while its stream was gone"
 
 
+def _only_repeats(record: Record, before: Record) -> bool:
+    """A Hello need not end a silence if the stream has sent no batch since the last."""
+    return isinstance(record, Join) and record.again and isinstance(before, Join)
+
+
 def _silence_us(evidence: Evidence, log: Log, stream: str, until: int) -> int:
     """The longest that any server could have thought it silent, by that position in the log."""
     heard = [position for position, batch, _ in log.batches if batch.stream == stream]
     heard += [at for at, (r, _, _) in enumerate(log.records) if isinstance(r, Join) and r.stream == stream]
     heard = [at for at in heard if at < until and not getattr(log.records[at].record, "courier", False)]
+    heard.sort()
+    while heard[1:] and _only_repeats(log.records[heard[-1]].record, log.records[heard[-2]].record):
+        heard.pop()
     now_us = evidence.fleet_time(log.records[until].committed_us).high_us
-    return now_us - log.records[max(heard)].at_us + evidence.time_spread_us
+    return now_us - log.records[heard[-1]].at_us + evidence.time_spread_us
