@@ -14,3 +14,4 @@ batch out. An owner leaves a batch for up to 5 s if its door had it at a time th
 **What did not work, and what is left.** Such nodes still serve the last arm for that moment. Their rows are excluded as `clock`.
 
 **Tests.** `test_no_row_is_included_in_the_wrong_block_after_a_short_pause_of_a_door_s_machine` in `tests/server/test_lost_time.py`.
+The test after it shows what is left, and is expected to fail.

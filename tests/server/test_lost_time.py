@@ -7,6 +7,7 @@ import pytest
 
 from switchback.clock import SECOND_US
 from switchback.server.steady_clock import SteadyClock
+from switchback.wire.stamp import Status
 from tests.server.clients import CLUSTER
 from tests.server.test_fleet_time import errors_us
 from tests.server.test_time_under_faults import keeper, serving
@@ -43,9 +44,7 @@ def test_a_servers_clock_ignores_a_slew_and_counts_sleep(monkeypatch):
     assert clock.monotonic_us() - began_us == (12 + 60) * SECOND_US
 
 
-@pytest.mark.parametrize("seed", range(4))
-@simulated
-async def test_no_row_is_included_in_the_wrong_block_after_a_short_pause_of_a_door_s_machine(seed):
+async def after_short_pauses(seed):
     world = await serving(3, seed, block_s=4, blocks=12)
     for _ in range(8):
         world.node(CLUSTER, rate=30)
@@ -60,8 +59,29 @@ async def test_no_row_is_included_in_the_wrong_block_after_a_short_pause_of_a_do
         paused.clock.booted_us -= 1_800_000
         paused.server.process.resume()
     await world.settle()
+    return world
+
+
+@pytest.mark.parametrize("seed", range(4))
+@simulated
+async def test_no_row_is_included_in_the_wrong_block_after_a_short_pause_of_a_door_s_machine(seed):
+    world = await after_short_pauses(seed)
     rows = list(included(Stored(world.install).logs[CLUSTER]))
     finished_us = [(plan, world.evidence.requests[row.n].finished_us) for plan, row in rows]
     assert len(rows) > 5000 and all(
         p.start_us - 50_000 <= at_us < p.end_us + 50_000 for p, at_us in finished_us
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node believes a door whose time is behind")
+@simulated
+async def test_no_node_confirms_a_block_that_has_ended_after_a_short_pause_of_a_door_s_machine():
+    world = await after_short_pauses(0)
+    log = Stored(world.install).logs[CLUSTER]
+    ends_us = {seal.plan.block: seal.plan.end_us for seal in log.seals}
+    late_us = [
+        world.evidence.requests[row.n].began_us - ends_us[row.stamps[0].block]
+        for row in log.rows
+        if len(row.stamps) == 1 and row.stamps[0].status == Status.CONFIRMED
+    ]
+    assert max(late_us) < 50_000
