@@ -1,0 +1,17 @@
+# Tests were eased, and the manual dropped promises, without a word
+
+**Found by** a model reviewer of the changes between releases 0.3.0 and 0.4.0.
+
+**How it showed.** Eleven groups of tests had looser limits or lighter workloads than before, and eight of twelve old assertions failed. About fifteen promises and
+warnings had left the manual, which contradicted itself in eleven places. The README claimed a rate through a power loss that no run had measured.
+
+**Cause.** A test's number moved in the same commit as the product, and cuts for length took facts with them.
+
+**Fix.** Old limits are back. Those that are only about cost or power, and are still missed, stand as expected failures. The calibration holds creeping harm to its hour, and
+has cases on one cluster. The promise check no longer restarts a suspension's time at each reader fault, or excuses all of an owner's pause. The promises that
+tests bear out are back in the manual, and the claim is gone.
+
+**What is left.** The promise check still runs with the default harm rule off for its `id` metric, and the agents' rig still pins the `mixed` coin for all but one test.
+The planted bug of an unfenced owner is still found by luck. Nobody has shown whether nodes agreed with each other while the whole machine stood still.
+
+**Tests.** The cases marked `missed`, and `tests/halting/test_slow_harm.py`.
