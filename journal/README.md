@@ -305,6 +305,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A healthy process with a split export was named dead at every export](bug-split-export-taken-for-deaths.md)
 - [A standby exporter never took over from a dead one](bug-standby-exporter-never-takes-over.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
+- [Tests were eased, and the manual dropped promises, without a word](bug-tests-and-manual-were-eased.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)
 - [The upgrade from 0.3.0 locked stored experiments for good](bug-upgrade-locks-stored-experiments.md)
