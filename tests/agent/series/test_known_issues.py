@@ -6,13 +6,24 @@ from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.points import Reading
 from switchback.agent.series.turnover import Turnover
 from switchback.agent.series.twins import Twins
-from tests.agent.series.meters import Bench, counter, rules, us
+from switchback.ledger.records import Join, Leave, Upgrade
+from switchback.ledger.sources import uncounted_from_us
+from switchback.wire.source_names import on_machine
+from tests.agent.series.meters import Bench, attributes, counter, gauge, level, rules, us
+from tests.agent.series.test_first_values import observed
 from tests.agent.series.test_increases import ONE, page
 from tests.agent.series.test_unknown_increases import asked, relayed
+from tests.ledger.test_sources import START, A, B, C, S, Story
+
+PYTHON = {"telemetry.sdk.language": "python"}
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def same_bytes_as(what):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"It has the same bytes as {what}.")
+    return known(f"It has the same bytes as {what}.")
 
 
 @same_bytes_as("a swap to an older process")
@@ -71,3 +82,37 @@ def test_a_target_that_crashes_and_is_replaced_after_two_minutes_has_died():
     turnover = Turnover()
     turnover.pair(us(0), [0], arrives=False)
     assert turnover.pair(us(120), [0], arrives=True)
+
+
+@known("A Python series that is over 0.1 s old at its first export is taken on trust.")
+@pytest.mark.parametrize("delta", [False, True])
+def test_an_observed_counter_brings_no_past_though_its_collection_is_slow(delta):
+    assert observed(19.8, [50_000, 100, 100], delta, **PYTHON).included("one")[0] == 200
+
+
+@same_bytes_as("the past of an observed counter")
+@pytest.mark.parametrize("delta", [False, True])
+def test_what_a_job_first_adds_just_before_its_export_is_counted(delta):
+    assert observed(19.999, [200], delta, **PYTHON).included("one")[0] == 200
+
+
+@known("Nothing ends the doubt that it may have kept its value.")
+def test_a_series_that_has_left_an_observable_gauge_is_not_named_for_ever():
+    bench = Bench(gauge("depth", "depth"))
+    for at_s in range(0, 1000, 10):
+        depth = level("depth", at_s, 3)
+        (point,) = points = depth["gauge"]["dataPoints"]
+        points += [point | {"attributes": attributes(queue="deleted")}] * (at_s < 50)
+        bench.export(depth)
+    assert all(to_s < 900 for _, to_s in bench.settle().named("depth"))
+
+
+@known("A machine's name takes nothing over from the name that 0.4.0 gave the same source.")
+@pytest.mark.parametrize("is_stopped", [True, False], ids=["stopped", "killed"])
+def test_an_upgraded_agent_does_not_count_a_local_target_again(is_stopped):
+    story, name = Story(), on_machine("t", "host", "0" * 12)
+    story.at(1, Upgrade(4), Leave(B, None))
+    story.report(10, A)
+    story.at(11, *[Leave(A, None)] * is_stopped, Join(C, name, "source", START + 11 * S))
+    from_us = uncounted_from_us(story.ledger.state, name, C)
+    assert from_us is None or from_us >= START + 10 * S
