@@ -14,6 +14,7 @@ from switchback.ledger.seal import Missing
 from switchback.ledger.sources import check_owner, uncounted_from_us
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Rows, decode_batch, encode_batch
+from switchback.wire.limits import MAX_LABEL_CHARACTERS
 from switchback.wire.series import UNTIL_READ_US, SourceReport, SourceState, Uncertain
 from switchback.wire.source_names import on_machine
 from switchback.wire.stamp import Arm
@@ -142,3 +143,20 @@ def test_a_local_address_is_one_source_for_each_network(host, network, owns):
     story.at(1, Upgrade(4), Join(C, names[0], "source", START), Join("d" * 32, names[1], "source", START))
     assert uncounted_from_us(story.ledger.state, names[0], C)
     assert bool(uncounted_from_us(story.ledger.state, names[1], "d" * 32)) == owns
+
+
+@pytest.mark.parametrize("bare", ["u", "u" * (MAX_LABEL_CHARACTERS - 1)], ids=["short", "long"])
+def test_a_name_with_a_machine_takes_over_from_the_ended_owner_of_the_bare_name(bare):
+    story, old, other = Story(), "d" * 32, "e" * 32
+    name, others = (on_machine(each, "host", "0" * 12) for each in (bare, bare + "v"))
+    story.at(1, Upgrade(4), Leave(A, None), Leave(B, None), Join(old, bare, "source", START))
+    story.report(10, old, CacheReport(source=SourceReport(unread=((START + 9 * S, START + 900 * S),))))
+    story.at(11, Leave(old, None))
+    story.at(12, Join(C, name, "source", START + 12 * S), Join(other, others, "source", START + 12 * S))
+    assert uncounted_from_us(story.ledger.state, name, C) == START + 10 * S
+    assert uncounted_from_us(story.ledger.state, others, other) == START - OWNER_KEPT_US
+    for time_s in 15, 100:
+        story.report(time_s, C, CacheReport(source=SourceReport()))
+    story.report(100, other)
+    (gap,) = story.ledger.seal("e", 0).missing
+    assert (gap.node, gap.from_us, gap.to_us) == (bare, START + 9 * S, START + 15 * S)

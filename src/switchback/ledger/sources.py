@@ -16,7 +16,7 @@ from switchback.ledger.roster import OWNER_KEPT_US, Owner, RosterEntry
 from switchback.ledger.state import State
 from switchback.wire.batch import Batch
 from switchback.wire.series import UNTIL_READ_US, SourceReport, SourceState, is_same_start
-from switchback.wire.source_names import identity_of
+from switchback.wire.source_names import beside_host, identity_of, without_machine
 
 
 def claim(state: State, stream_id: str) -> None:
@@ -70,9 +70,17 @@ def _server_of(stream: RosterEntry) -> str:
     return f" {stream.source.server}" if stream.source and stream.source.server else ""
 
 
+def _forerunner(state: State, key: str) -> Owner | None:
+    """The ended owner of the name that an agent of 0.4.0 gave the same source, with no machine in it."""
+    if state.format <= 3 or (bare := without_machine(key)) is None:
+        return None
+    ended = ((name, owner) for name, owner in state.roster.owners.items() if owner.ended_us is not None)
+    return next((owner for name, owner in ended if beside_host(name) == bare), None)
+
+
 def _claim(state: State, stream_id: str, name: str) -> None:
     roster = state.roster
-    last = roster.owners.get(name)
+    last = roster.owners.get(name) or _forerunner(state, name)
     if last is None or (last.stream != stream_id and last.ended_us is not None):
         _close(state, [each for each in _left(state) if name in (_key(state, each.node), _server_of(each))])
     if last is None:

@@ -34,10 +34,22 @@ def name_of(url: str, prefix: str = "") -> str:
 
 def on_machine(name: str, host: str, network: str) -> str:
     """For a source that is another on each machine. `network` is 12 hexadecimal digits that say which."""
-    if len(name) > _MAX_NAME_BESIDE_HOST:
-        name = f"{name[: _MAX_NAME_BESIDE_HOST - 17]} {hashlib.sha256(name.encode()).hexdigest()[:16]}"
+    name = beside_host(name)
     shown = re.sub(r"[^\w.-]", "_", host, flags=re.ASCII) or "_"
     return f"{name} on {shown[: MAX_LABEL_CHARACTERS - len(name) - 18]} #{network}"
+
+
+def beside_host(name: str) -> str:
+    """Short enough for a machine's name to follow it."""
+    if len(name) <= _MAX_NAME_BESIDE_HOST:
+        return name
+    return f"{name[: _MAX_NAME_BESIDE_HOST - 17]} {hashlib.sha256(name.encode()).hexdigest()[:16]}"
+
+
+def without_machine(identity: str) -> str | None:
+    """What `beside_host` made of its name. None if it is on no machine."""
+    match = re.fullmatch(r"(.*) #[0-9a-f]{12}", identity)
+    return match[1] if match else None
 
 
 def identity_of(name: str) -> str:

@@ -107,12 +107,11 @@ def test_a_series_that_has_left_an_observable_gauge_is_not_named_for_ever():
     assert all(to_s < 900 for _, to_s in bench.settle().named("depth"))
 
 
-@known("A machine's name takes nothing over from the name that 0.4.0 gave the same source.")
-@pytest.mark.parametrize("is_stopped", [True, False], ids=["stopped", "killed"])
-def test_an_upgraded_agent_does_not_count_a_local_target_again(is_stopped):
+@known("A machine's name takes over from the name that 0.4.0 gave the same source only once that has ended.")
+def test_an_agent_that_is_killed_and_upgraded_does_not_count_a_local_target_again():
     story, name = Story(), on_machine("t", "host", "0" * 12)
     story.at(1, Upgrade(4), Leave(B, None))
     story.report(10, A)
-    story.at(11, *[Leave(A, None)] * is_stopped, Join(C, name, "source", START + 11 * S))
+    story.at(11, Join(C, name, "source", START + 11 * S))
     from_us = uncounted_from_us(story.ledger.state, name, C)
     assert from_us is None or from_us >= START + 10 * S
