@@ -309,6 +309,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)
 - [The upgrade from 0.3.0 locked stored experiments for good](bug-upgrade-locks-stored-experiments.md)
+- [An upgraded agent counted a local target twice, and named it missing](bug-upgraded-agent-counts-twice.md)
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](bug-washout-leaks-into-ratio.md)
 - [A withdrawal over 64 MiB stopped its shard for good](bug-withdrawal-too-large.md)
