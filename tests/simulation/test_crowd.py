@@ -32,9 +32,6 @@ def test_it_finds_the_storm_if_the_heartbeat_waits_behind_the_work(monkeypatch):
             spend(process, cpu_s)
 
     monkeypatch.setattr(Process, "spend", spend_together)
-    for seed in range(1, 5):  # A shard moves only if some other server happens to be able just then.
-        found = simulate(crowd(seed, "swamped"))
-        assert found.wrongly_down > 0 and found.handshakes_a_stream > LIMITS["swamped"][1]
-        if found.wrongly_moved:
-            break
-    assert found.wrongly_moved > 0
+    found = [simulate(crowd(seed, "swamped")) for seed in (1, 2)]
+    assert all(each.wrongly_down > 0 and each.handshakes_a_stream > LIMITS["swamped"][1] for each in found)
+    assert found[1].wrongly_moved > 0  # A shard moves only if some other server is able just then.

@@ -58,6 +58,8 @@ class Client:
     """Each with the batches that it answers on its connection."""
     clock_error_us: int | None = None
     """The widest bound on fleet time that the node or an adopter has held. None if it never had one."""
+    widths_us: list[tuple[int, int]] = field(default_factory=list)
+    """When each of those bounds came, and how wide it was."""
     announced_us: int = 0
     """Its birth as a server can know it: late by the time that its slowest Hello took."""
     rebooted: bool = False
@@ -93,7 +95,14 @@ class Client:
         return sum(max(ends_us) < fix_us < at_us for fix_us in self.fixes_us) >= 2
 
     def see_fix(self, fix: Fix) -> None:
-        self.clock_error_us = max(self.clock_error_us or 0, fix.then.high_us - fix.then.low_us)
+        self.widths_us.append((true_us(), fix.then.high_us - fix.then.low_us))
+        self.clock_error_us = max(self.clock_error_us or 0, self.widths_us[-1][1])
+
+    def widest_us(self, from_us: int, to_us: int) -> int:
+        """Of the bounds on fleet time that it held in that span."""
+        before = [width_us for at_us, width_us in self.widths_us if at_us <= from_us]
+        during = (width_us for at_us, width_us in self.widths_us if from_us < at_us <= to_us)
+        return max([*before[-1:], *during], default=0)
 
 
 class Asked(NamedTuple):

@@ -54,19 +54,19 @@ def _doubts(evidence: Evidence, stored: Stored, log: Log) -> Iterator[str]:
     """No fault of a server excludes rows from a clock that was right, unless fleet time itself has jumped."""
     for row in log.rows if evidence.time_spread_us < _NO_JUMP_US else ():
         client = evidence.requests[row.n].client
-        if log.records[row.position].committed_us - evidence.requests[row.n].began_us > _DRIFT_SHOWS_US:
+        began_us, committed_us = evidence.requests[row.n].began_us, log.records[row.position].committed_us
+        if committed_us - began_us > _DRIFT_SHOWS_US:
             continue
         if (
             row.clock_in_doubt
             and not (client.clock_lied or client.rebooted or client.copied_away or client.lineage)
-            and not _is_vague(row, client, stored)
+            and not _is_vague(row, client, client.widest_us(began_us, committed_us) // 2, stored)
         ):
             yield f"measurement {row.n} of {client.name} is excluded for its clock, which was right"
 
 
-def _is_vague(row: Row, client: Client, stored: Stored) -> bool:
+def _is_vague(row: Row, client: Client, error_us: int, stored: Stored) -> bool:
     """Whether slow round trips left its node unable to tell that it finished inside a kept window."""
-    error_us = (client.clock_error_us or 0) // 2
     for history in stored.final.values():
         for each in (version.experiment for version in history.versions):
             into_us, until_us = (row.time_us - each.start_us) % each.block_us, each.block_us - each.guard_us
