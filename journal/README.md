@@ -273,6 +273,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [plan promised 80% power for a quantile, or from hourly history, and gave far less](bug-plan-promised-too-much.md)
 - [Workers that became another user had no spool](bug-preloaded-workers-have-no-spool.md)
 - [The OpenFeature provider answered from another node's request](bug-provider-uses-another-nodes-request.md)
+- [Jobs that were queued in a thread pool at the main thread's end ran control](bug-queued-jobs-lose-their-arm.md)
 - [A rare error was included where the successes beside it were washout](bug-rare-delta-starts-late.md)
 - [A ratio's effect by cluster had the wrong sign](bug-ratio-by-cluster-wrong-sign.md)
 - [A ratio was centred on blocks that its estimate left out](bug-ratio-centred-on-other-blocks.md)

@@ -74,7 +74,6 @@ helper.join()
     assert breaks_in_vouching(platform, event) == []
 
 
-@known_issue("a worker that is in a C function is taken for idle, whatever its pool has queued")
 def test_a_job_that_is_queued_in_a_pool_when_the_main_thread_ends_keeps_its_arm(platform):
     program = """
 import concurrent.futures.thread as pools

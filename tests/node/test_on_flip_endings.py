@@ -152,7 +152,6 @@ thread.start()
     assert run(program).stdout == "joined\n"
 
 
-@pytest.mark.xfail(strict=True, reason="the stream has closed, and no hook runs after the last exit handler")
 def test_what_a_thread_records_during_a_slow_later_exit_handler_is_stored_or_named(platform):
     program = """
 import atexit, threading
@@ -167,6 +166,35 @@ thread.start()
 """
     run(program)
     assert platform.values() == [1] or closes(platform) != [Close()]
+
+
+@pytest.mark.parametrize(
+    ("ending", "status"), [("None", 0), ("os._exit(3)", 3), ("signal.raise_signal(15)", -signal.SIGTERM)]
+)
+def test_all_that_is_recorded_in_and_beside_a_later_exit_handler_is_stored(platform, spools, ending, status):
+    setup = f"""
+import atexit, threading
+def work(numbers):
+    for number in numbers:
+        request = node.begin()
+        assert request.arm("eviction") == "control"
+        request.record(n=number)
+def later_handler():
+    closed.set()
+    thread.join()
+    work(range(50, 100))
+    assert node.flush() and node.stats().acknowledged == node.stats().recorded == 100
+    work([100])
+    {ending}
+closed = threading.Event()
+thread = threading.Thread(target=lambda: closed.wait() and work(range(50)), daemon=True)
+thread.start()
+atexit.register(later_handler)
+"""
+    result = run(setup + PRINT + CONNECT, status)
+    assert (result.stdout, result.stderr) == ("treatment control ", "")
+    assert (sorted(platform.values()), closes(platform)) == (list(range(101)), [Close(), Close()])
+    assert not list(spools.glob("*/*/*"))
 
 
 @pytest.mark.xfail(strict=True, reason="nothing tells the SDK that the app's loop is about to close")

@@ -11,7 +11,8 @@ A process that returns, or calls `sys.exit`, runs `atexit`. There are three othe
 Python has no hook for `os._exit`, nor for a signal's return to its default, so those two functions are
 wrapped.
 
-However the process ends, a thread that records after the last cut must not go on as if that had counted.
+However the process ends, a thread that records after the last cut must not go on as if that had counted. It
+waits for the end. If later exit handlers put that off, its rows go to a new stream, which closes after them.
 """
 
 import atexit
@@ -54,6 +55,17 @@ class _Exit:
         self.until_s = time.monotonic() + DEADLINE_S + LINGER_S
 
 
+class _AfterHandlers:
+    """Python has no hook for that moment, but only then does it let go of the handlers' arguments."""
+
+    def __init__(self, work: Callable[[], None]) -> None:
+        self._work = work
+
+    def __del__(self) -> None:
+        if _exits and _exits[-1].pid == os.getpid():  # Or else a forked child is forgetting its handlers.
+            self._work()
+
+
 _exits: list[_Exit] = []
 
 
@@ -76,7 +88,7 @@ class ExitWatch:
         self._close_streams = close_streams
         self._is_restoring, self._is_forking = is_restoring, is_forking
         self._wrapped = self._has_waited = False
-        atexit.register(self._before_exit)
+        atexit.register(lambda _: self._close(), _AfterHandlers(self._before_exit))
 
     def start(self, wake_descriptor: int) -> None:
         """Whoever reads a byte from the other end closes the streams, and then calls `stop`."""
@@ -93,9 +105,12 @@ class ExitWatch:
         _process.unwatch()
 
     def _before_exit(self) -> None:
+        self._close()
+        self.stop()
+
+    def _close(self) -> None:
         _exits.append(exit := _Exit())
         self._close_streams()
-        self.stop()
         exit.until_s = time.monotonic() + LINGER_S
 
     def _stop_main_thread(self, *_: object) -> None:

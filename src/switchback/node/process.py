@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import time
 from pathlib import Path
 from typing import Protocol
 
@@ -14,6 +15,7 @@ from switchback.node.spool.folder import end_fork
 from switchback.node.uwsgi import adapt_to_uwsgi, keeps_the_gil
 
 FORK_WAIT_S = 0.25
+LEAST_CLOSE_S = 1.0
 
 _FORKED_WITHOUT_EXEC = 0x40
 
@@ -66,6 +68,8 @@ class NodeProcess:
         """By the thread that is forking."""
         self._forking: set[int] = set()
         self.is_ending = False
+        self._closed_for_s = 0.0
+        """An exit may close streams twice, and has one allowance for both."""
 
     @property
     def has_runtime(self) -> bool:
@@ -130,7 +134,8 @@ class NodeProcess:
             node._disown()
 
     async def _close_nodes(self) -> None:
-        await asyncio.gather(*(node._close_stream(EXIT_TIMEOUT_S, at_exit=True) for node in list(self.nodes)))
+        timeout_s = max(EXIT_TIMEOUT_S - self._closed_for_s, LEAST_CLOSE_S)
+        await asyncio.gather(*(node._close_stream(timeout_s, at_exit=True) for node in list(self.nodes)))
 
     async def _on_signal(self) -> None:
         try:
@@ -149,8 +154,9 @@ class NodeProcess:
 
     def _close_for_exit(self) -> None:
         self.notice_fork()
-        self.is_ending = True
+        self.is_ending, began_s = True, time.monotonic()
         self._close_streams()
+        self._closed_for_s += time.monotonic() - began_s
 
     def _close_streams(self) -> None:
         self.notice_fork()

@@ -109,6 +109,8 @@ class Node(RequestSource):
         self._debts: Mapping[str, Choice] = {}
         """In a forked child with no stream yet, the controls that it owes."""
         self._forked_by_callback = False
+        self._successor: Node | None = None
+        """It stores what is recorded after the process's exit has closed this node. It hands out no arm."""
         self._here()
 
     def _here(self) -> RunningStream:
@@ -179,6 +181,12 @@ class Node(RequestSource):
     def _row_sink(self) -> RowSink:
         return self._child or self._own_recorder()
 
+    def _successor_sink(self) -> RowSink:
+        process.notice_fork()
+        with process.lock:
+            self._successor = self._successor or Node(self._options._replace(on_flip=None))
+        return self._successor._row_sink()
+
     def _follow(self, repin: Callable[[], tuple[int, StampSetBase]], /) -> None:
         child = self._child
         repin = partial(self._child_pin, child) if child and not child.left else repin
@@ -219,7 +227,10 @@ class Node(RequestSource):
     def stats(self) -> Stats:
         running = self._here()
         stats = running.stream.stats()
-        recorded, acknowledged, late, dropped = self._child.counts() if self._child else (0, 0, 0, 0)
+        others = [self._child.counts() if self._child else (0, 0, 0, 0)]
+        if after := self._successor and self._successor.stats():
+            others.append((after.recorded, after.acknowledged, after.late, after.dropped))
+        recorded, acknowledged, late, dropped = map(sum, zip(*others, strict=True))
         return msgspec.structs.replace(
             stats,
             recorded=stats.recorded + recorded,
@@ -269,6 +280,8 @@ class Node(RequestSource):
         process.nodes.discard(self)
 
     async def _flush(self, timeout_s: float | None, running: RunningStream) -> bool:
+        if self._successor:  # This node's own stream is over, so it has nothing to wait for.
+            return await self._successor.flush_async(timeout_s) and await running.stream.flush(0)
         if not (child := self._child):
             return await running.stream.flush(timeout_s)
         flushed = await asyncio.gather(running.stream.flush(timeout_s), child.flush(timeout_s))
@@ -312,6 +325,8 @@ class Node(RequestSource):
         running, child = self._running, self._child
         if not (running and running.runtime):
             return False
+        if process.is_ending:
+            running.stream.recorder.successor = self._successor_sink
         closing = [running.close(timeout_s, at_exit=at_exit)]
         if child:
             child.left = True

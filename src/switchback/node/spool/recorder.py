@@ -34,6 +34,8 @@ class Recorder:
         self.page = page
         self.heir: Callable[[], RowSink] | None = None
         """Set in a forked child, where this recorder's page is the parent's."""
+        self.successor: Callable[[], RowSink] | None = None
+        """Set if the process's exit closes the stream, since the process may yet live on."""
         self.non_numbers: set[str] = set()
         """Metrics that were given a value such as text."""
         self.overflowed = self.used_after_close = False
@@ -61,11 +63,14 @@ class Recorder:
                         break
                 else:
                     return writer
-            self._dropped += 1
-        if not self._closed:
+            closed, successor = self._closed, self.successor
+            self._dropped += not (closed and successor)
+        if not closed:
             self.overflowed = True
             return None
         wait_for_the_end()
+        if successor:
+            return successor().append(shape, row)
         if not self.used_after_close:
             self.used_after_close = True
             self._on_full()
