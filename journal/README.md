@@ -233,7 +233,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The harm watch learned harm as the usual level](bug-harm-learned-as-usual.md)
 - [A cut link, a low disk or a dead node blinded the harm watch](bug-harm-watch-blind.md)
 - [A server that could not reach S3 stayed the harm watch](bug-harm-watch-without-s3.md)
-- [With no quorum, nothing stops harm before the lease ends](bug-harm-without-a-quorum.md)
+- [With no quorum, nothing stopped harm before the lease ended](bug-harm-without-a-quorum.md)
 - [Harmless experiments were halted for good as harmful](bug-harmless-halted-as-harmful.md)
 - [`mark` showed a scrape URL's token in the history](bug-history-shows-scrape-token.md)
 - [`--hits` included another server's past, and named no gap](bug-hits-across-gaps.md)
@@ -313,5 +313,6 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An upgraded agent counted a local target twice, and named it missing](bug-upgraded-agent-counts-twice.md)
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](bug-washout-leaks-into-ratio.md)
+- [A watch that kept restarting lifted no suspension, and found no harm](bug-watch-keeps-restarting.md)
 - [A withdrawal over 64 MiB stopped its shard for good](bug-withdrawal-too-large.md)
 - [A server with `--work-dir` forgot that it had had data](bug-work-dir-forgets-data.md)

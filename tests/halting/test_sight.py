@@ -7,8 +7,9 @@ import msgspec
 import pytest
 
 from switchback.errors import UnavailableError
+from switchback.schedule.versions import Suspension, Trip
 from switchback.server.halting.growth import ShardTotals, TotalsSource, Watching
-from switchback.server.halting.sight import BLIND_AFTER_S, Sight
+from switchback.server.halting.sight import BLIND_AFTER_S, UNSETTLED_AFTER_S, Sight
 from switchback.server.ingest import limits
 from switchback.server.placement.heartbeat import Member
 from switchback.wire.messages import Ack, Grant
@@ -16,20 +17,21 @@ from tests.halting.test_suspending import PLAIN
 from tests.halting.watch_rig import Rig, plan
 from tests.schedule.world import S
 from tests.server.clients import CLUSTER, RawClient, started
+from verification.simulation import meta
 from verification.simulation.loop import simulated
 
 
 class Watched:
-    """One server, and one node that sends 100 measurements a second for as long as it has credit."""
+    """An install, and one node that sends 100 measurements a second for as long as it has credit."""
 
     @classmethod
-    async def start(cls):
+    async def start(cls, servers=1):
         self = cls()
-        self.world = world = await started()
-        self.machine = world.install.machines["s1"]
+        self.world = world = await started(servers)
         experiment = world.experiment("alpha", [CLUSTER], block_us=S, blocks=600)
         await world.users.write("create", msgspec.structs.replace(experiment, auto_halt=True))
         self.node = await RawClient.join(world)
+        self.machine = world.install.owner(CLUSTER)
         ((slot, self.core),) = ((s, c) for s, c in self.machine.server.owners.items() if c.shards)
         self.sight, self._process = Sight(self.core), self.machine.server.workers[slot].process
         self._process.start(self.sight.run())
@@ -110,6 +112,64 @@ async def test_treatment_is_withheld_once_a_held_back_node_can_send_no_more(monk
     watched.machine.disk.others_bytes = 1 << 30
     await watched.run(40 + BLIND_AFTER_S + 10, Watching())
     assert watched.withheld and "cannot be taken in" in watched.core.faults()[0]
+
+
+@simulated
+async def test_treatment_is_withheld_while_the_watch_keeps_starting_afresh_but_not_for_a_takeover():
+    watched = await Watched.start()
+    for _ in range(3):
+        await watched.run(BLIND_AFTER_S - 5, None)
+        await watched.run(50, Watching(is_new=True))
+        assert not watched.withheld
+        await watched.run(2, Watching())
+    await watched.run(UNSETTLED_AFTER_S + 2, Watching(is_new=True))
+    assert watched.withheld and "afresh" in watched.core.faults()[0]
+    await watched.run(3, Watching())
+    assert not watched.withheld
+
+
+def unstored(*clusters):
+    trip = Trip(metric="value", rule="twice_as_bad")
+    one = Suspension(trip=trip, from_us=1, clusters=clusters, witness="", treated_us=0, harmed_us=0)
+    return Watching(unstored={"alpha": (one,)})
+
+
+@simulated
+async def test_without_a_quorum_the_watch_still_sees_and_only_harm_withholds_treatment():
+    watched = await Watched.start(3)
+    await watched.run(20, Watching())
+    heal = watched.world.network.cut(("s",), (meta.PLACE,))
+    before = await watched.run(30, Watching())
+    taken = watched.ack.next_seq
+    after = await watched.run(120, unstored("another"))
+    assert watched.ack.next_seq == taken and after - before == 12_000 and not watched.withheld
+    await watched.run(3, unstored(CLUSTER))
+    assert watched.withheld and "cannot be stored" in watched.core.faults()[0]
+    heal()
+    await watched.run(10, Watching(is_new=True))
+    assert watched.withheld
+    await watched.run(3, Watching())
+    assert watched.ack.next_seq > taken + 150 and not watched.withheld
+
+
+@pytest.mark.parametrize("keeps_the_watch", [True, False])
+async def test_a_suspension_that_began_without_a_quorum_holds_until_it_is_stored(keeps_the_watch):
+    def serve(second, _, treated):
+        return {"x": (100, 55 if treated and second >= 200 and not rig.told.unstored else 5.5)}
+
+    rig = Rig(serve)
+    await rig.catalog.create(plan("x", 0, {"x": PLAIN}))
+    await rig.run_until(190)
+    rig.core.is_senior = False
+    await rig.run_until(250)
+    (one,) = rig.told.unstored["x"]
+    await rig.run_until(600)
+    assert rig.told.unstored == {"x": (one,)} and not rig.suspended_s("x")
+    rig.core.is_senior = True
+    await (rig.run_until(605) if keeps_the_watch else rig.watch._hand_over(0))
+    assert [each.from_us for each in rig.catalog.history("x").suspensions] == [one.from_us]
+    await rig.run_until(615)
+    assert rig.catalog.history("x").suspensions[0].recovered_us and not rig.told.unstored
 
 
 async def test_a_watch_that_cannot_read_says_so_to_the_owners():

@@ -235,7 +235,6 @@ def test_turning_the_rule_off_lifts_its_suspension():
     assert one.until_us == T0 + 700 * S
 
 
-@pytest.mark.xfail(strict=True, reason="each new watch counts the calm from nothing")
 def test_a_suspension_lifts_in_time_though_the_watch_keeps_starting_afresh():
     run = live(LIMITED, incident(600, 630, 0.5), 630)
     history, calm = run.history, np.array([5.0, 500, 500])[:, None, None]

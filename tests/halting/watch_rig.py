@@ -39,7 +39,8 @@ class Rig:
         self._sent = {cluster: {} for cluster in clusters}
         self._kinds = set()
         self._openings = {cluster: defaultdict(dict) for cluster in clusters}
-        core = SimpleNamespace(
+        self.core = core = SimpleNamespace(
+            is_senior=True,
             catalog=self.catalog,
             halts=SimpleNamespace(ask=lambda name, halt: self.trips.setdefault(name, halt.trip)),
             membership=SimpleNamespace(assignment=SimpleNamespace(owners=dict.fromkeys(clusters))),

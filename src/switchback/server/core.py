@@ -66,8 +66,17 @@ class Core:
 
         For a moment, two may think so.
         """
-        keeps_time = self.membership.assignment.time_keeper == self.membership.identity.server
-        return keeps_time and self.health.own() > Health.DOUBTED
+        return self.keeps_time and self.health.own() > Health.DOUBTED
+
+    @property
+    def keeps_time(self) -> bool:
+        """By the last assignment that it could read."""
+        return self.membership.assignment.time_keeper == self.membership.identity.server
+
+    @property
+    def outwaits_quorum(self) -> bool:
+        """It lacks the metadata store, but so do its peers, so it keeps its nodes."""
+        return self.health.own() is Health.DOWN and not self.health.is_cut_off()
 
     @property
     def problem(self) -> str:

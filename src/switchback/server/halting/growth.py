@@ -20,6 +20,7 @@ from switchback.errors import UnavailableError
 from switchback.hedge import first_answer
 from switchback.ledger.fold import Kinds, RunningTotals, add_total
 from switchback.ledger.shards import cluster_of
+from switchback.schedule.versions import History, Suspension
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
 from switchback.server.core import Core
@@ -54,6 +55,16 @@ class Watching(msgspec.Struct, frozen=True):
     """The shards that its last look lacked."""
     failing: frozenset[str] = frozenset()
     """The experiments that it has long failed to judge."""
+    unstored: dict[str, tuple[Suspension, ...]] = {}
+    """By experiment, those that it has begun and could not store."""
+    is_new: bool = False
+    """It began too lately to have found any harm."""
+
+
+def not_in(history: History, unstored: Mapping[str, tuple[Suspension, ...]]) -> tuple[Suspension, ...]:
+    """A write that timed out may have landed, and another server may have suspended since."""
+    stored_us = max((one.from_us for one in history.suspensions), default=0)
+    return tuple(one for one in unstored.get(history.name, ()) if one.from_us > stored_us)
 
 
 class Growth(NamedTuple):

@@ -2,62 +2,46 @@
 
 One loop takes the shards' running totals every few seconds, and another reads new seals. So a reader that is
 catching up never delays a suspension.
+
+The looks go on while the servers have no quorum. A suspension that cannot be stored is sent to the owners,
+which withhold treatment until it is.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
+from dataclasses import replace
 from itertools import compress
 
+import msgspec
 import numpy as np
 
-from switchback.analysis.halting.before import Before
-from switchback.analysis.halting.cells import Cells
-from switchback.analysis.halting.evidence import BLUR_US
 from switchback.analysis.halting.recent import RecentBlocks
 from switchback.analysis.halting.signals import REQUESTS, Floats, signals_of
 from switchback.analysis.halting.suspending import Suspender
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.ledger.fold import FIRST_MINUTES_US
-from switchback.ledger.shards import cluster_of
-from switchback.log.totals import read_totals
-from switchback.schedule.plan import KEPT
-from switchback.schedule.versions import History, Trip
+from switchback.schedule.versions import History, Suspension, Trip
 from switchback.server.core import Core
-from switchback.server.halting.growth import Differences, Growth, TotalsSource, Watching
+from switchback.server.halting.growth import Differences, Growth, TotalsSource, Watching, not_in
 from switchback.server.halting.halts import AskedHalt
-from switchback.server.halting.lately import Lately, Seen
+from switchback.server.halting.lately import Lately
+from switchback.server.halting.watched import Watched
 from switchback.server.results.reader import Reader
-from switchback.spans import Span
 
 LOOK_EVERY_S = 2.5
 _STALE_US = 60 * SECOND_US
 """A server that has not looked for this long starts afresh."""
+_NEW_US = 45 * SECOND_US
+"""It takes this long to suspend for a metric that is twice as bad."""
 _FAILING_AFTER_US = 30 * SECOND_US
 _NEIGHBOURS_US = 3600 * SECOND_US
 """An experiment that ended this lately may still explain a recovery."""
 _SILENT = Growth({}, 0)
 
 log = logging.getLogger(__name__)
-
-
-@dataclass
-class _Watched:
-    suspender: Suspender
-    recent: RecentBlocks
-    unread: dict[str, int] = field(default_factory=dict)
-    """By cluster, the first block whose seal it has not had."""
-    lately: Sequence[Seen] = ()
-    """What its clusters had reported inside other blocks, when the watch over it began."""
-    earlier: Suspender | None = None
-    """Of the version before, until it has recalled what is usual."""
-    recalled: bool = False
-    knows_start: bool = False
-    failing_us: dict[str, Span] = field(default_factory=dict)
-    """For each of its tasks that fails, from the first failure to the latest."""
 
 
 class HarmWatch:
@@ -68,30 +52,39 @@ class HarmWatch:
         self._differences = Differences()
         self._lately = Lately()
         self._unseen: frozenset[str] = frozenset()
-        self._watched: dict[str, _Watched] = {}
-        self._looked_us = 0
+        self._watched: dict[str, Watched] = {}
+        self._unstored: dict[str, tuple[Suspension, ...]] = {}
+        """By experiment, the suspensions that have begun and may not be in the catalog."""
+        self._began_us = self._looked_us = 0
 
     async def run(self) -> None:
-        async def repeat(step: Callable[[int], Awaitable[None]]) -> None:
+        async def repeat(step: Callable[[int], Awaitable[None]], is_due: Callable[[], bool]) -> None:
             while True:
                 pause = asyncio.create_task(asyncio.sleep(LOOK_EVERY_S))
-                if self._core.is_senior and (now := self._core.time.now()):
+                if is_due() and (now := self._core.time.now()):
                     async with _contained("the experiments"):
                         await step(now.low_us)
                 await pause
 
-        await asyncio.gather(repeat(self._look), repeat(self._read_seals))
+        core = self._core
+        await asyncio.gather(
+            repeat(self._look, lambda: core.is_senior or (core.keeps_time and core.outwaits_quorum)),
+            repeat(self._read_seals, lambda: core.is_senior),
+            repeat(self._hand_over, lambda: core.healthy and not core.keeps_time),
+        )
 
     async def _look(self, now_us: int) -> None:
         if abs(now_us - self._looked_us) > _STALE_US:
             log.info("this server is now watching for harm")
-            self._differences, self._lately, self._watched = Differences(), Lately(), {}
+            self._began_us = now_us
+            self._differences, self._lately, self._watched, self._unstored = Differences(), Lately(), {}, {}
         self._looked_us = now_us
         self._watched = {
             name: watched
             for name, history in self._core.catalog.histories.items()
             if history.state(now_us) == "running" and (watched := self._watch(history, now_us))
         }
+        self._unstored = {name: its for name in self._watched if (its := self._unstored_of(name))}
         histories = self._core.catalog.histories.values()
         if not any(one.experiment.start_us - _STALE_US <= now_us < one.end_us for one in histories):
             self._differences = Differences()
@@ -101,7 +94,8 @@ class HarmWatch:
             for name, watched in self._watched.items()
             if any(to_us - from_us >= _FAILING_AFTER_US for from_us, to_us in watched.failing_us.values())
         )
-        answers = await self._source.of_install(Watching(self._unseen, failing))
+        is_new = now_us - self._began_us < _NEW_US
+        answers = await self._source.of_install(Watching(self._unseen, failing, self._unstored, is_new))
         self._unseen = frozenset(self._core.membership.assignment.owners) - {each.shard for each in answers}
         growth = self._differences.take(answers)
         self._lately.add(growth, self._treated(), now_us)
@@ -109,6 +103,24 @@ class HarmWatch:
             async with _contained(name):
                 with _noting_failure(watched, "look", now_us):
                     await self._decide(name, watched.suspender, growth, now_us)
+
+    def _unstored_of(self, name: str) -> tuple[Suspension, ...]:
+        return not_in(self._core.catalog.history(name), self._unstored)
+
+    async def _hand_over(self, _: int) -> None:
+        """Another server may get the watch when the quorum returns."""
+        for name in list(self._unstored):
+            history = self._core.catalog.history(name)
+            await self._core.catalog.suspend(name, history.suspensions, self._as_served(history).suspensions)
+            self._unstored.pop(name, None)
+
+    def _as_served(self, history: History) -> History:
+        unstored = self._unstored_of(history.name)
+        return (
+            msgspec.structs.replace(history, suspensions=history.suspensions + unstored)
+            if unstored
+            else history
+        )
 
     def _treated(self) -> Iterator[tuple[str, str]]:
         for name, watched in self._watched.items():
@@ -125,7 +137,7 @@ class HarmWatch:
                 found[cluster] = Growth(totals | {REQUESTS: requests}, seconds)
         return found
 
-    def _watch(self, history: History, now_us: int) -> _Watched | None:
+    def _watch(self, history: History, now_us: int) -> Watched | None:
         version, old = (
             history.version_at(history.experiment.block_at(now_us)),
             self._watched.get(history.name),
@@ -141,24 +153,31 @@ class HarmWatch:
         if old:
             suspender.take_over(old.suspender)
         lately = list(self._lately.of(version.experiment.weights))
-        return _Watched(
+        return Watched(
             suspender, RecentBlocks(version), lately=lately, earlier=old.suspender if old else None
         )
 
     async def _decide(
         self, name: str, suspender: Suspender, growth: Mapping[str, Growth], now_us: int
     ) -> None:
-        history = self._core.catalog.history(name)
+        stored = self._core.catalog.history(name)
+        history = self._as_served(stored)
         if now_us < history.experiment.start_us + FIRST_MINUTES_US:
             suspender.missed = _reading(suspender, self._differences.opening(history.experiment.start_us))
         reading = _reading(suspender, self._with_requests(suspender, growth))
         others = self._core.catalog.histories.values() if history.suspended(now_us) else ()
-        neighbours = [one for one in others if one.name != name and one.end_us > now_us - _NEIGHBOURS_US]
+        neighbours = [
+            self._as_served(one)
+            for one in others
+            if one.name != name and one.end_us > now_us - _NEIGHBOURS_US
+        ]
         suspensions, trip = suspender.look(history, reading, now_us, neighbours)
-        if suspensions != history.suspensions:
-            for one in suspensions[len(history.suspensions) :]:
-                log.warning("suspending %s on %s: %s", name, one.where, one.trip)
-            await self._core.catalog.suspend(name, history.suspensions, suspensions)
+        for one in suspensions[len(history.suspensions) :]:
+            log.warning("suspending %s on %s: %s", name, one.where, one.trip)
+            self._unstored[name] = *self._unstored_of(name), one
+        if suspensions != stored.suspensions and self._core.is_senior:
+            await self._core.catalog.suspend(name, stored.suspensions, suspensions)
+            self._unstored.pop(name, None)
         if trip:
             self._halt(name, trip, now_us)
 
@@ -169,81 +188,12 @@ class HarmWatch:
     async def _read_seals(self, now_us: int) -> None:
         await asyncio.gather(*(self._judge_seals(name, one, now_us) for name, one in self._watched.items()))
 
-    async def _judge_seals(self, name: str, watched: _Watched, now_us: int) -> None:
+    async def _judge_seals(self, name: str, watched: Watched, now_us: int) -> None:
         async with _contained(name):
             with _noting_failure(watched, "seals", now_us):
-                news = await self._add_seals(watched.recent, watched.unread, now_us)
-                if not watched.recalled:
-                    await self._recall(watched, now_us)
-                await self._ask_if_broken_before(watched, now_us)
+                news = await watched.read(self._reader, self._core.catalog.history(name), now_us)
                 if news and (trip := await asyncio.to_thread(watched.recent.trip, now_us)):
                     self._halt(name, trip, now_us)
-
-    async def _recall(self, watched: _Watched, now_us: int) -> None:
-        """What is usual. Each source replaces the last where it knows anything."""
-        suspender, version = watched.suspender, watched.recent.version
-        experiment = version.experiment
-        suspender.monitor.recall(await asyncio.to_thread(watched.recent.typical))
-        if experiment.block_at(now_us) < version.first_block + 2:
-            suspender.monitor.recall_before(await self._read_before(watched, now_us))
-            if version.first_block and watched.earlier is None:
-                history = self._core.catalog.history(experiment.name)
-                earlier = RecentBlocks(history.version_at(version.first_block - 1))
-                await self._add_seals(earlier, {}, experiment.start_of(version.first_block))
-                cells = Cells(earlier.version.experiment, experiment)
-                suspender.monitor.recall(cells.moved(await asyncio.to_thread(earlier.typical), 0))
-        if watched.earlier:
-            suspender.take_over(watched.earlier)
-        watched.recalled, watched.earlier = True, None
-
-    async def _ask_if_broken_before(self, watched: _Watched, now_us: int) -> None:
-        """Once for an experiment, when every report from before its start has come."""
-        age_us = now_us - watched.recent.version.experiment.start_us
-        limited = any(signal.limit is not None for signal in watched.suspender.signals)
-        if limited and BLUR_US <= age_us < FIRST_MINUTES_US and not watched.knows_start:
-            watched.suspender.broken_before = (await self._read_before(watched, now_us)).broke_limit()
-            watched.knows_start = True
-
-    async def _read_before(self, watched: _Watched, now_us: int) -> Before:
-        version, rows = watched.recent.version, watched.suspender.exposure.rows
-        experiment = version.experiment
-        before = Before(
-            len(rows), watched.suspender.signals, experiment.start_of(version.first_block), now_us
-        )
-        for seen in watched.lately:
-            before.add(rows[seen.cluster], seen.minute, seen.totals, only_traffic=seen.outdated)
-        heads, _ = await self._reader.follower.snapshot(experiment.name, experiment.weights)
-        for shard, head in heads.items():
-            async for minutes in read_totals(self._reader.store, head, before.since_us):
-                for number, minute in minutes.items():
-                    totals = {name: (total.count, total.sum) for name, total in minute.metrics.items()}
-                    before.add(rows[cluster_of(shard)], number, totals)
-                await asyncio.sleep(0)  # The looks must go on.
-        return before
-
-    async def _add_seals(self, recent: RecentBlocks, unread: dict[str, int], now_us: int) -> bool:
-        """Return whether there were any. Nothing is asked until a block has ended."""
-        experiment, first = recent.version.experiment, recent.first_block(now_us)
-        starts = {cluster: max(first, unread.get(cluster, 0)) for cluster in experiment.weights}
-        if min(starts.values()) >= (ended := experiment.block_at(now_us)):
-            return False
-        seals = await self._reader.seals(experiment.name, experiment.weights)
-        wanted = {
-            cluster: blocks
-            for cluster, start in starts.items()
-            if (blocks := range(start, min(ended, seals.sealed_until(cluster))))
-        }
-        async for line in seals.lines(wanted):
-            kept = dict(line.excluded_totals)
-            for metric, (count, total, *_) in line.totals.items():
-                excluded = kept.get(metric, (0, 0))
-                kept[metric] = count + excluded[0], total + excluded[1]
-            measurements = sum(
-                sum(each[KEPT]) for each in (line.seal.confirmed, *line.seal.excluded.values())
-            )
-            recent.add(line.seal.cluster, line.seal.plan.block, line.seal.plan.arm, kept, measurements)
-            unread[line.seal.cluster] = line.seal.plan.block + 1
-        return bool(wanted)
 
 
 def _reading(suspender: Suspender, growth: Mapping[str, Growth]) -> Floats:
@@ -254,7 +204,7 @@ def _reading(suspender: Suspender, growth: Mapping[str, Growth]) -> Floats:
 
 
 @contextlib.contextmanager
-def _noting_failure(watched: _Watched, task: str, now_us: int) -> Iterator[None]:
+def _noting_failure(watched: Watched, task: str, now_us: int) -> Iterator[None]:
     try:
         yield
     except Exception:

@@ -1,8 +1,8 @@
 """What an owner shows the harm watch, and what it does when the watch cannot see.
 
-The watch sees the batches that a shard has taken, and those that it holds back for want of room. If it
-cannot see a shard for long, the shard's nodes get expired grants, so they run control until it can. Only time
-with a quorum counts, so nodes still follow their leases through an outage of the servers.
+The watch sees the batches that a shard has taken, and those that it holds back for want of room or of a
+quorum. If it cannot see a shard for long, or cannot store a suspension, the shard's nodes get expired grants,
+so they run control until it can. Time in which this server is cut off, and has no nodes, does not count.
 """
 
 import asyncio
@@ -19,10 +19,10 @@ from switchback.ledger.columns import runs_of
 from switchback.ledger.fold import Fold, RunningTotals, add_total
 from switchback.ledger.payload import unpack_payload
 from switchback.ledger.shards import cluster_of
-from switchback.schedule.versions import History
+from switchback.schedule.versions import History, Suspension
 from switchback.server.core import Core
 from switchback.server.flow_control import MOST_BYTES
-from switchback.server.halting.growth import ShardTotals, Watching
+from switchback.server.halting.growth import ShardTotals, Watching, not_in
 from switchback.server.ingest.limits import BUDGET_BYTES
 from switchback.server.ingest.owned_shard import OwnedShard, Withheld
 from switchback.server.ingest.senders import Sender
@@ -31,10 +31,14 @@ from switchback.wire.messages import Send
 
 BLIND_AFTER_S = 45
 """Another server takes the watch over in less."""
+UNSETTLED_AFTER_S = 180
+"""With no watch but new ones. Two takeovers in a row take less."""
 _PEEK_AFTER_S = 2
 _NOT_ASKED = "the harm watch cannot reach its owner"
 _NOT_HEARD = "its nodes' measurements cannot be taken in"
 _NOT_JUDGED = "the harm watch has failed"
+_NOT_SETTLED = "the harm watch keeps starting afresh"
+_NOT_STORED = "a suspension for harm cannot be stored"
 
 log = logging.getLogger(__name__)
 
@@ -54,6 +58,7 @@ class _Waiting:
 @dataclass
 class _Seen:
     unasked_s: int = 0
+    unsettled_s: int = 0
     waiting: dict[Sender, _Waiting] = field(default_factory=dict)
     worked_us: int = 0
     frozen_us: int = 0
@@ -65,6 +70,7 @@ class Sight:
         self._core = core
         self._seen: defaultdict[OwnedShard, _Seen] = defaultdict(_Seen)
         self._failing: frozenset[str] = frozenset()
+        self._unstored: dict[str, tuple[Suspension, ...]] = {}
 
     async def run(self) -> None:
         while True:
@@ -73,10 +79,14 @@ class Sight:
 
     def totals(self, watching: Watching) -> list[ShardTotals]:
         self._failing, found = watching.failing, []
+        # A new watch does not know of those that the last has yet to hand over.
+        self._unstored = (self._unstored if watching.is_new else {}) | watching.unstored
         for name, shard in self._core.shards.items():
             seen = self._seen[shard]
             if name not in watching.unseen:
                 seen.unasked_s = 0
+                if not watching.is_new:
+                    seen.unsettled_s = 0
             if held := shard.held:
                 totals, heard = dict(held.ledger.running_totals()), 0
                 for sender, waiting in seen.waiting.items():
@@ -95,7 +105,7 @@ class Sight:
 
     def pass_second(self) -> None:
         core, now = self._core, self._core.time.now()
-        if now is None or not core.healthy:
+        if now is None or not (core.healthy or core.outwaits_quorum):
             return
         running = [one for one in core.catalog.histories.values() if one.state(now.low_us) == "running"]
         watched = [one for one in running if signals_of(one.experiment)]
@@ -104,18 +114,29 @@ class Sight:
             with shard.containing_faults():
                 names = [one.name for one in watched if _covers(one, shard, now.low_us)]
                 seen.unasked_s = seen.unasked_s + 1 if names else 0
+                seen.unsettled_s = seen.unsettled_s + 1 if names else 0
                 self._listen(shard, seen, now.high_us, peeks=bool(names))
-                withheld = self._withheld(seen, frozenset(names))
+                withheld = self._withheld(cluster_of(shard.name), seen, frozenset(names))
                 if withheld and withheld != shard.withheld:
                     log.warning("withholding treatment on %s: %s", shard.name, withheld.why)
                 shard.withhold(withheld)
 
-    def _withheld(self, seen: _Seen, names: frozenset[str]) -> Withheld | None:
+    def _withheld(self, cluster: str, seen: _Seen, names: frozenset[str]) -> Withheld | None:
         if seen.unasked_s >= BLIND_AFTER_S:
             return Withheld(names, _NOT_ASKED)
+        if seen.unsettled_s >= UNSETTLED_AFTER_S:
+            return Withheld(names, _NOT_SETTLED)
         if names and any(each.unheard_s >= BLIND_AFTER_S for each in seen.waiting.values()):
             return Withheld(names, _NOT_HEARD)
-        return Withheld(names & self._failing, _NOT_JUDGED) if names & self._failing else None
+        failing, history = names & self._failing, self._core.catalog.history
+        suspended = {
+            name
+            for name in names
+            if any(one.covers(cluster) for one in not_in(history(name), self._unstored))
+        }
+        if failing or suspended:
+            return Withheld(failing | suspended, _NOT_STORED if suspended else _NOT_JUDGED)
+        return None
 
     def _listen(self, shard: OwnedShard, seen: _Seen, now_us: int, peeks: bool) -> None:
         senders, before, seen.waiting = shard.senders, seen.waiting, {}
@@ -128,7 +149,8 @@ class Sight:
             seen.waiting[sender] = waiting
             waiting.waited_s += 1
             waiting.unheard_s += 1
-            if peeks and waiting.waited_s >= _PEEK_AFTER_S and senders.is_parked(sender):
+            is_held = senders.is_parked(sender) or not self._core.healthy
+            if peeks and waiting.waited_s >= _PEEK_AFTER_S and is_held:
                 _peek(sender, waiting, now_us)
                 if shard.give_credit(sender, min(BUDGET_BYTES // len(senders.by_stream), MOST_BYTES)):
                     waiting.unheard_s = 0

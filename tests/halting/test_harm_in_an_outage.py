@@ -1,0 +1,63 @@
+"""Harm that begins while real servers have no quorum."""
+
+import threading
+from contextlib import ExitStack
+from datetime import UTC, datetime, timedelta
+
+import psutil
+import pytest
+
+import switchback
+from tests.waiting import until
+
+FILE = """
+name = "x"
+clusters = ["a", "b"]
+start = {start}
+block = "1h"
+duration = "2d"
+seed = 1
+coin = "matched"
+primary = "error"
+metrics.error = {{ better = "lower", halt_above = 0.05 }}
+"""
+
+
+@pytest.fixture
+def node(install, cli, tmp_path):
+    """It runs treatment."""
+    install.up(3)
+    (tmp_path / "x").write_text(FILE.format(start=(datetime.now(UTC) + timedelta(seconds=8)).isoformat()))
+    cli("create", tmp_path / "x")
+    with ExitStack() as stack:
+        nodes = [switchback.connect(cluster, spool_dir=tmp_path / "spool") for cluster in "ab"]
+        for each in nodes:
+            stack.callback(each.close, timeout=0)
+        yield until(lambda: [each for each in nodes if each.begin().arm("x") == "treatment"])[0]
+
+
+def fail_until_withdrawn(node):
+    deadline = threading.Event()
+    (timer := threading.Timer(45, deadline.set)).start()
+    while (request := node.begin()).arm("x") == "treatment":
+        request.record(error=1)
+        if deadline.wait(0.02):
+            raise TimeoutError("it still runs treatment")
+    timer.cancel()
+
+
+def test_harm_is_withdrawn_while_etcd_is_down_and_the_suspension_is_stored_later(node, cli, tmp_path):
+    with ExitStack() as stack:
+        for process in psutil.process_iter(["name", "cmdline"]):
+            if process.info["name"] == "etcd" and str(tmp_path) in str(process.info["cmdline"]):
+                process.suspend()
+                stack.callback(process.resume)
+        fail_until_withdrawn(node)
+    assert until(lambda: "suspend" in cli("history", check=False).stdout.lower())
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a lone server sends its nodes away")
+def test_harm_is_withdrawn_without_a_quorum(node, install):
+    install.kill("s2")
+    install.kill("s3")
+    fail_until_withdrawn(node)
