@@ -5,8 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from verification.calibration.suites.halting import FIVE_MINUTES, THREE_HOURS
-from verification.calibration.suites.halting_world import HOUR_S, Fleet, Harm, run
+from switchback.analysis.halting.clockwork import Spell
+from switchback.analysis.halting.evidence import ENOUGH
+from switchback.analysis.halting.tally import Tally
+from verification.calibration.suites.halting import FIVE_MINUTES, THREE_HOURS, _daily
+from verification.calibration.suites.halting_world import DAY_S, HOUR_S, Fleet, Harm, run
 
 
 @pytest.mark.xfail(strict=True, reason="each spell must reach the bar, and several are needed for a halt")
@@ -23,3 +26,25 @@ def test_harm_that_creeps_or_heals_slowly_runs_for_at_most_an_hour(harm):
     fleet = replace(Fleet(4, (60, 30)), harm=harm)
     outcomes = (run(fleet, [], np.random.default_rng(seed)) for seed in range(20))
     assert all(each.halted and each.harm_minutes <= 60 for each in outcomes)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_harm_that_heals_slowly_is_halted_among_daily_incidents(seed):
+    harm = Harm(after_s=(2 * HOUR_S, 5 * HOUR_S), shared=True, heals_s=FIVE_MINUTES)
+    fleet, random = replace(Fleet(4, (60, 30)), harm=harm), np.random.default_rng(seed)
+    outcome = run(fleet, _daily(fleet, random), random)
+    assert outcome.halted and outcome.harm_minutes <= 60
+
+
+def test_spells_count_against_treatment_only_if_those_of_their_size_need_it():
+    def evidence(worst_without_treatment):
+        tally = Tally()
+        for day in range(6):
+            tally.add((0, 0), Spell(day * DAY_S, 300, 0.5), age_s=HOUR_S)
+            tally.add((0, 0), Spell(day * DAY_S + 600, 300, 0.5), age_s=HOUR_S + 600)
+            tally.add((0, 0), Spell((day + 0.5) * DAY_S, 300, worst_without_treatment), age_s=np.nan)
+        count = tally.count((0, 0), 0.5, since_s=0, least_age_s=0, share=0.15)
+        assert len(count.exposed) == 6, "a burst counts once"
+        return count.evidence
+
+    assert evidence(0.45) < 0 < ENOUGH < evidence(0.2) == evidence(0.9)

@@ -192,6 +192,10 @@ def _cases(fleet: Fleet) -> list[Case]:
         "failing-new-fleet": (replace(fleet, harm=Harm(), minutes_before=0), _none),
         "half-hangs-creeping": (replace(known, harm=creeping_hang), _none),
         "meltdown-among-incidents": (replace(fleet, harm=meltdown), _daily),
+        "meltdown-without-pattern-among-incidents": (
+            replace(fleet, harm=harms["meltdown-without-pattern"]),
+            _daily,
+        ),
         "meltdown-takeover": (replace(fleet, harm=meltdown, takeover=True), _none),
         "half-hangs-takeover": (replace(fleet, harm=harms["half-hangs-later"], takeover=True), _none),
         "meltdown-limit": (replace(limited, harm=meltdown), _none),

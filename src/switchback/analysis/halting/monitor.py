@@ -15,6 +15,7 @@ from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.clockwork import Clockwork, Spell
 from switchback.analysis.halting.signals import Flags, Floats, Signal, over
+from switchback.analysis.halting.tally import Tally
 from switchback.analysis.halting.traffic import Traffic
 
 FULL_S = 17
@@ -60,7 +61,7 @@ class Monitor:
         """As `_recent`, but over `FLICKER_S`, and only of treatment."""
         self.untreated_spell_s = np.full(shape, -np.inf)
         """When it was last bad, or well on the way, with no treatment to blame."""
-        self._level, self._worst = np.full(shape, np.nan), np.zeros(shape)
+        self._level, self.worst = np.full(shape, np.nan), np.zeros(shape)
         """Of late, and at its furthest from usual in this spell."""
         self._bad_untreated_s = np.zeros(shape)
         self._accepted, self._accepted_from_s, self._accepted_until_s = np.full((3, *shape), np.nan)
@@ -68,6 +69,8 @@ class Monitor:
         self._passed = np.full((HABIT_SPELLS, 2, *shape), -np.inf)
         """The end and the length of the latest bad spells that passed by themselves."""
         self._clockwork, self._any_treated_s = Clockwork(), -np.inf
+        self.tally, self._age_s = Tally(), np.full(shape, np.nan)
+        """The spells that have ended, and the time on treatment before the present one."""
         self.on_time = np.zeros(shape, bool)
         """So far, its bad spell is just like a scheduled job's, which says nothing about treatment."""
 
@@ -92,11 +95,11 @@ class Monitor:
 
     @property
     def fading(self) -> Flags:
-        return np.asarray(self._beyond(self.bars.usual) < 0.9 * self._worst)
+        return np.asarray(self._beyond(self.bars.usual) < 0.9 * self.worst)
 
     @property
     def healing(self) -> Flags:
-        return np.asarray(self._beyond(self.bars.usual) < 0.6 * self._worst)
+        return np.asarray(self._beyond(self.bars.usual) < 0.6 * self.worst)
 
     @property
     def slowed(self) -> Flags:
@@ -180,8 +183,9 @@ class Monitor:
         full, calm, was_bad = self._score_s >= self._full_s, self.calm, self.bad
         self.bad = (was_bad | full) & ~calm
         self.last_bad_s[full & heard] = now_s
+        self._note_ages(was_bad, treated[:, None], flipped_s[:, None])
         self._note_jobs(was_bad, treated)
-        self._worst = np.where(calm, 0, np.fmax(self._worst, self._beyond(self.bars.usual)))
+        self.worst = np.where(calm, 0, np.fmax(self.worst, self._beyond(self.bars.usual)))
         self._note_spells(was_bad, treated[:, None], flipped_s[:, None], passed_s)
         self.began_s[calm] = now_s
         self.bars.learn(reading, treated, calm, self.bad, passed_s)
@@ -220,15 +224,21 @@ class Monitor:
         self.spells = self.spells * np.exp(-passed_s / SPELLS_S) + self.unaided
         self._note_passed(ended & (began_untreated | treated_throughout), self.last_bad_s - self.began_s)
 
+    def _note_ages(self, was_bad: Flags, treated: Flags, flipped_s: Floats) -> None:
+        age_s = np.where(treated, self.began_s + MOST_CREDIT_S - flipped_s, np.nan)
+        self._age_s = np.where(was_bad, self._age_s, age_s)
+        self._age_s[was_bad & ~self.bad & (age_s >= 0)] = np.nan
+
     def _note_jobs(self, was_bad: Flags, treated: Flags) -> None:
         self._any_treated_s = self._looked_s if treated.any() else self._any_treated_s
-        worst, self.on_time[:] = np.fmax(self._worst, self._beyond(self.bars.usual)), False
+        worst, self.on_time[:] = np.fmax(self.worst, self._beyond(self.bars.usual)), False
         for row, column in np.argwhere(was_bad | self.bad).tolist():
             began_s = self.began_s[cell := (row, column)]
             spell = Spell(began_s, self.last_bad_s[cell] - began_s, worst[cell])
             self.on_time[cell] = self._clockwork.explains(cell, spell)
             if not self.bad[cell]:
                 self._clockwork.learn(cell, spell, untreated=began_s > self._any_treated_s)
+                self.tally.add(cell, spell, np.nan if self.on_time[cell] else self._age_s[cell])
 
     def _note_passed(self, passed: Flags, lengths_s: Floats) -> None:
         if passed.any():
@@ -237,6 +247,9 @@ class Monitor:
 
     def _inherit(self, cells: Flags) -> None:
         if cells.any():
+            for row, column in np.argwhere(cells).tolist():
+                began_s = self.began_s[cell := (row, column)]
+                self.tally.add(cell, Spell(began_s, self._looked_s - began_s, self.worst[cell]), np.nan)
             tested = self._bad_untreated_s >= TESTED_S
             self._accepted[cells], self._accepted_from_s[cells] = self._level[cells], self.began_s[cells]
             self._accepted_until_s[cells] = np.where(tested[cells], np.inf, self._looked_s + TESTED_S)

@@ -23,6 +23,7 @@ from switchback.analysis.halting.exposure import Exposure
 from switchback.analysis.halting.monitor import LONG_S, Monitor
 from switchback.analysis.halting.neighbours import is_confounded, must_wait
 from switchback.analysis.halting.signals import Flags, Floats, signals_of
+from switchback.analysis.halting.tally import are_of_one_size
 from switchback.analysis.halting.traffic import SILENCE_S
 from switchback.clock import SECOND_US
 from switchback.ledger.fold import FIRST_MINUTES_US
@@ -137,7 +138,8 @@ class Suspender:
         if (cell := self._cell(one)) is None:
             return replace(one, until_us=now_us), False
         if monitor.bad[cell] and one.recovered_us is not None:
-            return one if monitor.on_time[cell] else replace(_refuted(one), until_us=now_us), False
+            unrelated = monitor.on_time[cell] or self._rests_through(one, before, cell, now_us)
+            return one if unrelated else replace(_refuted(one), until_us=now_us), False
         if monitor.bad[cell]:
             grave = monitor.grave[cell] and monitor.bars.learned[cell]
             wait_us = LONGEST_HEALING_US if monitor.healing[cell] else LONGEST_WAIT_US
@@ -160,13 +162,16 @@ class Suspender:
             by_neighbour = one.confounded and is_confounded(one, self._neighbours, now_us)
             if by_neighbour is not True:
                 return one, by_neighbour is False
-        seen, streak = self._only_under_treatment([*earlier, one], cell), evidence.streak_of([*earlier, one])
+        (seen, numbers), streak = (
+            self._numbers([*earlier, one], cell, now_us),
+            evidence.streak_of([*earlier, one]),
+        )
         needed, rest_us = evidence.ENOUGH - math.log(share), evidence.rest_us(seen)
         # A relapse may be beginning. But a witness that falls silent must not keep treatment off for ever.
         calm_us = now_us - one.recovered_us - (0 if monitor.calm[cell] else LONGEST_WAIT_US)
         if one.evidence >= needed:
             return one, calm_us >= evidence.calm_to_halt_us(one, earlier, block_us)
-        if evidence.of_numbers(seen, self._exposed_share(seen, cell[0], now_us)) >= needed:
+        if numbers >= needed:
             return one, calm_us >= max(evidence.calm_to_halt_us(one, earlier, block_us), rest_us)
         if streak.evidence >= evidence.ENOUGH_RETURNS - math.log(share):
             return one, calm_us >= streak.rest_us
@@ -177,14 +182,45 @@ class Suspender:
         )
         return replace(one, until_us=now_us if resumes else None), False
 
-    def _only_under_treatment(self, suspensions: list[Suspension], cell: tuple[int, int]) -> list[Suspension]:
+    def _numbers(
+        self, suspensions: list[Suspension], cell: tuple[int, int], now_us: int
+    ) -> tuple[list[Suspension], float]:
+        """Those whose harm comes only with treatment, and the evidence that their number is."""
+        monitor = self.monitor
+        if not monitor.ever_unaided[cell]:
+            seen = self._only_under_treatment(suspensions)
+            builds = all(evidence.age_us(one) >= LONG_S * SECOND_US for one in seen)
+            return seen, evidence.of_numbers(seen, self._exposed_share(cell[0], builds, now_us))
+        worst = monitor.tally.worst_at(cell, suspensions[-1].from_us / SECOND_US)
+        since_s = max((one.from_us for one in suspensions if one.confounded), default=0) / SECOND_US
+        numbers, spells = max(
+            monitor.tally.count(
+                cell, worst, since_s, builds * LONG_S, self._exposed_share(cell[0], builds, now_us)
+            )
+            for builds in (False, True)
+        )
+        spans = [
+            (one.began_s * SECOND_US, (one.began_s + one.length_s) * SECOND_US + BLUR_US) for one in spells
+        ]
+        seen = [one for one in suspensions if any(start <= one.from_us <= end for start, end in spans)]
+        return (seen, numbers) if numbers > 0 and suspensions[-1] in seen else ([], 0)
+
+    def _rests_through(
+        self, one: Suspension, before: list[Suspension], cell: tuple[int, int], now_us: int
+    ) -> bool:
+        """A long rest is for harm of its own size to come in, and a lesser incident does not end it."""
+        worst = self.monitor.tally.worst_at(cell, one.from_us / SECOND_US)
+        if self.monitor.worst[cell] > worst or are_of_one_size(worst, self.monitor.worst[cell]):
+            return False
+        seen, _ = self._numbers([*self._earlier(before, one.trip, one.witness), one], cell, now_us)
+        return now_us - one.from_us < evidence.rest_us(seen)
+
+    def _only_under_treatment(self, suspensions: list[Suspension]) -> list[Suspension]:
         """Those whose harm went without treatment, in a witness that has never had such harm unaided.
 
         Only this server knows what it has seen without treatment, so only what it saw counts.
         """
         monitor = self.monitor
-        if monitor.ever_unaided[cell]:
-            return []
         seen = (
             one
             for one in suspensions
@@ -192,10 +228,9 @@ class Suspender:
         )
         return [one for one in seen if (own := self._cell(one)) and not monitor.ever_unaided[own]]
 
-    def _exposed_share(self, seen: list[Suspension], row: int, now_us: int) -> float:
+    def _exposed_share(self, row: int, builds: bool, now_us: int) -> float:
         """Of the time watched. Harm that always took an hour to build had no chance in any first hour."""
         monitor = self.monitor
-        builds = all(evidence.age_us(one) >= LONG_S * SECOND_US for one in seen)
         exposed_s = (monitor.long_treated_s if builds else monitor.treated_s)[row]
         return float(exposed_s / max(now_us / SECOND_US - monitor.since_s, 1))
 
