@@ -296,6 +296,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
 - [After a short pause of a server's machine, rows were included in the wrong block](bug-short-pause-misdates-rows.md)
 - [Correcting one server's clock excluded healthy nodes' rows](bug-slewed-server-excludes-the-fleet.md)
+- [Harm that heals slowly was never halted among ordinary incidents](bug-slow-harm-among-incidents.md)
 - [Harm that creeps or heals slowly runs for hours](bug-slow-harm.md)
 - [Over a slow link, rows from the washout were included](bug-slow-link-misdates-rows.md)
 - [Requests that outlasted their block took their harm to the other arm](bug-slow-requests-charged-to-control.md)

@@ -67,7 +67,7 @@ class Debt(msgspec.Struct, frozen=True):
         return {
             name: value
             for name, value in driven(actuator, self.control).items()
-            if self.applied.get(name) != [] and not actuator.holds(reading, {name: value})
+            if name in self.movable and not actuator.holds(reading, {name: value})
         }
 
     def to_restore(self, actuator: Actuator, reading: Reading) -> Settings:
@@ -78,6 +78,11 @@ class Debt(msgspec.Struct, frozen=True):
             if name not in self.applied
             or any(actuator.holds(reading, {name: ours}) for ours in self.applied[name])
         }
+
+    @property
+    def movable(self) -> frozenset[str]:
+        """The settings that an agent may have moved from control."""
+        return frozenset(name for name in self.control if self.applied.get(name) != [])
 
     def still_unseen(self, actuator: Actuator, reading: Reading, unseen: frozenset[str]) -> frozenset[str]:
         """Of the settings that were written, those that are owed and have not shown a value of ours."""

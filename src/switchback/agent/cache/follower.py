@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from switchback.agent.cache.membership import Membership
-from switchback.agent.cache.observer import SERVES_NOTHING, CacheObserver, Look
+from switchback.agent.cache.observer import SERVES_NOTHING, CacheObserver, Look, digest_of
 from switchback.agent.cache.sentinels import SecondOpinions
 from switchback.agent.cache.targets import ValkeyTarget
 from switchback.agent.cache.topology import Contact, Deployment, Topology
@@ -29,6 +29,8 @@ from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheAnswer, CacheState
 
 LOOK_EVERY_S = 0.5
 _NEXT_CONTACT_S = 0.25
+SENTINEL_LEARNS_US = 12 * SECOND_US
+"""It asks the primary for its replicas every ten seconds."""
 
 Drive = Callable[[str, ValkeyTarget, Membership], Coroutine[None, None, None]]
 
@@ -133,6 +135,8 @@ class Follower:
             answer=answer,
             members=members,
             driven=observer.driven,
+            agent=observer.agent,
+            instance=digest_of(None if problem else self._topology.identity or None),
         )
         if problem:
             observer.miss(began.low_us, ended.high_us, down=False)
@@ -191,7 +195,8 @@ class Follower:
     def _start(self, tasks: asyncio.TaskGroup, addresses: Iterable[str]) -> None:
         absent_us = (self._known_since_us, self._known_until_us) if self._known_since_us else None
         for address in sorted(set(addresses) - self._drivers.keys()):
-            self._drivers[address] = Membership(absent_us, self._drivers.values(), listed=False)
+            unlisted_us = SENTINEL_LEARNS_US if self._deployment.sentinel else 0
+            self._drivers[address] = Membership(absent_us, unlisted_us, self._drivers.values(), listed=False)
             tasks.create_task(self._run_driver(address))
 
     async def _run_driver(self, address: str) -> None:

@@ -12,6 +12,8 @@ from switchback.agent.cache.observer import CacheObserver
 class Membership:
     absent_us: tuple[int, int] | None = None
     """A span of fleet time, just before it joined its deployment, in which it served nothing."""
+    unlisted_us: int = 0
+    """It may have served for so much of that span's end, before its deployment knew of it."""
     fellows: Collection["Membership"] = ()
     """Of every driver in its deployment."""
     listed: bool = True

@@ -12,9 +12,13 @@ lookups. One measurement for each reading would give a quiet moment the weight o
 known only while the cache is read, so one that gives them must be vouched for in every experiment.
 """
 
+import secrets
+import zlib
 from array import array
 from collections.abc import Mapping
 from typing import NamedTuple
+
+import msgspec
 
 from switchback.agent.cache.actuator import Actuator, Lookups, Reading, driven
 from switchback.node.stamper import Decision, GrantState, Settings
@@ -64,12 +68,18 @@ def unaffected_by(actuator: Actuator, grant_state: GrantState) -> tuple[tuple[st
     )[:MAX_GROUPS]
 
 
+def digest_of(instance: object) -> int:
+    return 0 if instance is None else zlib.crc32(msgspec.json.encode(instance))
+
+
 def _counts_on(before: Reading, after: Reading) -> bool:
     return (before.instance, before.resets) == (after.instance, after.resets)
 
 
 class CacheObserver:
     def __init__(self, actuator: Actuator, max_gap_us: int, hit_metric: str | None) -> None:
+        self.agent = 1 + secrets.randbits(31)
+        """It tells this agent from another of its name."""
         self.settled_us = 0
         """It will say nothing more about the time before this."""
         self.unaffected: tuple[tuple[str, int], ...] = ()
@@ -89,6 +99,7 @@ class CacheObserver:
         self._dropped: Dropped | None = None
         self._idle_from_us: int | None = None
         self._idle_until_us: dict[int, int] = {}
+        self._unlisted_us: tuple[int, int] | None = None
         self._tried_us = 0
         self._retired_us: int | None = None
 
@@ -123,9 +134,12 @@ class CacheObserver:
     def retire(self) -> None:
         self._retired_us = self.settled_us
 
-    def note_absence(self, from_us: int, until_us: int) -> None:
-        """The cache was no part of its deployment then."""
-        self._idle_until_us[from_us] = until_us
+    def note_absence(self, from_us: int, until_us: int, unlisted_us: int = 0) -> None:
+        """Its deployment did not list it then. It may have served for the last `unlisted_us` all the same."""
+        sure_us = max(from_us, until_us - unlisted_us)
+        if from_us < sure_us:
+            self._idle_until_us[from_us] = sure_us
+        self._unlisted_us = (sure_us, until_us) if sure_us < until_us else None
 
     def see(self, look: Look) -> None:
         last, reading = self._last, look.reading
@@ -133,6 +147,8 @@ class CacheObserver:
         if last is None:
             uptime_us = look.earliest_us if reading.uptime_us is None else reading.uptime_us
             self._serving_since_us = max(0, look.earliest_us - uptime_us)
+            if self._unlisted_us and reading.replica and reading.lookups == (0, 0):
+                self.note_absence(*self._unlisted_us)
         else:
             unbroken = self._extend(last, look)
             self._count(last, look, unbroken)

@@ -9,8 +9,6 @@ back to control once, and is the operator's again when it has been seen there.
 import asyncio
 import contextlib
 import logging
-import secrets
-import zlib
 from collections.abc import Mapping
 from itertools import chain
 from typing import get_args
@@ -28,7 +26,14 @@ from switchback.agent.cache.actuator import (
 )
 from switchback.agent.cache.debt import Debt
 from switchback.agent.cache.membership import Membership
-from switchback.agent.cache.observer import SERVES_NOTHING, CacheObserver, Look, asked, unaffected_by
+from switchback.agent.cache.observer import (
+    SERVES_NOTHING,
+    CacheObserver,
+    Look,
+    asked,
+    digest_of,
+    unaffected_by,
+)
 from switchback.agent.cache.watchdog import Duty, Watch
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
@@ -80,9 +85,10 @@ class Reconciler:
         self._answer: CacheAnswer | None = None
         self._just_applied: tuple[str, Settings] | None = None
         self._held: dict[str, Settings] = {}
-        self._unseen = frozenset[str]()
-        """Settings whose last write was not of control, and was never read back. It may yet take effect."""
-        self._id = 1 + secrets.randbits(31)
+        self._unseen = self._debt.movable
+        """Settings whose last write may not be of control, and was never read back. It may yet land."""
+        self._unseen_control = frozenset[str]()
+        """Those for which control was written, and has not been read back."""
         self._rolled_back = frozenset[str]()
         self._twin: Membership | None = None
         """The driver that has this server, under another of its addresses."""
@@ -205,7 +211,8 @@ class Reconciler:
         state = self._stream.first_state or CacheState(0)
         self._rolled_back |= set(state.rolled_back)
         if state.debt:
-            self._debt = self._debt.merged(msgspec.json.decode(state.debt, type=Debt))
+            before, self._debt = self._debt, self._debt.merged(msgspec.json.decode(state.debt, type=Debt))
+            self._unseen |= self._debt.movable - before.movable
 
     def _report(self, said: Mapping[str, object]) -> None:
         granted = self._stream.grant_state.experiments
@@ -225,8 +232,8 @@ class Reconciler:
             self._observer.state = CacheState(
                 *(now.low_us, worst, detail, debt, self._answer, rolled_back),
                 driven=self._observer.driven,
-                agent=self._id,
-                instance=0 if instance is None else zlib.crc32(msgspec.json.encode(instance)),
+                agent=self._observer.agent,
+                instance=digest_of(instance),
             )
             if debt != self._stream.debt or (worst, rolled_back) != (last.trouble, last.rolled_back):
                 self._stream.cut_wanted.set()
@@ -254,11 +261,13 @@ class Reconciler:
         applied, self._just_applied = self._just_applied, None
         self._debt = self._debt.after(self._actuator, last, reading)
         self._unseen = self._debt.still_unseen(self._actuator, reading, self._unseen)
+        landed = self._unseen_control - self._debt.unpaid(self._actuator, reading).keys()
+        self._unseen_control -= landed
         if last and last.instance != reading.instance:
             log.warning("It has restarted.")
             return
         for grant in self._stream.grant_state.experiments:
-            held = self._held.get(grant.name, {})
+            held = {name: v for name, v in self._held.get(grant.name, {}).items() if name not in landed}
             if not (self._actuator.holds(reading, held) or (applied and applied[1].keys() & held.keys())):
                 log.warning("Someone else changed a setting of %s.", grant.name)
                 self._rolled_back = rollbacks.after_change(
@@ -290,13 +299,13 @@ class Reconciler:
             text = f"An earlier agent left {name!r} to restore. Start this one with --setting {name}."
             self._troubles[text] = "left_on_treatment"
         await self._write()
-        taken = {setting for name, values in wanted.items() if self._may_try(name) for setting in values}
         self._held = {name: v for name, v in wanted.items() if self._actuator.holds(reading, v)}
+        taken = {*chain(*(v for name, v in wanted.items() if name in self._held or self._may_try(name)))}
         spare = {name: value for name, value in treated.items() if name not in taken}
         if spare := spare | {name: self._debt.control[name] for name in let_go}:
             wanted = {_RESTORING: spare, **wanted}
         acted = await self._act(wanted, save=self._debt.saved and not treated)
-        unfinished = {*wanted, *([_SAVING] if self._debt.saved else ())}
+        unfinished = {*wanted, *([_SAVING] if self._debt.saved else ())} - self._held.keys()
         self._failures = {name: text for name, text in self._failures.items() if name in unfinished}
         for name, text in self._failures.items():
             self._troubles[text] = "left_on_treatment" if name in (_RESTORING, _SAVING) else "unconfirmed"
@@ -316,6 +325,7 @@ class Reconciler:
             if name not in self._held and self._may_try(name):
                 on_control = {each for each, value in values.items() if self._debt.control.get(each) == value}
                 self._unseen |= values.keys() - on_control
+                self._unseen_control |= on_control
                 self._beat()
                 self._observer.interrupt()
                 self._just_applied = name, values

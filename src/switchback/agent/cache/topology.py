@@ -28,6 +28,8 @@ class Topology(NamedTuple):
     """A later answer that has none of these is about another deployment."""
     doubted: frozenset[tuple[str, str]] = frozenset()
     """The address and run id of each server that the Sentinel which answered cannot reach."""
+    identity: str = ""
+    """Everybody who asks at one time gets the same, and no other deployment has it."""
 
 
 class Deployment(msgspec.Struct, frozen=True):
@@ -96,6 +98,7 @@ class Contact:
             tuple(sorted({self._address, *map(address, others)})),
             frozenset(each["runid"] for each in (*servers, *others) if each["runid"]),
             frozenset((address(each), each["runid"]) for each in down),
+            primary["runid"],
         )
 
 
@@ -109,4 +112,4 @@ def parse_cluster_nodes(text: str, asked_host: str, *, by_name: bool = False) ->
         ids.add(node_id)
         if int(port) and (rest[5:] or not _GIVEN_UP.intersection(flags.split(","))):
             members.add(address_of(host or asked_host, int(port)))
-    return Topology(frozenset(members), tuple(sorted(members)), frozenset(ids))
+    return Topology(frozenset(members), tuple(sorted(members)), frozenset(ids), identity=min(ids, default=""))
