@@ -1,7 +1,5 @@
 """Changes to what is trusted, and long lists of authorities."""
 
-import os
-import shutil
 import ssl
 import threading
 from contextlib import suppress
@@ -16,7 +14,6 @@ from switchback.deploy.install import Install
 from switchback.deploy.kubernetes import fitted, secrets_of, servers_of
 from switchback.deploy.machines import make_bundles
 from switchback.deploy.manifest import Manifest
-from switchback.deploy.work_dir import linked_bundle
 from switchback.node.spool.orphans import cluster_spools_path
 from switchback.segments.bucket import Bucket
 from tests.storage.tls import Tls
@@ -84,17 +81,3 @@ def test_the_secrets_fit_though_the_store_is_trusted_through_a_systems_whole_lis
     monkeypatch.setattr(Manifest, "with_bucket", lambda self, s3: msgspec.structs.replace(self, s3=s3))
     make_bundles(install := Install(tmp_path / "prod"), SERVERS, bucket)
     assert len(msgspec.json.encode(secrets_of(install, "switchback", "lab"))) < 256 << 10
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The note that it had data has nowhere lasting to go."
-)
-def test_a_server_that_cannot_write_to_its_bundle_knows_after_a_reboot_that_it_had_data(
-    tmp_path, monkeypatch
-):
-    make_bundles(install := Install(tmp_path / "prod"), SERVERS[:1])
-    source, work = install.bundle(SERVERS[0].name), tmp_path / "run"
-    monkeypatch.setattr(os, "access", lambda *_: False)
-    linked_bundle(source, work, None).had_data_file.touch()
-    shutil.rmtree(work)
-    assert linked_bundle(source, work, None).had_data_file.exists()

@@ -103,6 +103,12 @@ class Catalog:
         """Expect this in a transaction that is right only while the copy is current."""
         return {CATALOG: max(self._catalog_revision, 0)}
 
+    @property
+    def is_unused(self) -> bool:
+        """It began empty, and has had no experiment. So it may only be a server that lacks its data disk."""
+        began_empty = self.restoration.revisions_before > 0 and not self.restoration.backup
+        return self._catalog_revision == 0 or (began_empty and not (self.histories or self.lacks_experiment))
+
     def known_now(self) -> Interval:
         if (now := self.now()) is None:
             raise UnavailableError("This server does not know fleet time: it cannot reach a majority.")

@@ -13,6 +13,7 @@ from typing import Protocol
 
 from switchback.clock import SECOND_US, Clock, Fix, Interval
 from switchback.server.catalog.credentials import Access
+from switchback.server.catalog.restore_state import EARLIER_LIFE
 from switchback.server.door.connection import Connection
 from switchback.server.door.feed import Dial, Feed
 from switchback.server.feed_messages import Introduce
@@ -164,6 +165,8 @@ class Door:
                 del self._admitted[key]
         if connection.refusal:
             self._refusals[connection.refusal.code] += 1
+            if connection.refusal.message == EARLIER_LIFE:
+                self._access.note_denied(connection.hello, of_earlier_life=True)
 
     def greet(self, connection: Connection) -> None:
         hello = connection.hello

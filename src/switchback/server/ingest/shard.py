@@ -119,7 +119,7 @@ class Shard:
             cache, rounding = state.caches.state_of(hello.node), self._catalog.rounding(self.cluster)
             return Grant(
                 hello.stream,
-                self._catalog.revision,
+                0 if self._catalog.is_unused else self._catalog.revision,  # The real one may yet be back.
                 grants,
                 cache,
                 rounding,
@@ -176,6 +176,7 @@ class Shard:
         self._owner_worked_us = worked_us
         step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
         step.keeps_late_rows, step.keeps_every_row = self._keeps_late_rows, self._catalog.lacks_experiment
+        step.refuses_earlier_life = self._catalog.is_unused
         if state.format < LATEST_FORMAT:
             step.apply(Upgrade(LATEST_FORMAT))
         if is_set_back or rewind.is_due(state, at_us):
