@@ -22,6 +22,7 @@ from switchback.clock import SECOND_US
 from switchback.ledger.shards import cluster_of
 from switchback.schedule.versions import History
 from switchback.server.placement.assignment import MAX_SHARDS, Assignment
+from switchback.server.placement.formats import left_behind
 from switchback.server.placement.health import HEARTBEAT_US
 from switchback.server.placement.heartbeat import Heartbeat, Member, ShardLoad
 from switchback.server.placement.load import FULL_US, HANDSHAKE_US, SHARD_US
@@ -88,11 +89,12 @@ class Assigner:
         live = [heartbeat for name, heartbeat in heartbeats.items() if name not in down]
         complaints = Counter(name for heartbeat in live for name in heartbeat.cannot_call)
         deaf = {name for name, count in complaints.items() if count > len(heartbeats) // 2}
-        members = _members(heartbeats, down, deaf)
+        unfit = deaf | left_behind(heartbeats.values())
+        members = _members(heartbeats, down, unfit)
         keepers = [heartbeat for heartbeat in live if heartbeat.since_revision]
         keeper = min(
             keepers,
-            key=lambda each: (not each.has_time, each.name in deaf, each.reader_fails, each.since_revision),
+            key=lambda each: (not each.has_time, each.name in unfit, each.reader_fails, each.since_revision),
             default=None,
         )
         new = replace(last, assigner=self._name, time_keeper=keeper.name if keeper else "", members=members)
@@ -221,7 +223,7 @@ class _Plan:
 
 
 def _members(
-    heartbeats: Mapping[str, Heartbeat], down: Collection[str], deaf: Collection[str]
+    heartbeats: Mapping[str, Heartbeat], down: Collection[str], unfit: Collection[str]
 ) -> dict[str, Member]:
     """A server is listed until it is removed from the install, and an owner only while it lives."""
     members: dict[str, Member] = {}
@@ -230,7 +232,7 @@ def _members(
             members[name] = replace(heartbeat.member(), live=False, able=False)
         else:
             for member in heartbeat.member(), *heartbeat.owners:
-                members[member.name] = replace(member, able=False) if name in deaf else member
+                members[member.name] = replace(member, able=False) if name in unfit else member
     return members
 
 

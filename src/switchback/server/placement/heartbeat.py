@@ -82,6 +82,11 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):
     door_lag_s: int = 0
     """For how long one of its doors has not answered it, if that is overdue."""
     takes_nodes: bool = True
+    reads_format: int = 3
+    """The newest ledger format that its release knows."""
+    writes_format: int = 0
+    """The one to which its owners move their shards. 0 while it waits for the others' upgrade, or if it is of
+    a release that does not say."""
 
     def member(self) -> Member:
         return Member(

@@ -18,6 +18,7 @@ import msgspec
 
 from switchback.clock import SECOND_US, Clock
 from switchback.errors import UnavailableError
+from switchback.ledger.seal import LATEST_FORMAT
 from switchback.ledger.shards import cluster_of
 from switchback.log.chain import SPLITS
 from switchback.metadata.store import Outcome, WatchedStore
@@ -25,6 +26,7 @@ from switchback.server.catalog.catalog import CATALOG, Catalog, CatalogRead
 from switchback.server.fleet_time import TIME_KEYS, FleetTime
 from switchback.server.placement.assigner import Assigner, is_sealing
 from switchback.server.placement.assignment import ASSIGNMENT, MAX_SHARDS, Assignment, decode_assignment
+from switchback.server.placement.formats import FormatGate
 from switchback.server.placement.health import HEARTBEAT_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import SERVERS, Heartbeat, decode_heartbeat
 from switchback.server.placement.membership import Membership
@@ -67,6 +69,7 @@ class HeartbeatLoop:
         self._assignment, self._assigned_revision = Assignment(), 0
         self._since_revision = 0
         self._starting = True
+        self._gate = FormatGate(membership.name)
         self._last_gist: object = None
         self._news = asyncio.Event()
 
@@ -123,7 +126,7 @@ class HeartbeatLoop:
             self._health.heartbeat_failed()
             catalog = None
         uneasy = catalog is None or self._is_uneasy()
-        self._membership.follow(self._assignment)
+        self._membership.follow(self._gate.to_obey(self._assignment))
         self._health.contact.cut_off = self._health.is_cut_off()
         brief(catalog)
         return uneasy
@@ -141,8 +144,11 @@ class HeartbeatLoop:
 
     async def _beat(self) -> CatalogRead:
         if self._health.contact.heartbeat_us is None:
-            last = (await self._meta.transact(read=[self._key])).entries.get(self._key)
-            self._time.recall(decode_heartbeat(last.value).bookmark if last else None)
+            last = _heartbeats_in(await self._meta.transact(read=[SERVERS]))
+            own = last.get(self._membership.name)
+            self._time.recall(own[0].bookmark if own else None)
+            stopped = [name for name, (each, _) in last.items() if each.stopped]
+            self._gate.look([each for each, _ in last.values()], stopped, self._clock.monotonic_us())
         if self._health.own() <= Health.DOUBTED:
             self._since_revision = 0
         heartbeat = self._heartbeat()
@@ -161,7 +167,8 @@ class HeartbeatLoop:
             put[NOTICE] = b""
         leads = self._assignment.assigner == self._membership.name
         watched = sorted({self._assignment.assigner, *self._health.unanswering()} - {""})
-        keys = [SERVERS, SPLITS] if leads else [SERVERS + name for name in watched]
+        reads_all = leads or not self._gate.is_open
+        keys = [SERVERS, SPLITS] if reads_all else [SERVERS + name for name in watched]
         sent_us, asked = self._clock.monotonic_us(), self._time.now()
         asked_us = asked and asked.low_us
         outcome = await self._meta.transact(put=put, read=[CATALOG, ASSIGNED, *TIME_KEYS, *keys])
@@ -174,6 +181,10 @@ class HeartbeatLoop:
             self._take(await self._meta.transact(read=[ASSIGNMENT]))
         self._health.heartbeat_written(sent_us)  # Only now: it vouches for the assignment too.
         self._see(outcome, asked_us)
+        if not self._gate.is_open:
+            self._gate.look(self._health.heartbeats().values(), self._down(), self._clock.monotonic_us())
+            if self._gate.is_open:
+                self._news.set()
         if self._assignment.assigner != self._membership.name:
             self._assigner = None
         if not leads and self._should_assign():
@@ -184,10 +195,15 @@ class HeartbeatLoop:
         return catalog
 
     def _should_assign(self) -> bool:
-        """We are the assigner, or have not seen a live one."""
+        """We are the assigner, or have not seen a live one that knows who can read the ledgers."""
         name = self._assignment.assigner
-        lives = name in self._health.heartbeats() and self._health.of_server(name) > Health.DOWN
-        return name == self._membership.name or not lives
+        its = self._health.heartbeats().get(name)
+        if name == self._membership.name or not its or self._health.of_server(name) is Health.DOWN:
+            return True
+        return self._gate.is_open and its.reads_format < LATEST_FORMAT
+
+    def _down(self) -> set[str]:
+        return {name for name in self._health.heartbeats() if self._health.of_server(name) is Health.DOWN}
 
     def _heartbeat(self) -> Heartbeat:
         now, me, reports = self._time.now(), self._membership.identity, self._workers.reports().values()
@@ -206,21 +222,18 @@ class HeartbeatLoop:
             loads=dict(islice(loads.items(), MAX_SHARDS)),
             at_us=now and now.middle_us,
             bookmark=self._time.bookmark(),
-            owners=owners,
+            owners=owners if self._gate.is_open else (),
             reader_fails=self._readers.failing or contact.bucket_works is False,
             cannot_call=tuple(sorted(contact.apart.union(*(report.cannot_call for report in reports)))),
             kept_out=tuple(sorted({tag for report in reports for tag in report.kept_out})),
             door_lag_s=self._workers.lag_s("door"),
             takes_nodes="door" not in self._workers.lacking(),
+            reads_format=LATEST_FORMAT,
+            writes_format=LATEST_FORMAT if self._gate.is_open else 0,
         )
 
     def _see(self, outcome: Outcome, asked_us: int | None) -> None:
-        heartbeats = {
-            key.removeprefix(SERVERS): (decode_heartbeat(entry.value), entry.revision)
-            for key, entry in outcome.entries.items()
-            if key.startswith(SERVERS) and key.count("/") == 1  # Stored format 1 has keys for workers too.
-        }
-        self._health.saw(heartbeats, asked_us)
+        self._health.saw(_heartbeats_in(outcome), asked_us)
 
     def _take(self, outcome: Outcome) -> None:
         entry = outcome.entries.get(ASSIGNMENT)
@@ -236,8 +249,7 @@ class HeartbeatLoop:
         """Given a read of every heartbeat."""
         last, heartbeats = self._assignment, self._health.heartbeats()
         self._assigner = self._assigner or Assigner(self._membership.name, starting=self._starting)
-        down = {name for name in heartbeats if self._health.of_server(name) is Health.DOWN}
-        down |= {  # An earlier verdict stands until the heartbeat moves.
+        down = self._down() | {  # An earlier verdict stands until the heartbeat moves.
             name
             for name, server in last.servers.items()
             if not server.live and outcome.revision_of(SERVERS + name) < self._assigned_revision
@@ -260,3 +272,12 @@ class HeartbeatLoop:
             put = {ASSIGNMENT: msgspec.msgpack.encode(new), ASSIGNED: b""}
             expect = {ASSIGNMENT: self._assigned_revision}
             self._take(await self._meta.transact(expect=expect, put=put, read=[ASSIGNMENT]))
+
+
+def _heartbeats_in(outcome: Outcome) -> dict[str, tuple[Heartbeat, int]]:
+    """With their revisions."""
+    return {
+        key.removeprefix(SERVERS): (decode_heartbeat(entry.value), entry.revision)
+        for key, entry in outcome.entries.items()
+        if key.startswith(SERVERS) and key.count("/") == 1  # Stored format 1 has keys for workers too.
+    }

@@ -1,0 +1,57 @@
+"""When an install that is upgraded server by server moves to the latest ledger format. There is no I/O here.
+
+An owner of this release moves each of its shards to that format, which an earlier release cannot read. So an
+upgraded server takes no shard while a server of an earlier release can work. It still takes nodes and copies.
+Once one has moved on, all upgraded servers follow, one of them assigns, and no earlier release gets a shard.
+"""
+
+from collections.abc import Collection, Iterable
+
+from msgspec.structs import replace
+
+from switchback.clock import SECOND_US
+from switchback.ledger.seal import LATEST_FORMAT
+from switchback.server.placement.assignment import Assignment
+from switchback.server.placement.heartbeat import Heartbeat
+
+UNABLE_FOR_US = 15 * SECOND_US
+"""Those of an earlier release that live, and cannot work, are waited for this long. They may be starting."""
+
+
+def have_moved_on(heartbeats: Iterable[Heartbeat]) -> bool:
+    return any(heartbeat.writes_format >= LATEST_FORMAT for heartbeat in heartbeats)
+
+
+def left_behind(heartbeats: Collection[Heartbeat]) -> set[str]:
+    """The servers that cannot read what others write."""
+    newest = max((heartbeat.writes_format for heartbeat in heartbeats), default=0)
+    return {heartbeat.name for heartbeat in heartbeats if heartbeat.reads_format < newest}
+
+
+class FormatGate:
+    def __init__(self, server: str) -> None:
+        self.is_open = False
+        """For good: the server's heartbeat says so to its next start."""
+        self._server = server
+        self._needed_us: int | None = None
+        """When an earlier release was last seen to be able, or first seen at all."""
+
+    def look(self, heartbeats: Collection[Heartbeat], down: Collection[str], now_us: int) -> None:
+        """Given every heartbeat."""
+        earlier = [
+            heartbeat
+            for heartbeat in heartbeats
+            if heartbeat.reads_format < LATEST_FORMAT and heartbeat.name not in (self._server, *down)
+        ]
+        if self._needed_us is None or any(heartbeat.able for heartbeat in earlier):
+            self._needed_us = now_us
+        self.is_open |= have_moved_on(heartbeats) or not earlier or now_us >= self._needed_us + UNABLE_FOR_US
+
+    def to_obey(self, assignment: Assignment) -> Assignment:
+        """It may still name the owners that this server had before its upgrade."""
+        members = {name: each for name, each in assignment.members.items() if each.worker_of != self._server}
+        return (
+            assignment
+            if self.is_open or members == assignment.members
+            else replace(assignment, members=members)
+        )

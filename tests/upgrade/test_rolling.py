@@ -1,0 +1,113 @@
+"""Servers are upgraded one by one, in a simulated world.
+
+One of the last release is played by today's code, which leaves the formats out of its heartbeat and pays them
+no heed.
+"""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from switchback.server.ingest.owned_shards import OwnedShards
+from switchback.server.placement.formats import UNABLE_FOR_US
+from switchback.server.placement.heartbeat_loop import HeartbeatLoop
+from tests.server.clients import started
+from tests.server.test_placement import CLUSTERS, assignment, create, holders
+from verification.simulation.loop import simulated
+
+SOME = CLUSTERS[:12]
+
+
+class Releases:
+    def __init__(self, monkeypatch):
+        self.old, self.unable, self.opened_by = {"s1", "s2", "s3"}, set(), set()
+        heartbeat, assigns, opens = HeartbeatLoop._heartbeat, HeartbeatLoop._should_assign, OwnedShards._open
+
+        def old_heartbeat(loop):
+            if loop._membership.name not in self.old:
+                return heartbeat(loop)
+            loop._gate.is_open = True
+            made = replace(heartbeat(loop), reads_format=3, writes_format=0)
+            return replace(made, able=False, owners=()) if made.name in self.unable else made
+
+        def old_assigns(loop):
+            with pytest.MonkeyPatch.context() as patch:
+                if loop._membership.name in self.old:
+                    patch.setattr(loop._gate, "is_open", False)
+                return assigns(loop)
+
+        def noted_open(shards, name):
+            self.opened_by.add("old" if shards._membership.identity.server in self.old else "new")
+            opens(shards, name)
+
+        monkeypatch.setattr(HeartbeatLoop, "_heartbeat", old_heartbeat)
+        monkeypatch.setattr(HeartbeatLoop, "_should_assign", old_assigns)
+        monkeypatch.setattr(OwnedShards, "_open", noted_open)
+
+    async def start(self, seed=1):
+        self.world = await started(3, seed)
+        await create(self.world, SOME)
+        self.nodes = [self.world.node(cluster) for cluster in SOME]
+        await asyncio.sleep(5)
+
+    async def restart(self, *names, upgrades=True, killed=False, away_s=0):
+        machines = [self.world.install.machines[name] for name in names]
+        for machine in machines:
+            machine.server.process.kill() if killed else await machine.server.terminate()
+        self.old -= set(names) if upgrades else set()
+        await asyncio.sleep(away_s)
+        for machine in machines:
+            machine.start()
+        await asyncio.sleep(40)
+
+    async def serving(self):
+        """The servers that hold the shards, all of which work."""
+        for node in self.nodes:
+            node.record()
+            assert await node.stream.flush(5)
+        return {holder.split("/")[0] for _, holder in holders(self.world).values()}
+
+
+@pytest.fixture
+def releases(monkeypatch):
+    return Releases(monkeypatch)
+
+
+@pytest.mark.parametrize("killed", [False, True])
+@pytest.mark.parametrize("order", ["s1 s2 s3", "s3 s2 s1"])
+@simulated
+async def test_no_ledger_moves_on_while_an_old_server_could_be_given_it(releases, order, killed):
+    first, second, last = order.split()
+    await releases.start()
+    await releases.restart(first, killed=killed)
+    await releases.restart(last, upgrades=False, away_s=8)
+    assert await releases.serving() == {second, last}
+    await releases.restart(second, killed=killed)
+    assert await releases.serving() == {last}
+    assert releases.opened_by == {"old"}
+    await releases.restart(last, killed=killed)
+    assert await releases.serving() == {first, second, last}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@simulated
+async def test_an_old_server_that_returns_too_late_is_given_nothing(releases, seed):
+    await releases.start(seed)
+    await releases.restart("s1")
+    await releases.restart("s2")
+    releases.opened_by.clear()
+    await releases.restart("s3", upgrades=False, killed=True, away_s=8)
+    assert await releases.serving() == {"s1", "s2"} and releases.opened_by == {"new"}
+    await releases.restart("s1", "s2", away_s=8)  # The old one is then the assigner, and the most senior.
+    assert await releases.serving() == {"s1", "s2"}
+    assert "s3" not in (assignment(releases.world).assigner, assignment(releases.world).time_keeper)
+
+
+@simulated
+async def test_an_old_server_that_cannot_work_is_not_waited_for(releases):
+    await releases.start()
+    await releases.restart("s1", "s2")
+    releases.unable.add("s3")
+    await asyncio.sleep(UNABLE_FOR_US / 1e6 + 5)
+    assert await releases.serving() <= {"s1", "s2"}
