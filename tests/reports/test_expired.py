@@ -79,6 +79,9 @@ def test_raw_measurements_expire_and_seals_stay(three_servers, cli, tmp_path):
     assert "deleted after 2m" in cli("retention", "2m", "--force").stdout
     run("old", "a", BLOCKS, tmp_path / "spool")
     blocks = until(lambda: len(found := report("blocks", "old")) == BLOCKS and found)
+    report("export", "old", archive := tmp_path / "archive")
+    archived = f"SELECT COLUMNS(* EXCLUDE time), epoch_us(time) FROM '{archive}/raw/*.parquet' ORDER BY stream, seq, row"
+    rows = duckdb.sql(archived).fetchall()
     three_servers.kill("s3")
     segments = next(three_servers.data("s3").rglob("segments"))
     shutil.copytree(segments, tmp_path / "before")
@@ -109,6 +112,10 @@ def test_raw_measurements_expire_and_seals_stay(three_servers, cli, tmp_path):
     assert [row[-1] for row in documented_check(tmp_path)] == [True] * audit["blocks"]
     flagged = duckdb.sql(f"SELECT block FROM '{tmp_path}/out/sealed/*.parquet' WHERE raw_expired ORDER BY 1")
     assert flagged.fetchall() == [(block,) for block in range(expired["blocks"])]
+    for _ in range(2):
+        again = report("export", "old", archive)
+        assert (again["carried"], again["earlier_dir"]) == (len(rows) - audit["measurements"], None)
+        assert again["carried"] and duckdb.sql(archived).fetchall() == rows
 
     run("new", "a", 2, tmp_path / "spool")  # The idle shard was taken over from what was pinned.
     until(lambda: len(report("blocks", "new")) == 2)

@@ -4,6 +4,9 @@ from typing import Literal
 
 import msgspec
 
+PARQUET_OPTIONS = {"compression": "zstd", "data_page_version": "1.0", "store_schema": False}
+"""Values are plain or in a dictionary. Spark and fastparquet refuse or misread later pages and encodings."""
+
 
 class _Event(msgspec.Struct, frozen=True, tag_field="event", tag=str.lower):
     pass

@@ -4,9 +4,8 @@ import hashlib
 import secrets
 import sys
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack
+from datetime import UTC, datetime
 from pathlib import Path
-from typing import BinaryIO
 
 import click
 import msgspec
@@ -15,7 +14,6 @@ from switchback.api.scans import Audited, Chunk, Event, Expired, Exported, Probl
 from switchback.cli.options import BLOCK, FOLDER, clusters_option
 from switchback.cli.output import json_option, print_json, print_table, say
 from switchback.cli.scanner import Scanner
-from switchback.durable import replacing
 from switchback.errors import InputError
 
 _MAX_STEM = 255 - len(".parquet")
@@ -41,6 +39,10 @@ class ExportReport(msgspec.Struct):
     late: int
     held_back: int
     expired: list[Expired]
+    carried: int
+    """Measurements of expired blocks that stay from an earlier export."""
+    earlier_dir: str | None
+    """Where an earlier export's files went, if they had other rows that this one lacks."""
 
 
 def _only(block: int | None) -> dict[str, int]:
@@ -90,30 +92,35 @@ def audit(name: str, clusters: tuple[str, ...], block: int | None, as_json: bool
 @json_option
 def export(name: str, folder: Path, clusters: tuple[str, ...], block: int | None, as_json: bool) -> None:
     """Write the sealed blocks of experiment NAME as Parquet, to DIR/raw/ and DIR/sealed/."""
+    from switchback.cli import export_files  # slow to import
 
-    def consume(cluster: str, events: Iterator[Event]) -> Exported:
+    aside = folder / "earlier" / f"{datetime.now(UTC):%Y%m%dT%H%M%SZ}-{secrets.token_hex(4)}"
+
+    def consume(cluster: str, events: Iterator[Event]) -> tuple[Exported, int]:
+        last: list[Event] = []
+
+        def chunks() -> Iterator[Chunk]:
+            while isinstance(event := next(events), Chunk):
+                yield event
+            last.append(event)
+
         try:
-            with ExitStack() as stack:
-                files = {
-                    table: stack.enter_context(_whole_file(folder / table / _file_name(name, cluster)))
-                    for table in ("sealed", "raw")
-                }
-                while isinstance(event := next(events), Chunk):
-                    files[event.table].write(event.data)
-                assert isinstance(event, Exported)
-                return event
+            carried = export_files.write(folder, _file_name(name, cluster), chunks(), aside)
         except OSError as error:
             raise InputError(f"Cannot write the export to {folder}: {error}") from error
+        assert isinstance(last[0], Exported)
+        return last[0], carried
 
-    exports = Scanner("export", name, clusters, _only(block)).each(consume)
+    done = Scanner("export", name, clusters, _only(block)).each(consume)
+    exports, carried = [each for each, _ in done], sum(count for _, count in done)
+    earlier_dir = str(aside) if aside.exists() else None
     blocks, measurements, late, held_back = (
         sum(getattr(e, field) for e in exports) for field in ("blocks", "measurements", "late", "held_back")
     )
     expired = [export.expired for export in exports if export.expired]
     if as_json:
-        print_json(
-            ExportReport(name, str(folder), len(exports), blocks, measurements, late, held_back, expired)
-        )
+        counts = len(exports), blocks, measurements, late, held_back
+        print_json(ExportReport(name, str(folder), *counts, expired, carried, earlier_dir))
     else:
         seals = f"{blocks:,} seal{'s' * (blocks != 1)}"
         say(f"Wrote {seals} and {measurements:,} measurements ({late:,} of them late) to {folder}.")
@@ -122,7 +129,11 @@ def export(name: str, folder: Path, clusters: tuple[str, ...], block: int | None
                 f"{held_back:,} are in an unsealed block of another experiment, so its stamps and the "
                 f"metrics that {name} does not list are held back. Export again once it has sealed."
             )
-        _print_expired(expired, "have no rows in raw/")
+        if carried:
+            say(f"{carried:,} more have expired, and stay from the earlier export.")
+        if earlier_dir:
+            say(f"An earlier export had measurements that this one lacks. It is now in {earlier_dir}.")
+        _print_expired(expired, "have no new rows in raw/" if carried else "have no rows in raw/")
 
 
 def _print_expired(expired: list[Expired], consequence: str) -> None:
@@ -138,12 +149,6 @@ def _file_name(name: str, cluster: str) -> str:
     if len(stem) > _MAX_STEM:
         stem = f"{stem[: _MAX_STEM - 17]}~{hashlib.sha256(stem.encode()).hexdigest()[:16]}"
     return f"{stem}.parquet"
-
-
-def _whole_file(path: Path) -> AbstractContextManager[BinaryIO]:
-    """The name appears only once the file is complete and synced: half a file fails a whole glob."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    return replacing(path, path.with_name(f".{secrets.token_hex(8)}.partial"), 0o666)
 
 
 COMMANDS = [audit, export]

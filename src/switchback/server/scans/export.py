@@ -16,7 +16,7 @@ from typing import Any, Literal
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from switchback.api.scans import Chunk, Event, Exported, Progress
+from switchback.api.scans import PARQUET_OPTIONS, Chunk, Event, Exported, Progress
 from switchback.errors import FormatError
 from switchback.ledger.lost import first_open
 from switchback.ledger.records import Deliver, Join, Open, PartClosed, Rewind, Sealed, Upgrade
@@ -33,8 +33,6 @@ from switchback.wire.source_names import without_secrets
 
 _CHUNK_BYTES = 1 << 19
 _SEALS_A_GROUP = 64
-_FOR_EVERY_READER = {"compression": "zstd", "data_page_version": "1.0"}
-"""Values are plain or in a dictionary. Spark and fastparquet refuse or misread later pages and encodings."""
 
 
 class _ParquetStream:
@@ -44,7 +42,7 @@ class _ParquetStream:
         self._table = table
         self._written = io.BytesIO()
         self._writer = pq.ParquetWriter(
-            pa.PythonFile(self._written, "w"), schema, store_schema=False, **_FOR_EVERY_READER, **options
+            pa.PythonFile(self._written, "w"), schema, **PARQUET_OPTIONS, **options
         )
         self._writer.add_key_value_metadata({"switchback.format": "1"})
 

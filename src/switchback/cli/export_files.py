@@ -1,0 +1,105 @@
+"""Putting one cluster's two files of an export in place.
+
+An earlier export may be the only copy of rows that have since expired, so none of its rows is destroyed.
+Those of the very same seals are carried over. If it has others that the new one lacks, it is moved aside.
+"""
+
+import secrets
+from collections import Counter
+from collections.abc import Collection, Iterable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from switchback.api.scans import PARQUET_OPTIONS, Chunk
+from switchback.durable import sync
+
+_TABLES = "sealed", "raw"
+_UNREADABLE = pa.ArrowException, OSError, LookupError
+
+
+def write(folder: Path, name: str, chunks: Iterable[Chunk], aside: Path) -> int:
+    """Returns how many rows were carried over.
+
+    A name appears only once its file is complete and synced: half a file fails a whole glob.
+    """
+    paths = {table: folder / table / name for table in _TABLES}
+    drafts = {table: path.with_name(f".{secrets.token_hex(8)}.partial") for table, path in paths.items()}
+    with ExitStack() as cleanup:
+        with ExitStack() as writing:
+            files = {}
+            for table, draft in drafts.items():
+                draft.parent.mkdir(parents=True, exist_ok=True)
+                cleanup.callback(draft.unlink, missing_ok=True)
+                files[table] = writing.enter_context(draft.open("wb"))
+            for chunk in chunks:
+                files[chunk.table].write(chunk.data)
+        if lacking := _lacking(paths, drafts) if paths["raw"].exists() else {}:
+            joined = drafts["raw"].with_suffix(".joined.partial")
+            cleanup.callback(joined.unlink, missing_ok=True)
+            try:
+                _join(paths["raw"], lacking, drafts["raw"], joined)
+                drafts["raw"] = joined
+            except _UNREADABLE:
+                lacking = None
+        for draft in drafts.values():
+            sync(draft)
+        if lacking is None:
+            _set_aside(paths.values(), aside)
+        for table, path in paths.items():
+            drafts[table].replace(path)
+            sync(path.parent)
+        return sum(lacking.values()) if lacking else 0
+
+
+def _lacking(old: dict[str, Path], new: dict[str, Path]) -> dict[int, int] | None:
+    """The blocks whose rows only the old files have, with their counts. None if those cannot be carried."""
+    with suppress(*_UNREADABLE):
+        had, has = _rows_by_block(old["raw"]), _rows_by_block(new["raw"])
+        if not (lacking := dict(had - has)):
+            return {}
+        before, now = _digests(old["sealed"]), _digests(new["sealed"])
+        alike = all(before[block] == now[block] and not has[block] for block in lacking)
+        if alike and pq.read_schema(old["raw"]) == pq.read_schema(new["raw"]):
+            return lacking
+    return None
+
+
+def _rows_by_block(file: Path) -> Counter[int]:
+    counts = Counter[int]()
+    with pq.ParquetFile(file) as rows:
+        for batch in rows.iter_batches(1 << 20, columns=["block"]):
+            counts.update({each["values"]: each["counts"] for each in batch[0].value_counts().to_pylist()})
+    return counts
+
+
+def _digests(file: Path) -> dict[int, str]:
+    with pq.ParquetFile(file) as seals:
+        return {seal["block"]: seal["digest"] for seal in seals.read(["block", "digest"]).to_pylist()}
+
+
+def _join(old: Path, blocks: Collection[int], new: Path, joined: Path) -> None:
+    """The old file's rows of those blocks, and then all the new one's."""
+    with (
+        pq.ParquetFile(old) as before,
+        pq.ParquetFile(new) as now,
+        pq.ParquetWriter(joined, now.schema_arrow, **PARQUET_OPTIONS) as writer,
+    ):
+        writer.add_key_value_metadata(now.metadata.metadata)
+        wanted = pa.array(blocks, now.schema_arrow.field("block").type)
+        for group in map(before.read_row_group, range(before.num_row_groups)):
+            if len(rows := group.filter(pc.is_in(group["block"], wanted))):
+                writer.write_table(rows)
+        for group in map(now.read_row_group, range(now.num_row_groups)):
+            writer.write_table(group)
+
+
+def _set_aside(files: Iterable[Path], aside: Path) -> None:
+    for file in filter(Path.exists, files):
+        (place := aside / file.parent.name).mkdir(parents=True, exist_ok=True)
+        file.rename(place / file.name)
+        for each in place, aside, aside.parent, aside.parent.parent:
+            sync(each)
