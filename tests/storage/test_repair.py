@@ -377,3 +377,43 @@ async def test_a_file_that_cannot_be_written_holds_up_no_other_and_is_filled_lat
     disk.write = write
     await asyncio.sleep(repair.MAX_REWRITE_PAUSE_S + 10)
     assert install.fewest_copies() == 3
+
+
+@pytest.mark.parametrize("whole_copies", [1, 2])
+@simulated
+async def test_a_file_that_cannot_be_written_is_replaced_if_two_others_have_it_all(whole_copies):
+    install = Install("abc")
+    await fill(install, "abc")
+    await asyncio.sleep(30)
+    disk, bad = install.disks["c"], min(packs_of(install.disks["c"]))
+    write, old_file = disk.write, disk.cache[bad]
+
+    async def failing(name, offset, data):
+        if disk.cache.get(name) is old_file:
+            raise OSError(5, "Input/output error")
+        return await write(name, offset, data)
+
+    disk.write = failing
+    disk.corrupt(bad, len(old_file) - 1)
+    if whole_copies == 1:
+        install.kill("b")
+    await asyncio.sleep(600)
+    assert (disk.cache[bad] is old_file) == (whole_copies == 1)
+    if whole_copies == 1:
+        install.start("b")
+        await asyncio.sleep(repair.MAX_REWRITE_PAUSE_S + 30)
+    assert install.fewest_copies() == 3 and install.reports_whole()
+
+
+@simulated
+async def test_a_write_into_a_file_that_is_being_replaced_does_not_count():
+    install = Install("abc")
+    (ref,) = await install.put("a", count=1)
+    await asyncio.sleep(10)
+    local, frames = install["c"].local, bytes(install.disks["a"].cache[ref.pack])
+    writing = asyncio.create_task(local.write(ref.pack, 0, frames))
+    await asyncio.sleep(0.001)
+    await local.discard(ref.pack)
+    with pytest.raises(UnavailableError, match="replaced"):
+        await writing
+    assert not local.copy(ref.pack).good

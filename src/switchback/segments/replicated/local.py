@@ -4,7 +4,7 @@ Bytes become good in one way: this process wrote them and the sync succeeded. A 
 after power loss. Nor does reading, because Linux keeps serving pages whose sync failed, and reports the
 failure only once. So frames that are found on the disk but not in the index are written again before they
 count. Nothing is ever truncated, and only whole frames are written, each to its own place. A pack is
-deleted only when it has expired.
+deleted only when it has expired, or when its file cannot be written and two other servers have it all.
 """
 
 import asyncio
@@ -65,6 +65,8 @@ class LocalPacks:
         self._changed_at: dict[str, int] = {}
         """In the order of the changes."""
         self._changes = 0
+        self._discarding = ""
+        self._discards = 0
         self._saved = (0, "")
         self._sequence = 0
         self._reserve_bytes = 0
@@ -193,6 +195,24 @@ class LocalPacks:
             self._swept = False
             raise UnavailableError(f"{self.name} cannot delete expired packs: {error}") from error
 
+    def held(self, pack: str) -> Spans:
+        """All that the pack's file has, or may have."""
+        copy = self.copy(pack)
+        return spans.union(copy.good, copy.damaged, self.unread.get(pack, ()), self.unreadable.get(pack, ()))
+
+    async def discard(self, pack: str) -> None:
+        """So that it can be fetched into a new file. A write that overlaps this fails."""
+        self._discarding = pack
+        try:
+            await self._disk.delete(pack)
+        except OSError as error:
+            raise UnavailableError(f"{self.name} cannot delete {pack}: {error}") from error
+        finally:
+            self._discarding, self._discards = "", self._discards + 1
+        self._lose(pack, self.copy(pack).good)
+        for doubtful in (self.unread, self.unreadable):
+            doubtful.pop(pack, None)
+
     async def measure(self) -> None:
         with self._watching():
             space = await self._disk.space()
@@ -231,13 +251,15 @@ class LocalPacks:
             raise OSError(errno.ENOSPC, f"the disk is full ({left_bytes >> 20} MiB are kept free)")
 
     async def _store(self, pack: str, offset: int, frames: bytes) -> None:
-        before = self.copy(pack)
+        before, discards = self.copy(pack), self._discards
         try:
             self._notice_size(pack, before, await self._disk.write(pack, offset, frames))
         except OSError:
             if before.good:  # A failed write can take the rest of its pages with it.
                 self.doubted[pack] = None
             raise
+        if pack == self._discarding or discards != self._discards:
+            raise UnavailableError(f"{self.name} may have replaced its file {pack} during the write")
         copy, span = self.copy(pack), spans.union(((offset, offset + len(frames)),))
         self._set(pack, Copy(spans.union(copy.good, span), spans.minus(copy.damaged, span)))
 

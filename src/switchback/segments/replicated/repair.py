@@ -34,6 +34,8 @@ MAX_SCRUB_REST_S = 7 * 86400.0
 REREAD_S = 30.0
 RELIST_S_PER_PACK = 0.005
 MAX_REWRITE_PAUSE_S = 300.0
+REPLACE_AT_PAUSE_S = 16.0
+"""A file is replaced once its pause has grown to this, which takes three failures in a row."""
 MIN_SAVE_S = 15.0
 SAVE_S_PER_PACK = 0.001
 
@@ -81,6 +83,7 @@ class Repair:
                     del local.unread[pack]
 
     async def _refill(self) -> None:
+        await self._replace_unwritable()
         await self._salvage()
         wanted = self._survey.wanted
         sources = [(name, replica) for name, replica in self._live().items() if name != self._local.name]
@@ -104,6 +107,19 @@ class Repair:
                     log.debug("cannot refill %s from %s: %r", pack, name, error)
                     if isinstance(error, TimeoutError):
                         sources.remove((name, source))
+
+    async def _replace_unwritable(self) -> None:
+        """Only while two others have all of the pack, so that it keeps the copies that a write needs."""
+        local, survey = self._local, self._survey
+        for pack, (_, pause_s) in list(self._unwritable.items()):
+            if pause_s < REPLACE_AT_PAUSE_S or self._rests(pack) or pack not in survey.wanted:
+                continue
+            whole = spans.union(survey.wanted[pack][1], local.held(pack))
+            others = (view for name, view in survey.views.items() if view.present and name != local.name)
+            if local.writable and sum(not spans.minus(whole, view.good(pack)) for view in others) >= 2:
+                log.warning("%s replaces its file %s, which it cannot write", local.name, pack)
+                with contextlib.suppress(UnavailableError):
+                    await local.discard(pack)
 
     def _rests(self, pack: str) -> bool:
         return pack in self._unwritable and _now_s() < self._unwritable[pack][0]
