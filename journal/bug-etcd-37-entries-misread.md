@@ -10,6 +10,8 @@ members.
 
 **Fix.** An entry that begins with its term is ordinary too.
 
-**What did not work, and what is left.** No build of 3.6 or 3.7 was at hand, so both are still untested, and the manual says so.
+**What did not work, and what is left.** No build of 3.6 or 3.7 was at hand, on either of two tries: Debian 12 has 3.4.23, and the copy of
+conda-forge that we could reach ended at 3.4.16. So both are still untested. The manual, the launcher's advice and `make etcd` now name only
+3.4 and 3.5. The launcher still starts on the later two, as 0.4.0 did, since an install cannot simply go back from them.
 
 **Tests.** `test_an_ordinary_entry_is_not_taken_for_a_change_of_members` in `tests/deploy/test_stuck.py`, on made-up entries.

@@ -10,7 +10,7 @@ cd "$1"
 # Each gives: its names on PATH, the Debian program and packages, and the conda-forge package.
 case $name in
 etcd)
-    programs=etcd debian_program=etcd debian=etcd-server conda="etcd>=3.5.6,<3.8" wanted="etcd 3.4.22 to 3.7" ;;
+    programs=etcd debian_program=etcd debian=etcd-server conda="etcd>=3.5.6,<3.6" wanted="etcd 3.4 from 3.4.22, or 3.5 from 3.5.6" ;;
 valkey-server)
     # Debian's redis-server is a link to this program, which looks at its own name to tell its job.
     programs=valkey-server debian_program=redis-check-rdb conda=valkey-server

@@ -21,7 +21,8 @@ ELECTION_MS = 1000
 QUOTA_BYTES = 2 << 30
 LEAST_PATCH = {(3, 4): 22, (3, 5): 6, (3, 6): 0, (3, 7): 0}
 """The least that etcd's makers advise for production. A newer series may change the log that `wal` reads."""
-SUPPORTED = "etcd 3.4.22 to 3.7, but not 3.5.0 to 3.5.5"
+SUPPORTED = "etcd 3.4 from 3.4.22, or 3.5 from 3.5.6"
+"""Those that have been run. The later ones in `LEAST_PATCH` have only been read."""
 _GO_RUNTIME = {"GOMAXPROCS": "1", "GOMEMLIMIT": "1GiB"}
 """A few dozen transactions a second need one thread. With more, etcd spends its time waking them."""
 TIMER_SLACK_NS = 2_000_000
