@@ -21,7 +21,7 @@ earlier chapter to be later than that one. Just resetting the date at each check
 jump would still be dated tomorrow.
 
 At first that hid the blocks that had sealed before the jump, which a model tester of the fixes found. Chapters now carry the old
-date along for those blocks' experiments, until it comes round again. A mark in the experiment's history was not enough, since an
+date along for those blocks' experiments. A mark in the experiment's history was not enough, since an
 earlier release may have taken the jump.
 
 ## Test

@@ -94,11 +94,30 @@ def test_damage_to_raw_rows_leaves_a_backup_of_all_else(
     assert seals("e") == sealed
     assert Client().get("/v1/experiments/e")["state"] == "finished"
     problems = json.loads(cli("audit", "e", "--json", check=False).stdout)["problems"]
-    assert {problem["cluster"] for problem in problems} == (set() if where == "tail" else {CLUSTERS[0]})
+    has_its_rows = where in ("tail", "state")
+    assert {problem["cluster"] for problem in problems} == (set() if has_its_rows else {CLUSTERS[0]})
     with traffic(tmp_path / "spool"):
         create("after", {}, {}, blocks=2)
         sealed_everywhere("after", 1)
     cli("audit", "after")
+
+
+def test_a_lost_seal_leaves_a_backup_that_restores_the_other_clusters(
+    one_server, sealed, other, cli, tmp_path, monkeypatch
+):
+    key, (damaged, sound, *_) = f"shards/{CLUSTERS[0]}", CLUSTERS
+    before = cli("blocks", "e", "--cluster", sound, "--json").stdout
+    ref = decode_head(transact(one_server, read=[key]).entries[key].value).reports
+    with open(one_server.data("s1") / "server" / "segments" / ref.pack, "r+b") as file:
+        file.seek(ref.offset)
+        file.write(b"spoilt")
+    backup = cli("backup", tmp_path / "backup", check=False)
+    assert backup.returncode == 1 and "holds seals" in backup.stderr
+    assert "holds seals" in cli("restore", tmp_path / "backup", other.folder).stderr
+    monkeypatch.setenv("SWITCHBACK_CONFIG", str(other.config_path))
+    assert cli("blocks", "e", "--cluster", sound, "--json").stdout == before
+    assert "All 2 seals match" in cli("audit", "e", "--cluster", sound).stdout
+    assert cli("blocks", "e", "--cluster", damaged, check=False).returncode == 1
 
 
 def test_a_restore_is_run_again_after_a_long_wait_and_a_bad_read(sealed, other, cli, tmp_path, monkeypatch):

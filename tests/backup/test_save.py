@@ -10,6 +10,7 @@ import pytest
 
 from switchback.api.backup import Snapshot
 from switchback.backup import folder as folders
+from switchback.backup import salvage
 from switchback.backup.folder import BackupFolder
 from switchback.backup.restore import check
 from switchback.backup.save import save
@@ -19,6 +20,7 @@ from switchback.clock import SECOND_US
 from switchback.errors import FormatError, InputError, UnavailableError
 from switchback.log.chain import read_chapter, read_ledger, read_since
 from switchback.log.expiry import whole_since_us
+from switchback.log.retention import RETENTION
 from tests.storage.test_retention import packs_on, retaining
 from verification.simulation.loop import simulated
 
@@ -224,14 +226,74 @@ def test_a_lost_link_cuts_off_nothing_that_an_earlier_backup_has(moments, tmp_pa
     assert back_up(new, moment.fetch, moment.snapshot).backup.lost == check(new).lost == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="Damage to one cluster's seals ends the backup of all."
-)
 def test_a_lost_seal_leaves_a_backup_of_the_other_clusters(moments, tmp_path):
-    folder, moment = BackupFolder(tmp_path), moments[1]
-    lost = heads_of(moment.snapshot)["busy"].reports
+    (used, new), (old, moment, *_) = (BackupFolder(tmp_path / name) for name in "ab"), moments
+    before, lost = back_up(used, old.fetch, old.snapshot).backup, heads_of(moment.snapshot)["busy"].reports
 
     async def lacking(refs):
         return b"".join([bytes(ref.size) if ref == lost else await moment.fetch([ref]) for ref in refs])
 
-    assert back_up(folder, lacking, moment.snapshot).backup == check(folder)
+    with pytest.raises(FormatError, match="back up into a new folder"):
+        back_up(used, lacking, moment.snapshot)
+    assert check(used) == before
+    for _ in range(2):
+        assert (saved := back_up(new, lacking, moment.snapshot).backup) == check(new)
+        assert saved.lost == [lost] and "holds seals" in folders.describe_loss(saved)
+    assert back_up(new, moment.fetch, moment.snapshot).backup.lost == check(new).lost == []
+
+
+def stored_bytes(folder):
+    return sum(folder.sizes().values())
+
+
+def fill_at(monkeypatch, room_bytes):
+    write = BackupFolder.write
+
+    def limited(folder, pack, frames):
+        end = max(offset + len(frame) for offset, frame in frames) if frames else 0
+        if stored_bytes(folder) + max(0, end - folder.sizes().get(pack, 0)) > room_bytes:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(folder, pack, frames)
+
+    monkeypatch.setattr(BackupFolder, "write", limited)
+
+
+@pytest.mark.parametrize("first_run_finished", [False, True])
+def test_a_full_disk_is_freed_of_what_has_expired(moments, tmp_path, monkeypatch, first_run_finished):
+    (folder, fresh), (_, old, new, _) = (BackupFolder(tmp_path / name) for name in "ab"), moments
+    back_up(fresh, new.fetch, new.snapshot)
+    back_up(folder, old.fetch, old.snapshot)
+    if not first_run_finished:
+        (folder.path / "backup.json").unlink()
+    fill_at(monkeypatch, stored_bytes(fresh) + stored_bytes(folder) // 2)
+    assert back_up(folder, new.fetch, new.snapshot).backup == check(folder)
+    assert asyncio.run(replayed(folder, new.snapshot)) == asyncio.run(replayed(fresh, new.snapshot))
+
+
+def test_a_disk_that_stays_too_full_keeps_a_backup_that_can_be_restored(moments, tmp_path, monkeypatch):
+    folder, (_, old, new, _) = BackupFolder(tmp_path), moments
+    before = back_up(folder, old.fetch, old.snapshot).backup
+    fill_at(monkeypatch, before_bytes := stored_bytes(folder))
+
+    async def checkpoints(backup):
+        store, heads = FolderSegments(folder), heads_of(backup.snapshot)
+        return [(await salvage.load(store, *each, heads))[1].checkpoint() for each in heads.items()]
+
+    states = asyncio.run(checkpoints(before))
+    for _ in range(2):
+        with pytest.raises(InputError, match="No space"):
+            back_up(folder, new.fetch, new.snapshot)
+        assert heads_of((left := check(folder)).snapshot) == heads_of(before.snapshot)
+        assert sum(left.packs.values()) < before_bytes and asyncio.run(checkpoints(left)) == states
+
+
+def test_a_server_that_was_rolled_back_frees_nothing_on_a_full_disk(moments, tmp_path, monkeypatch):
+    folder, (first, old, new, _) = BackupFolder(tmp_path), moments
+    before = back_up(folder, old.fetch, old.snapshot).backup
+    fill_at(monkeypatch, 0)
+    pack, end = min(before.packs.items())
+    (folder.path / "unsynced").write_text(f"{pack} 0 {end}\n")  # So it must write before all else.
+    entries = first.snapshot.entries | {RETENTION: new.snapshot.entries[RETENTION]}
+    with pytest.raises(InputError, match="left alone"):
+        back_up(folder, first.fetch, msgspec.structs.replace(new.snapshot, entries=entries))
+    assert check(folder) == before

@@ -95,6 +95,30 @@ async def test_blocks_that_sealed_before_are_still_read_over_later_gaps_and_rest
 
 
 @simulated
+async def test_blocks_that_sealed_before_are_still_read_after_a_second_jump_back(monkeypatch):
+    monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 4)
+    world, machine = await keeping(3000 * HOUR_US)
+    world.node(CLUSTER)
+    assert await world.users.write("create", world.experiment("old", [CLUSTER]))
+    await world.all_seal()
+    before = await looked_at(world, "old")
+    assert before[0].blocks == 4 and before[1]
+    await asyncio.sleep(60)
+    for by_us, restarts in (-HOUR_US, False), (HOUR_US, True), (-HOUR_US, False):
+        step_clocks(world, by_us)
+        await asyncio.sleep(3)
+        if jump := machine.server.core.time.wanted_jump():
+            await machine.server.core.time.accept(jump)
+        await asyncio.sleep(60)
+        if restarts:
+            machine.server.process.kill()
+            machine.start()
+            keep_house(machine)
+            await asyncio.sleep(20)
+        assert await looked_at(world, "old") == before
+
+
+@simulated
 async def test_it_is_refused_while_an_experiment_runs(monkeypatch):
     world = await started(1)
     assert await world.users.write("create", world.experiment("e", [CLUSTER], blocks=100))

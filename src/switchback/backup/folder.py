@@ -45,7 +45,7 @@ class Contents(msgspec.Struct, frozen=True):
     packs: dict[PackName, int]
     """Each with its least size."""
     lost: list[Ref] = []
-    """Raw segments that the install itself could not read."""
+    """Segments that the install itself could not read."""
     is_cut_short: bool = False
     """Some of those lead to others, which are not here either."""
 
@@ -65,6 +65,12 @@ class Backup(NamedTuple):
 
 
 def describe_loss(backup: Backup) -> str:
+    if kept := [ref for ref in backup.lost if packs.kind_of(ref.pack) == "kept"]:
+        return (
+            f"The backup lacks {len(backup.lost):,} of the segments, which the install could not read, and "
+            f"those that they lead to. One is in {kept[0].pack}, which holds seals. Its cluster's results "
+            "cannot be read without it, in the install or after a restore."
+        )
     return (
         f"The backup has every seal, but lacks {len(backup.lost):,} of the segments of raw measurements, "
         f"which the install could not read{', and those that they lead to' * backup.is_cut_short}. "
@@ -124,7 +130,8 @@ class BackupFolder:
             manifest.digest[:16], contents.snapshot, contents.packs, contents.lost, contents.is_cut_short
         )
 
-    def publish(self, contents: Contents, unsynced: Iterable[str]) -> Backup:
+    def publish(self, contents: Contents, unsynced: Iterable[str], finishes: bool = True) -> Backup:
+        """Unless it `finishes` a run, what is listed as unsynced stays so."""
         with ThreadPoolExecutor(_SYNCS_AT_ONCE) as threads:
             list(threads.map(sync, (self._packs / pack for pack in unsynced)))
         sync(self._packs)
@@ -133,10 +140,19 @@ class BackupFolder:
         write_secret(self.path / MANIFEST, msgspec.json.encode(manifest))
         for name in self.sizes().keys() - contents.packs.keys():
             (self._packs / name).unlink()
-        (self.path / _UNSYNCED).unlink(missing_ok=True)
+        if finishes:
+            (self.path / _UNSYNCED).unlink(missing_ok=True)
         return Backup(
             manifest.digest[:16], contents.snapshot, contents.packs, contents.lost, contents.is_cut_short
         )
+
+    def cut_back_to(self, ends: Mapping[str, int]) -> None:
+        """Delete what unfinished runs have added, since the one that ended its packs there."""
+        for pack, size in self.sizes().items():
+            if pack not in ends:
+                (self._packs / pack).unlink()
+            elif size > ends[pack]:
+                os.truncate(self._packs / pack, ends[pack])
 
     def unproven(self, ends: Mapping[str, int]) -> dict[str, Spans]:
         """What a run may have written since the one that ended its packs there. 0.4.0 kept no list."""

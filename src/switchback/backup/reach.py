@@ -23,7 +23,7 @@ from switchback.segments.store import Ref, SegmentStore
 
 
 class LostLinkError(UnavailableError):
-    """The install cannot read a link in a raw pack. What lies behind it is out of reach."""
+    """The install cannot read a link of a chain. What lies behind it is out of reach."""
 
 
 async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -> AsyncIterator[list[Ref]]:
@@ -37,6 +37,10 @@ async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -
         with suppress(LostLinkError):
             await _read_archive(store, replace(head, tail=None))
     checkpoint = head.checkpoint
+    if checkpoint:
+        with suppress(LostLinkError):
+            async for _ in retired_volumes(store, checkpoint):
+                pass
     with suppress(LostLinkError):
         while checkpoint not in (None, known.checkpoint):
             assert checkpoint is not None
@@ -48,8 +52,9 @@ async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -
                 refs, checkpoint = [*await step_refs(store, chapter, expiry.covers), *refs], chapter.previous
             yield [ref for ref in refs if not expiry.covers(ref.pack)]
     ref = head.reports
-    while ref is not None and ref != known.reports:
-        ref = (await read_reports(store, ref)).previous
+    with suppress(LostLinkError):
+        while ref is not None and ref != known.reports:
+            ref = (await read_reports(store, ref)).previous
 
 
 async def _read_archive(store: SegmentStore, head: Head) -> None:
@@ -63,6 +68,3 @@ async def _read_archive(store: SegmentStore, head: Head) -> None:
             elif isinstance(record, AnswersArchived):
                 answers = record.page
     await read_every_page(store, marks, answers)
-    if head.checkpoint:
-        async for _ in retired_volumes(store, head.checkpoint):
-            pass

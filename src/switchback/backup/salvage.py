@@ -26,15 +26,25 @@ async def load(
         log = LogWriter(shard, replace(head, tail=None), 0)
         ledger = await log.load(store)
     except LostLinkError:
-        log = LogWriter(shard, replace(head, tail=None, checkpoint=None), 0)
-        ledger = await log.load(store)
+        log = await _longest(store, shard, head)
+        ledger = Ledger.empty(log.cluster)
     start, starts = start_of(shard), (start_of(each) for each in shards if cluster_of(each) == log.cluster)
     ledger.state.start, ledger.state.end = start, min((each for each in starts if each > start), default=END)
     plans: list[BlockPlan] = []
     ref = head.reports
-    while ref is not None:
-        link = await read_reports(store, ref)
-        plans += (report.plan for report in link.reports if isinstance(report, Seal))
-        ref = link.previous
+    with suppress(LostLinkError):
+        while ref is not None:
+            link = await read_reports(store, ref)
+            plans += (report.plan for report in link.reports if isinstance(report, Seal))
+            ref = link.previous
     lost.catch_up(ledger, plans)
     return log, ledger
+
+
+async def _longest(store: SegmentStore, shard: str, head: Head) -> LogWriter:
+    """A state that cannot be read cuts nothing off: the steps and chapters before it hold the raw rows."""
+    for kept in head, replace(head, tail=None):
+        with suppress(LostLinkError):
+            await (log := LogWriter(shard, kept, 0)).find_end(store)
+            return log
+    return LogWriter(shard, replace(head, tail=None, checkpoint=None), 0)

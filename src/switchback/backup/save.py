@@ -5,6 +5,7 @@ run then starts over from a later snapshot, and keeps what it has.
 """
 
 import asyncio
+import errno
 import itertools
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
@@ -13,6 +14,8 @@ from typing import NamedTuple
 
 from switchback.api.backup import Snapshot
 from switchback.backup.folder import Backup, BackupFolder, Contents
+from switchback.backup.reach import LostLinkError
+from switchback.backup.room import Unsaved, without_expired
 from switchback.backup.segments import LOGS_AT_ONCE, Fetch, FolderSegments, each
 from switchback.backup.snapshots import expiry_of, heads_of, under
 from switchback.errors import FormatError, InputError, UnavailableError
@@ -38,59 +41,75 @@ def save(
     """With `verify`, read all that earlier runs stored too, and fetch again whatever is damaged."""
     snapshot = ask()
     with folder.locked(write=True):
-        trusted = earlier = folder.load()
-        if earlier:
+        if earlier := folder.load():
             _check_follows(folder, snapshot, earlier.snapshot)
-            sizes = folder.sizes()
-            if (
-                verify
-                or earlier.is_cut_short
-                or any(sizes.get(pack, 0) < size for pack, size in earlier.packs.items())
-            ):
-                trusted = None
         if verify:
             folder.uncache()
-        return asyncio.run(_save(folder, source, ask, snapshot, earlier, trusted))
+        return asyncio.run(_save_or_make_room(folder, source, ask, snapshot, earlier, verify))
 
 
-async def _save(
+async def _save_or_make_room(
     folder: BackupFolder,
     source: AbstractAsyncContextManager[Fetch],
     ask: Callable[[], Snapshot],
     snapshot: Snapshot,
     earlier: Backup | None,
-    trusted: Backup | None,
+    verify: bool,
 ) -> Saved:
     async with source as fetch:
-        store = FolderSegments(folder, fetch)
-        unproven = folder.unproven(earlier.packs if earlier else {})
-        for pack, where in unproven.items():
-            await store.write_again(pack, where)
-        for start in itertools.count(1):
-            try:
-                if earlier:
-                    await _check_has_seals(folder, store, snapshot, earlier.snapshot)
-                await store.complete(snapshot, heads_of(trusted.snapshot) if trusted else {})
-                covers = expiry_of(snapshot).covers
-                await store.fill([ref for ref in trusted.lost if not covers(ref.pack)] if trusted else [])
-                store.lost = {ref for ref in store.lost if not covers(ref.pack)}
-                if store.lost and expiry_of(ask()).covers_any(store.lost):
-                    raise UnavailableError("raw measurements expired meanwhile")
-                break
-            except UnavailableError as error:
-                before, snapshot = snapshot, ask()
-                _check_follows(folder, snapshot, before)
-                if expiry_of(snapshot) == expiry_of(before) or start == MAX_STARTS:
-                    raise UnavailableError(
-                        f"The backup did not finish: {error}\nAny earlier one in {folder.path} is whole. "
-                        "Run this again to carry on."
-                    ) from error
+        try:
+            return await _save(folder, fetch, ask, snapshot, earlier, verify)
+        except OSError as error:
+            covers = expiry_of(snapshot).covers
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not any(map(covers, folder.sizes())):
+                raise
+        if earlier := folder.load():
+            await _check_has_seals(folder, Unsaved(folder, fetch), snapshot, earlier.snapshot)
+            earlier = await without_expired(folder, earlier, snapshot)
+        else:
+            folder.cut_back_to({})
+        return await _save(folder, fetch, ask, snapshot, earlier, verify)
+
+
+async def _save(
+    folder: BackupFolder,
+    fetch: Fetch,
+    ask: Callable[[], Snapshot],
+    snapshot: Snapshot,
+    earlier: Backup | None,
+    verify: bool,
+) -> Saved:
+    trusted, sizes = earlier, folder.sizes()
+    if earlier and (
+        verify or earlier.is_cut_short or any(sizes.get(pack, 0) < end for pack, end in earlier.packs.items())
+    ):
+        trusted = None
+    store = FolderSegments(folder, fetch)
+    unproven = folder.unproven(earlier.packs if earlier else {})
+    for pack, where in unproven.items():
+        await store.write_again(pack, where)
+    for start in itertools.count(1):
+        try:
+            if earlier:
+                await _check_has_seals(folder, store, snapshot, earlier.snapshot)
+            await store.complete(snapshot, heads_of(trusted.snapshot) if trusted else {})
+            covers = expiry_of(snapshot).covers
+            await store.fill([ref for ref in trusted.lost if not covers(ref.pack)] if trusted else [])
+            store.lost = {ref for ref in store.lost if not covers(ref.pack)}
+            if store.lost and expiry_of(ask()).covers_any(store.lost):
+                raise UnavailableError("raw measurements expired meanwhile")
+            break
+        except UnavailableError as error:
+            before, snapshot = snapshot, ask()
+            _check_follows(folder, snapshot, before)
+            if expiry_of(snapshot) == expiry_of(before) or start == MAX_STARTS:
+                raise UnavailableError(
+                    f"The backup did not finish: {error}\nAny earlier one in {folder.path} is whole. "
+                    "Run this again to carry on."
+                ) from error
     cuts = store.lost_links & store.lost
     if earlier and (new_cuts := cuts - set(earlier.lost)):
-        raise FormatError(
-            f"The install cannot read part of {new_cuts.pop().pack}, which leads to raw measurements that "
-            f"{folder.path} may hold. So it was left alone. If that lasts, back up into a new folder."
-        )
+        raise _would_cut_off(folder, f"no server can read part of {new_cuts.pop().pack}")
     expiry, sizes = expiry_of(snapshot), folder.sizes()
     ends = dict(trusted.packs) if trusted else {}
     # An abandoned start may have asked for more than it got.
@@ -113,7 +132,10 @@ async def _check_has_seals(folder: BackupFolder, store: FolderSegments, new: Sna
         while ref != old_heads[shard].reports:
             if ref is None:
                 raise _left_alone(folder)
-            ref = (await read_link(store, ref)).previous
+            try:
+                ref = (await read_link(store, ref)).previous
+            except LostLinkError as error:
+                raise _would_cut_off(folder, str(error)) from error
 
     await each(follow, old_heads, LOGS_AT_ONCE)
 
@@ -140,6 +162,13 @@ def _check_follows(folder: BackupFolder, new: Snapshot, old: Snapshot) -> None:
         and decisions(new) >= decisions(old)
     ):
         raise _left_alone(folder)
+
+
+def _would_cut_off(folder: BackupFolder, problem: str) -> FormatError:
+    return FormatError(
+        f"The install is damaged: {problem}, which leads to earlier data that {folder.path} may hold. So it "
+        "was left alone. If that lasts, keep it, and back up into a new folder."
+    )
 
 
 def _left_alone(folder: BackupFolder) -> InputError:

@@ -9,7 +9,7 @@ from switchback.api.backup import MAX_REFS, Snapshot
 from switchback.backup.folder import BackupFolder
 from switchback.backup.reach import LostLinkError, leaves
 from switchback.backup.snapshots import expiry_of, heads_of
-from switchback.errors import FormatError, UnavailableError
+from switchback.errors import FormatError
 from switchback.log.chain import Head
 from switchback.segments import pack as packs
 from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
@@ -48,7 +48,7 @@ class FolderSegments:
         """By pack: where the segments are that a check found, with their headers."""
         self.fetched_bytes = 0
         self.lost = set(lost)
-        """Raw segments that the install cannot read. A restore can do without them."""
+        """Segments that the install cannot read. A restore can do without them."""
         self.lost_links: set[Ref] = set()
         """Those of them that lead to others."""
         self._folder = folder
@@ -68,11 +68,8 @@ class FolderSegments:
             segment = await self._bring([ref])
             if ref not in self.lost:
                 return segment
-        problem = f"no server can read {ref.pack} at offset {ref.offset:,}"
-        if packs.kind_of(ref.pack) == "kept":
-            raise UnavailableError(problem)
         self.lost_links.add(ref)
-        raise LostLinkError(problem)
+        raise LostLinkError(f"no server can read {ref.pack} at offset {ref.offset:,}")
 
     async def complete(self, snapshot: Snapshot, known: Mapping[str, Head]) -> None:
         """Whatever the heads in `known` lead to is taken to be here."""

@@ -108,7 +108,9 @@ class Chapter(msgspec.Struct, frozen=True, array_like=True):
     in_parts: Sequence[Ref] = ()
     """Those of `segments` that only list the parts of their steps."""
     repeated: dict[str, int] = {}
-    """The date that holds for each experiment whose blocks were sealed before fleet time went back."""
+    """The date that holds for each experiment whose blocks were sealed before fleet time went back.
+
+    It stays for good, since fleet time may go back again, when the ledger has forgotten those blocks."""
 
     def date_us(self, experiment: str) -> int:
         return max(self.at_us, self.repeated.get(experiment, 0))
@@ -356,7 +358,7 @@ class LogWriter:
 
     async def load(self, store: SegmentStore) -> Ledger:
         """Raises UnavailableError rather than skip a segment that it cannot reach."""
-        tail = await read_tail(store, self.head)
+        tail = await self.find_end(store)
         ledger = await read_ledger(store, self.cluster, self.head.checkpoint)
         read_bytes = paused_at_bytes = 0
         for ref, step in tail:
@@ -365,6 +367,11 @@ class LogWriter:
             if read_bytes + ledger.work_bytes - paused_at_bytes >= _REPLAY_TURN_BYTES:
                 paused_at_bytes = read_bytes + ledger.work_bytes
                 await asyncio.sleep(0)  # A long replay would stop the heartbeat.
+        return ledger
+
+    async def find_end(self, store: SegmentStore) -> list[tuple[Ref, Step]]:
+        """Learn what the next step must follow. Returns the steps since the checkpoint."""
+        tail = await read_tail(store, self.head)
         self._chapter = [ref for ref, _ in tail]
         withdrawing = (ref for ref, step in tail if any(isinstance(each, Withdraw) for each in step.records))
         self._in_parts = [ref for ref in withdrawing if parts_in(await store.get(ref))]
@@ -372,7 +379,7 @@ class LogWriter:
             before = await read_chapter(store, self.head.checkpoint)
             self._chapter_at_us, self._repeated = before.at_us, before.repeated
         self._chapter_at_us = max([self._chapter_at_us, *(step.at_us for _, step in tail)])
-        return ledger
+        return tail
 
     def set_back(self, to_us: int, sealed: SealedTime) -> bool:
         """If the log's dates are well past that, the next step must end the chapter, which gets that date.
@@ -425,9 +432,8 @@ class LogWriter:
         raw = [encode(Segment(FORMAT, self.cluster, head.epoch, head.tail, step, shortcuts))]
         self._draft_in_parts = needs_parts(raw[0])
         if state_before is not None:
-            repeated = {name: us for name, us in self._repeated.items() if us > self._chapter_at_us}
             chapter = Chapter(
-                1, head.checkpoint, self._chapter, self._chapter_at_us, self._in_parts, repeated
+                1, head.checkpoint, self._chapter, self._chapter_at_us, self._in_parts, self._repeated
             )
             raw += state_before, encode(chapter)
         kept = (

@@ -1,0 +1,44 @@
+"""Making room on a backup's full disk, by letting go of what the install's retention has deleted.
+
+A run usually deletes that last, which it would never reach. The backup that is there stays whole meanwhile:
+it takes on the later retention, and keeps the packs that a restore replays, expired or not.
+"""
+
+from msgspec.structs import replace
+
+from switchback.api.backup import Snapshot
+from switchback.backup.folder import Backup, BackupFolder, Contents
+from switchback.backup.segments import Fetch, FolderSegments
+from switchback.backup.snapshots import expiry_of, heads_of
+from switchback.errors import UnavailableError
+from switchback.log.retention import RETENTION
+from switchback.segments import pack as packs
+from switchback.segments.store import Ref
+
+
+class Unsaved(FolderSegments):
+    """It reads from the install what the folder lacks, and writes nothing."""
+
+    def __init__(self, folder: BackupFolder, fetch: Fetch) -> None:
+        super().__init__(folder)
+        self._from_install = fetch
+
+    async def get(self, ref: Ref) -> bytes:
+        segment = self._folder.find(ref) or await self._from_install([ref])
+        if not packs.matches(ref, segment):
+            raise UnavailableError(f"no server can read {ref.pack} at offset {ref.offset:,}")
+        return segment
+
+
+async def without_expired(folder: BackupFolder, earlier: Backup, later: Snapshot) -> Backup:
+    """`later` must follow it."""
+    entries = earlier.snapshot.entries | {
+        key: value for key, value in later.entries.items() if key == RETENTION
+    }
+    snapshot, covers = replace(earlier.snapshot, entries=entries), expiry_of(later).covers
+    replayed = FolderSegments(folder, lost=earlier.lost)
+    await replayed.complete(snapshot, heads_of(snapshot))
+    kept = {pack: end for pack, end in earlier.packs.items() if pack in replayed.ends or not covers(pack)}
+    lost = [ref for ref in earlier.lost if ref in replayed.lost_links or not covers(ref.pack)]
+    folder.cut_back_to(earlier.packs)  # So that there is room for the new manifest.
+    return folder.publish(Contents(snapshot, kept, lost, earlier.is_cut_short), (), finishes=False)
