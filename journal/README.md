@@ -211,6 +211,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Three orderly endings left the stream open](bug-ending-leaves-the-stream-open.md)
 - [The guard would have misread the log of etcd 3.7](bug-etcd-37-entries-misread.md)
 - [An orderly exit dropped requests that were served](bug-exit-drops-served-requests.md)
+- [`export` replaced the only copy of expired rows with an empty file](bug-export-destroys-earlier-rows.md)
 - [`export` failed for long names](bug-export-fails-on-long-names.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
 - [An `on_flip` that always failed got a verdict](bug-failing-on-flip-gets-a-verdict.md)
@@ -221,6 +222,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A pool's workers kept the request that forked them](bug-forked-worker-keeps-its-request.md)
 - [Workers that were forked together were taken for one process](bug-forked-workers-taken-for-one.md)
 - [Tiny values broke results, and three edits gave false statements](bug-four-small-faults-in-results.md)
+- [A full backup disk could not free itself](bug-full-backup-disk-stays-full.md)
 - [A gain that a launch takes back could ship in a fifth of runs](bug-gain-taken-back-shipped.md)
 - [A gauge that is exported only when set dropped out of the sum, and NaN read as 0](bug-gauge-set-on-change.md)
 - [analyze read a German sheet a thousand times too large](bug-german-sheet-misread.md)
@@ -282,15 +284,18 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A release at the hour when holds flip gave verdicts on no effect](bug-releases-at-the-hour-of-a-flip.md)
 - [An agent that was restarted with a new `--setting` never excluded anything again](bug-restarted-agent-never-excludes.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
+- [After one bad bit in a checkpoint, a restore dropped all of a cluster's raw rows](bug-restore-drops-rows-behind-a-bad-state.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
 - [A server that was made for a restore took no halt without a quorum](bug-restore-server-waits-before-listening.md)
 - [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)
 - [A reused seed address made the agent drive another deployment](bug-reused-seed-address.md)
 - [A record call that was written anew counted again at another agent](bug-rewritten-call-counts-twice.md)
+- [In a rolling upgrade, some clusters stopped sealing](bug-rolling-upgrade-stops-clusters.md)
 - [After a credential's rotation, mixed requests were included](bug-rotation-breaks-baggage.md)
 - [After a token was rotated, agents refused each other's stamps](bug-rotation-splits-agents-stamps.md)
 - [Rotating the certificates stranded every spool](bug-rotation-strands-spools.md)
 - [Seals lack a node that was born in a cut, or a cut-off clone, and name nobody](bug-seals-lack-unknown-nodes.md)
+- [After fleet time went back a second time, sealed blocks could not be audited or exported](bug-second-jump-back-hides-blocks.md)
 - [A server that could not reach S3 was given shards, and kept them](bug-server-without-s3-keeps-shards.md)
 - [After a clock was set back, caches and sources stayed in the future](bug-set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)

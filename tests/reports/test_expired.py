@@ -80,7 +80,7 @@ def test_raw_measurements_expire_and_seals_stay(three_servers, cli, tmp_path):
     run("old", "a", BLOCKS, tmp_path / "spool")
     blocks = until(lambda: len(found := report("blocks", "old")) == BLOCKS and found)
     report("export", "old", archive := tmp_path / "archive")
-    archived = f"SELECT COLUMNS(* EXCLUDE time), epoch_us(time) FROM '{archive}/raw/*.parquet' ORDER BY stream, seq, row"
+    archived = f"SELECT * REPLACE (epoch_us(time) AS time) FROM '{archive}/raw/*.parquet' ORDER BY ALL"
     rows = duckdb.sql(archived).fetchall()
     three_servers.kill("s3")
     segments = next(three_servers.data("s3").rglob("segments"))
