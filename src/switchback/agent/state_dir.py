@@ -57,6 +57,12 @@ class StateDir:
                 "then delete that file."
             ) from error
 
+    def owed_age_us(self) -> float:
+        """By this machine's wall clock. 0 if it is not known."""
+        with contextlib.suppress(OSError):
+            return (time.time_ns() - (self.path / "control.json").stat().st_mtime_ns) / 1000
+        return 0
+
     def owe(self, debt: Debt) -> None:
         write_secret(self.path / "control.json", msgspec.json.encode(debt))
 

@@ -38,6 +38,7 @@ async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> N
     now = stream.now() if stream.ready else None
     if now and (last := stream.first_state):
         state = replace(state, at_us=now.high_us, rolled_back=last.rolled_back, members=last.members)
+        state = replace(state, agent=0 if retire else last.agent)  # Only a watchdog has read the cache.
         report = CacheReport(retired_us=now.high_us if retire else None, state=state)
         stream.cut((), Observations(report), now.low_us)
     if not (await stream.close(sending, TIMEOUT_S if now else 0) and now):

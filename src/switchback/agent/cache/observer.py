@@ -72,6 +72,11 @@ def digest_of(instance: object) -> int:
     return 0 if instance is None else zlib.crc32(msgspec.json.encode(instance))
 
 
+def is_another_server(before: Reading, after: Reading, between_us: int) -> bool:
+    """If not, a new instance is the same one restarted."""
+    return before.instance != after.instance and (after.uptime_us or 0) > between_us + _UPTIME_ERROR_US
+
+
 def _counts_on(before: Reading, after: Reading) -> bool:
     return (before.instance, before.resets) == (after.instance, after.resets)
 
@@ -219,9 +224,8 @@ class CacheObserver:
         if not (self.hit_metric and before and after):
             return
         reset = after.hits < before.hits or after.misses < before.misses
-        uptime_us, since_us = look.reading.uptime_us or 0, look.latest_us - last.earliest_us
-        if last.reading.instance != look.reading.instance and uptime_us > since_us + _UPTIME_ERROR_US:
-            return  # Another server answers at the address. Its counts are of its own past.
+        if is_another_server(last.reading, look.reading, look.latest_us - last.earliest_us):
+            return  # Its counts are of its own past.
         if reset or not _counts_on(last.reading, look.reading):
             before = Lookups(0, 0)
         hits, misses = after.hits - before.hits, after.misses - before.misses

@@ -15,7 +15,7 @@ from typing import get_args
 
 import msgspec
 
-from switchback.agent.cache import dry_run, rollbacks
+from switchback.agent.cache import dry_run, left_behind, rollbacks
 from switchback.agent.cache.actuator import (
     Actuator,
     ActuatorError,
@@ -32,6 +32,7 @@ from switchback.agent.cache.observer import (
     Look,
     asked,
     digest_of,
+    is_another_server,
     unaffected_by,
 )
 from switchback.agent.cache.watchdog import Duty, Watch
@@ -45,6 +46,9 @@ from switchback.wire.vouch import MAX_DEBT_BYTES, MAX_DETAIL_CHARACTERS, CacheAn
 
 RETRY_US = SECOND_US
 """After an arm fails to apply, the cache runs control for this long."""
+_LEDGER_WAIT_US = 5 * SECOND_US
+"""What its folder says that it owes may be long out of date, so it acts on that alone only after this."""
+_CLOCK_ERROR_US = SECOND_US
 _DRIVING = Status.CONFIRMED, Status.CLOCK
 """Every flip passes through CLOCK, on control. Letting go there would put two syncs in its way."""
 _RESTORING, _SAVING = "(control)", "(saving)"
@@ -81,7 +85,10 @@ class Reconciler:
         self._written = self._recorded = Debt()
         """What the disk has, and what the ledger is sure to have."""
         self._inherited = self._stopping = False
+        self._began_us = clock.monotonic_us()
         self._last: Reading | None = None
+        self._last_us = 0
+        self._left_behind = left_behind.LeftBehind()
         self._answer: CacheAnswer | None = None
         self._just_applied: tuple[str, Settings] | None = None
         self._held: dict[str, Settings] = {}
@@ -166,12 +173,32 @@ class Reconciler:
                 log.info("It can be read again.")
             if bounds_us:
                 self._observe(Look(reading, *bounds_us, decisions))
+            self._follow_address(reading, began_us)
             self._notice(reading, decisions)
-            if await self._correct(reading, wanted):
+            if self._has_stray_treatment(reading, decisions):
+                self._observer.interrupt()
+            if not self._awaits_ledger() and await self._correct(reading, wanted):
                 until_us = ended_us
         await self._answer_question()
         self._report(said)
         return min(until_us, ended_us + self._poll_us)
+
+    def _awaits_ledger(self) -> bool:
+        waited = self._clock.monotonic_us() - self._began_us >= _LEDGER_WAIT_US
+        return not (self._inherited or self._stopping or waited)
+
+    def _has_stray_treatment(self, reading: Reading, decisions: Mapping[str, Decision]) -> bool:
+        """In a setting that no experiment has now, as after an edit that dropped it."""
+        in_use = (asked(self._actuator, decision) for decision in decisions.values())
+        return bool(set(self._debt.to_restore(self._actuator, reading)).difference(*in_use))
+
+    def _follow_address(self, reading: Reading, began_us: int) -> None:
+        last, between_us, self._last_us = self._last, self._clock.monotonic_us() - self._last_us, began_us
+        if last and is_another_server(last, reading, between_us):
+            debt = self._debt
+            if debt.saved or self._unseen or debt.to_restore(self._actuator, last):
+                self._left_behind.add(last.instance, debt)
+            self._debt = debt.merged(self._left_behind.take(reading.instance))
 
     def _claim(self, reading: Reading) -> None:
         """What one server is owed goes to whichever of its addresses drives it."""
@@ -210,8 +237,13 @@ class Reconciler:
         self._membership.observer = self._observer
         state = self._stream.first_state or CacheState(0)
         self._rolled_back |= set(state.rolled_back)
-        if state.debt:
-            before, self._debt = self._debt, self._debt.merged(msgspec.json.decode(state.debt, type=Debt))
+        stored, now = msgspec.json.decode(state.debt or b"{}", type=Debt), self._stream.now()
+        assert now
+        # It applies nothing that the ledger lacks, so another agent's later word is the whole truth.
+        if state.agent and state.at_us > now.high_us - self._state_dir.owed_age_us() + _CLOCK_ERROR_US:
+            self._debt, self._unseen = stored, stored.movable
+        else:
+            before, self._debt = self._debt, self._debt.merged(stored)
             self._unseen |= self._debt.movable - before.movable
 
     def _report(self, said: Mapping[str, object]) -> None:
@@ -220,13 +252,15 @@ class Reconciler:
         for grant in granted:
             if grant.name in self._rolled_back and not grant.halted:
                 self._troubles[rollbacks.explained(grant.name)] = "unconfirmed"
+        if self._left_behind:
+            self._troubles[left_behind.EXPLAINED] = "left_on_treatment"
         for text in self._troubles.keys() - said.keys():
             log.warning("%s", text)
         if self._inherited and (now := self._stream.now()):
             texts = {trouble: text for text, trouble in self._troubles.items()}
             worst = next((trouble for trouble in get_args(Trouble) if trouble in texts), None)
             detail = (texts[worst] if worst else self._foreign)[:MAX_DETAIL_CHARACTERS]
-            debt = self._debt.encode()
+            debt = self._left_behind.named_in(self._debt).encode()
             last, rolled_back = self._observer.state or CacheState(0), tuple(sorted(self._rolled_back))
             instance = None if self._observer.unreadable or not self._last else self._last.instance
             self._observer.state = CacheState(
@@ -342,7 +376,7 @@ class Reconciler:
     ) -> dict[str, Settings]:
         """The values to hold for each experiment. It takes on their debt."""
         wanted: dict[str, Settings] = {}
-        if self._stream.has_committed(self._debt.encode()):
+        if self._stream.has_committed(self._left_behind.named_in(self._debt).encode()):
             self._recorded = self._debt
         now = self._stream.now()
         for grant in self._stream.grant_state.experiments:

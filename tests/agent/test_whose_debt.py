@@ -1,0 +1,104 @@
+"""Control is owed to the server that had treatment, by the latest word on it."""
+
+import subprocess
+import sys
+import time
+
+from tests.agent.rig import LFU, LRU, Agent, Cache, free_port
+from tests.agent.test_halt_reach import kill_with_its_watchdog
+from tests.waiting import until
+
+PROXY = """
+import socket, sys, threading
+def carry(source, sink):
+    while data := source.recv(65536):
+        sink.sendall(data)
+listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+print(flush=True)
+while near := listener.accept()[0]:
+    far = socket.create_connection(("127.0.0.1", int(sys.argv[2])))
+    for ends in (near, far), (far, near):
+        threading.Thread(target=carry, args=ends).start()
+"""
+
+
+def test_an_old_folder_does_not_undo_what_was_shipped_since(rig, cache):
+    own = "--cluster", rig.create(), "--name", "v", "--valkey", cache.url
+    first = Agent(rig, *own, "--state-dir", rig.folder / "one")
+    until(lambda: cache.policy() == LFU)
+    kill_with_its_watchdog(first)
+    second = Agent(rig, *own, "--state-dir", rig.folder / "two")
+    until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
+    second.process.terminate()
+    second.process.wait(60)
+    cache.client.config_set("maxmemory-policy", LFU)
+    first.start()
+    until(lambda: not rig.troubles())
+    first.process.terminate()
+    first.process.wait(60)
+    assert cache.policy() == LFU
+
+
+def test_a_cache_that_was_retired_on_treatment_is_restored_from_its_folder(rig, cache):
+    own = "--cluster", rig.create(), "--name", "v"
+    agent = Agent(rig, *own, "--valkey", cache.url)
+    until(lambda: cache.policy() == LFU)
+    kill_with_its_watchdog(agent)
+    assert rig.cli("halt", "e", check=False).returncode == 1
+    rig.cli("agent", *own, "--retire")
+    agent.start()
+    until(lambda: cache.policy() == LRU)
+
+
+def test_a_server_that_the_address_has_left_is_named_and_restored_when_it_returns(rig, cache):
+    other, port = Cache(rig), free_port()
+    until(lambda: other.client.info()["uptime_in_seconds"] > 8)
+
+    def lead_to(server, last=None):
+        if last:
+            last.kill()
+            last.wait()
+        proxy = rig.start(sys.executable, "-c", PROXY, port, server.port, stdout=subprocess.PIPE)
+        proxy.stdout.readline()
+        return proxy
+
+    proxy = lead_to(cache)
+    Agent(rig, "--cluster", rig.create(), "--name", "v", "--valkey", f"valkey://127.0.0.1:{port}")
+    until(lambda: cache.policy() == LFU)
+    proxy = lead_to(other, proxy)
+    until(lambda: other.policy() == LFU)
+    halt = rig.cli("halt", "e", check=False)
+    assert halt.returncode == 1 and "moved to another server" in halt.stderr
+    assert (cache.policy(), other.policy()) == (LFU, LRU)
+    lead_to(cache, proxy)
+    until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
+    assert cache.policy() == LRU
+
+
+def test_nothing_is_included_while_a_dropped_setting_stays_on_treatment(rig):
+    (rig.folder / "live.json").write_text('{"pool": 4, "depth": 1}')
+    (rig.folder / "apply.py").write_text(
+        "import json, os, sys\n"
+        "given = json.load(sys.stdin)\n"
+        "assert given.get('pool') != 4 or not os.path.exists('broken')\n"
+        "open('new', 'w').write(json.dumps(json.load(open('live.json')) | given))\n"
+        "os.replace('new', 'live.json')\n"
+    )
+    (rig.folder / "broken").touch()
+    own = "--name", "v", "--setting", "pool", "--setting", "depth", "--poll", "100ms"
+    Agent(rig, "--cluster", "a", *own, "--apply", f"{sys.executable} -S apply.py", "--read", "cat live.json")
+    pools = "control.pool = 4\ntreatment.pool = 16\n"
+    arms = f"{pools}control.depth = 1\ntreatment.depth = 2"
+    rig.create(block="2s", clusters=("a",), arms=arms, lease="1s", more="auto_halt = false")
+    until(lambda: "16" in (rig.folder / "live.json").read_text())
+    (file := rig.folder / "e.toml").write_text(file.read_text().replace(pools, ""))
+    effective_s = rig.json("edit", file)["effective_us"] / 1e6
+
+    def doubted_s(after_s):
+        block = rig.sealed_past("e", "a", after_s + 4)[-1]["block"]
+        doubts = rig.json("blocks", "e", "--cluster", "a", "--block", block)["detail"]["doubts"]
+        return sum(each["to_us"] - each["from_us"] for each in doubts) / 1e6
+
+    assert doubted_s(effective_s) == 2
+    (rig.folder / "broken").unlink()
+    until(lambda: doubted_s(time.time()) < 2)
