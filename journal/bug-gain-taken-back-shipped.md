@@ -7,22 +7,26 @@ The project's own calibration had shown it, and the manual admitted it. A model 
 A wide bound on the launch was narrowed by up to 0.5% of control, to reach the targets for power. Its stated chance of 6% then held only for
 a loss of 0.5%, and was up to 22% for no gain at all.
 
+Without that narrowing, one fleet still had a verdict in 12% of 200 runs. We first blamed the holds' rough knowledge of their noise. But over
+2,000 runs the cautious answer had almost no bias, and scattered by only about a tenth more than its standard error. The budget was the fault: such
+a gain meets only the bound, which allowed 6% at the last look by itself, and more for the early ones.
+
 ## Fix
 
-The narrowing is gone. On four clusters at 20/5, a gain that is taken back exactly went from 16% wrong to 10% in the same 100 runs, and
-`split-blame` from 10% to 2%. Gains of 1% and 2% were found in 32% and 71%, where they had been in 47% and 82%. The targets for power stay,
-and [the method](../docs/method.md#calibration) shows the misses.
+The narrowing is gone, and the primary metric's bound at the end of a run with holds allows 3%. On the same 2,000 runs of four fleets:
 
-## What is still open
+| Last look, early looks | A verdict on a gain that is taken back | Right on a 2% gain, 40 clusters |
+|---|---|---|
+| 6%, 3% (before) | 5.2% to 8.5% | 76% |
+| 4%, 2% | 4.0% to 6.0% | 70% |
+| 3%, 3% (chosen) | 3.0% to 4.3% | 65.5% |
+| 3%, 1.5% | 3.0% to 4.0% | 65.5% |
 
-A gain that is taken back exactly still ships in more than the bound's 6% on some fleets, since a few holds know their own noise poorly.
-A stricter bound would cost several more points of power, and was not tried.
-
-A leak that takes two days, in a fleet that restarts weekly, ships when the restart splits the one hold that is long enough. The data is
-then the same as a sound change's, so no analysis can tell. Only a longer run can, and the first line names the time that it covers.
+Fresh seeds gave 3.8% to 6.5%, so one fleet in four may still be a little over 5%. The target for misleading changes is 10%. The targets for
+power stay, and [the method](../docs/method.md#calibration) shows the misses. A guardrail's bound keeps its 6%.
 
 ## Tests
 
-In `tests/analysis/test_bound.py`, `test_a_gain_that_a_launch_takes_back_exactly_seldom_ships`, and the expected failure
-`test_a_leak_that_a_weekly_restart_hides_is_not_shipped`. Two tests there demanded the narrowing. One now demands 6% at any noise, and the
-other went with the sentence that it tested.
+In `tests/analysis/test_bound.py`, `test_a_gain_that_a_launch_takes_back_exactly_seldom_ships`, and
+`test_both_ends_of_the_primary_metrics_bound_share_six_percent_at_the_end_of_a_run_with_holds`. Two tests there demanded the narrowing.
+One now demands 6% at any noise, and the other went with the sentence that it tested.

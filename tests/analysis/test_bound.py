@@ -45,6 +45,11 @@ def test_a_bound_is_as_strict_on_a_noisy_fleet_as_on_a_quiet_one(se):
     assert ndtr(-high / se) == pytest.approx(0.06, abs=0.005)
 
 
+def test_both_ends_of_the_primary_metrics_bound_share_six_percent_at_the_end_of_a_run_with_holds():
+    high = Look(final=True, of_primary=True).bound(Estimate(0, 1, 1e6), length=28).high
+    assert 2 * ndtr(-high) == pytest.approx(0.06, abs=0.001)
+
+
 def test_a_gain_that_a_launch_takes_back_exactly_seldom_ships():
     def verdict(seed):
         table = World(effect=0, noise=0.5).table(plan(4, seed=seed))
@@ -62,6 +67,36 @@ def test_releases_at_the_hour_when_holds_flip_seldom_give_a_verdict(days):
         return analyze(adding(table, lambda arms, share: levels)).verdict
 
     assert sum(verdict(seed) in ("better", "worse") for seed in range(100)) <= 5
+
+
+def leaking(lasts, restart):
+    """By cluster and slice: memory has run out. Both are in hours, the second into the longest hold."""
+    arms = GAIN.schedule.arms.repeat(12, axis=1)
+    stays = hours_on(arms, 36)
+    start = stays[0].argmax() / 36 - stays.max()
+    return np.minimum(stays, (np.arange(arms.shape[1]) / 36 - start - restart) % 168) > lasts
+
+
+@pytest.mark.parametrize(("lasts", "restart"), [(30, 53), (30, 77), (36, 44), (36, 60), (45, 50), (45, 68)])
+def test_a_leak_that_a_restart_cuts_short_is_not_shipped(lasts, restart):
+    found = analyze(adding(GAIN, lambda arms, share: 3 * leaking(lasts, restart)))
+    assert found.verdict == "undecided" and found.high > 1
+    assert "late in a hold" in found.reasons[0]
+
+
+def test_a_leak_that_a_restart_cuts_short_does_not_clear_a_guardrail():
+    assert analyze(with_errors(1, margin_percent=5)).verdict == "better"
+    assert analyze(with_errors(1 + 0.3 * leaking(36, 60)[:, 6::12], margin_percent=5)).verdict != "better"
+
+
+@pytest.mark.parametrize(("size", "hours"), [(20, 1), (0.3, 12), (-3, 12)])
+def test_a_brief_incident_or_a_harmless_spell_late_in_a_hold_leaves_a_gain_standing(size, hours):
+    assert analyze(adding(GAIN, lambda arms, share: size * leaking(45, 45 + hours))).verdict == "better"
+
+
+def test_a_leak_that_no_hold_reaches_leaves_the_very_data_of_a_sound_change():
+    """So whatever refuses to ship the one refuses the other, and the next test cannot pass."""
+    assert not leaking(45, 39).any() and analyze(GAIN).verdict == "better"
 
 
 @pytest.mark.xfail(

@@ -21,6 +21,9 @@ MIXTURE_PAIRS = 6
 """Within 7% of the best boundary from 20 pairs to 1,000, so no edit of the duration has to move it."""
 FINAL_BOUND, INTERIM_BOUND = 0.06, 0.03
 """The chance that a launch's effect lies beyond one end of its bound."""
+HELD_BOUND = 0.03
+"""The first of those, for the primary metric if holds give its answer. A gain that a launch takes back meets
+only this bound, so both ends and all looks together must keep its verdicts as rare as any on no effect."""
 FULL_RUN, EARLY_RUN = 28, 10
 """In times to settle. The end of a shorter run than the first gets less error, since it rests on fewer holds.
 Early looks spend most of theirs near the second, when two rounds of holds have ended."""
@@ -99,6 +102,7 @@ class Look:
         error = FINAL_BOUND if self.final else INTERIM_BOUND
         share = 1.0
         if length and self.final:
+            error = HELD_BOUND if self.of_primary else error
             share = min(math.sqrt(length / FULL_RUN), 1)
         elif length:
             share = min(length / EARLY_RUN, EARLY_RUN / length) ** 2

@@ -12,6 +12,7 @@ answer then takes in just enough of the others that it falls short of none of th
 import math
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,7 @@ from switchback.analysis.intervals import Estimate
 from switchback.analysis.jumps import jumpy_flips
 from switchback.analysis.mix import mix_terms
 from switchback.analysis.spectrum import SeriesFit
+from switchback.analysis.spells import STEPS, effect_in_a_spell
 from switchback.analysis.table import Flags, Floats, ratio
 
 WHOLE_FLEET = 0.9
@@ -57,7 +59,7 @@ class Settled:
     effect: Estimate
     """Under the shapes that the data clearly shows, which are often none."""
     others: tuple[Estimate, ...]
-    """The cautious answer, and one with steady late harm if the data leans that way."""
+    """The cautious answer, one with steady late harm if the data leans that way, and any `spell`."""
     held: Estimate | None
     """From the holds alone, and so independent of the short blocks."""
     moved: Estimate | None
@@ -66,6 +68,8 @@ class Settled:
     """What time on treatment beyond the horizon adds, if that is clear."""
     despite_jumps: tuple[Estimate, ...] = ()
     """If a clear shape may be only jumps in the noise: the cautious answer, and the effect beside them."""
+    spell: Estimate | None = None
+    """The effect in a clear spell of harm late in a hold. It is one of `others`."""
 
 
 class _Shape(NamedTuple):
@@ -150,6 +154,9 @@ class Settling:
             slope = fit.sum_of_slopes([*model, *steady], steady)
             if slope and worse * slope.value > slope.half_width(LEANING_ERROR):
                 others.append(fit.sum_of_slopes([*model, *steady], [_ARM, *steady]))
+        on_time = [terms[each] for each in sorted({_SHORT, _SLOWEST, *model} - {*lates})]
+        if spell := effect_in_a_spell(values, on_time, nuisances, self._steps, worse):
+            others.append(spell)
         if effect is None or None in others:
             return None
         early = [each for each in model[1:] if each not in lates][:1]
@@ -166,7 +173,9 @@ class Settling:
             # Shapes that jumps can stand in for altogether leave only the short blocks' answer.
             beside = fit.sum_of_slopes([*model, *free], summed) or fit.sum_of_slopes([_ARM, *free], [_ARM])
             doubts = [others[0], beside]
-        return Settled(effect, tuple(filter(None, others)), held, moved, late, tuple(filter(None, doubts)))
+        return Settled(
+            effect, tuple(filter(None, others)), held, moved, late, tuple(filter(None, doubts)), spell
+        )
 
     def _model(self, fit: SeriesFit, worse: int) -> list[int]:
         """The clearest shape joins first. A late one speaks against the user only if no other will do."""
@@ -215,6 +224,14 @@ class Settling:
             shapes.append(by_stay((stay - horizon) / (longest - horizon), late=True))
             shapes += [by_stay(stay > each * longest, late=True) for each in (0.5, 0.75)]
         return shapes
+
+    @cached_property
+    def _steps(self) -> list[Floats]:
+        """The time on treatment beyond the horizon, in equal parts of at least a third of the horizon."""
+        beyond = self.longest_stay - self.horizon
+        count = min(int(beyond / max(self.horizon / SHAPE_RATIO, 1)), STEPS)
+        ends = np.linspace(self.horizon, self.longest_stay, count + 1)
+        return [self._bridged(self.of_fleet((a < self._stay) & (self._stay <= b))) for a, b in pairwise(ends)]
 
     def _nuisances(self, values: Floats) -> list[Floats]:
         """An effect may follow the load and the hour, and is wanted where the average request meets it."""

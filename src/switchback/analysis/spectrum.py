@@ -14,7 +14,7 @@ from scipy.fft import dct
 
 from switchback.analysis.intervals import Estimate
 from switchback.analysis.regression import COLLINEAR, orthonormal
-from switchback.analysis.table import Floats, ratio
+from switchback.analysis.table import Flags, Floats, ratio
 
 OCTAVE_RISE, OCTAVE_DOUBT = 0.35, 0.5
 """Before any data is seen, the logarithm of the noise is taken to rise by this much for each slower octave,
@@ -28,14 +28,23 @@ class SeriesFit:
     """Any few of `terms` can then be fitted together, always beside the `nuisances` and a level."""
 
     def __init__(
-        self, values: Floats, terms: Sequence[Floats], nuisances: Sequence[Floats], signal: Sequence[int]
+        self,
+        values: Floats,
+        terms: Sequence[Floats],
+        nuisances: Sequence[Floats],
+        signal: Sequence[int],
+        calm: Flags | None = None,
     ) -> None:
-        """`signal` numbers the terms that are taken out before the noise is measured."""
+        """The noise is measured in the `calm` blocks, or in all, without the terms that `signal` numbers."""
         self._unit = float(np.ptp(values)) or 1.0
-        rows = dct(np.stack([(values - values[0]) / self._unit, *terms, *nuisances]), norm="ortho")[:, 1:]
+        by_block = np.stack([(values - values[0]) / self._unit, *terms, *nuisances])
+        rows = dct(by_block, norm="ortho")[:, 1:]
         series, own, others = rows[0], rows[1 : 1 + len(terms)], rows[1 + len(terms) :]
-        self._octaves = _octaves(len(series))
-        scale, self._doubt = _noise(series, np.vstack([own[list(signal)], others]), self._octaves)
+        known = [0, *(1 + each for each in signal), *range(1 + len(terms), len(rows))]
+        measured = rows[known] if calm is None else dct(by_block[known][:, calm], norm="ortho")[:, 1:]
+        self._octaves = _octaves(len(values), len(values))
+        logs, self._doubt = _noise(measured[0], measured[1:], _octaves(measured.shape[1] + 1, len(values)))
+        scale = np.exp(logs @ self._octaves / 2)
         bases, sizes = orthonormal(others / scale), np.linalg.norm(own / scale, axis=1)
         self._sizes = sizes * (sizes > COLLINEAR * sizes.max())
         left = own / scale - (own / scale) @ bases.T @ bases
@@ -69,14 +78,15 @@ class SeriesFit:
         return np.asarray(solution @ self._terms[chosen])
 
 
-def _octaves(frequencies: int) -> Floats:
-    """By octave and frequency: the weights that interpolate between the octaves."""
-    places = np.log2(np.arange(1, frequencies + 1))
-    return np.asarray((1 - np.abs(places - np.arange(math.ceil(places[-1]) + 1)[:, None])).clip(min=0))
+def _octaves(blocks: int, whole: int) -> Floats:
+    """By octave of the `whole` series and frequency of so many blocks: the weights that interpolate."""
+    places = np.log2(np.arange(1, blocks) * (whole / blocks))
+    octaves = np.arange(math.ceil(math.log2(whole - 1)) + 1)
+    return np.asarray((1 - np.abs(places - octaves[:, None])).clip(min=0))
 
 
 def _noise(series: Floats, terms: Floats, octaves: Floats) -> tuple[Floats, Floats]:
-    """Its standard deviation by frequency, and the covariance of its variance's logarithm by octave.
+    """The logarithms of its variance by octave, and their covariance.
 
     This is restricted maximum likelihood: a frequency counts only as far as the terms have left it free.
     """
@@ -90,9 +100,11 @@ def _noise(series: Floats, terms: Floats, octaves: Floats) -> tuple[Floats, Floa
         free = (1 - (bases**2).sum(axis=0)).clip(min=1e-9)
         squares = (series / scale - bases @ (series / scale) @ bases) ** 2 + QUIETEST * free / scale**2
         if first:
-            logs = np.log(octaves @ squares / (octaves @ free))
+            reached = np.flatnonzero(octaves.any(axis=1))
+            logs = np.log(octaves[reached] @ squares / (octaves[reached] @ free))
+            logs = np.interp(np.arange(len(octaves)), reached, logs)
             continue
         doubt = np.linalg.inv((octaves * np.maximum(free, squares) / 2) @ octaves.T + prior)
         logs = logs + (doubt @ (octaves @ (squares - free) / 2 - prior @ (logs - expected))).clip(-2, 2)
     doubt = np.linalg.inv((octaves * free / 2) @ octaves.T + prior)
-    return np.exp(logs @ octaves / 2), doubt
+    return logs, doubt

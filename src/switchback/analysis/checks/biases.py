@@ -102,6 +102,8 @@ class Biases:
         if settled.moved:
             found = f"The effect takes longer than a block to settle, and moves by {shown(settled.moved)}."
             return _allowed_for(Check("long_holds", "failed", found))
+        if settled.spell:
+            return _allowed_for(Check("long_holds", "failed", spell_found(settled.spell)))
         found = f"Stays of up to {stay} on treatment show no carry-over. Slower harm is not ruled out."
         return Check("long_holds", "passed", found)
 
@@ -119,6 +121,10 @@ class Biases:
         measure = self._measure
         floored = bias.at_least(measure.contrast.rounding(measure.values) * ROUNDING_GAIN)
         return measure.judge(name, floored, error, self.tolerance, found, step)
+
+
+def spell_found(effect: Estimate) -> str:
+    return f"For a while late in a hold, the effect was {shown(effect)}, as with a leak that a restart ends."
 
 
 def _allowed_for(check: Check) -> Check:

@@ -1,7 +1,7 @@
 """The check `launch`: in words, what is known about a full launch, and what would settle the rest."""
 
 from switchback.analysis.answer import Answer
-from switchback.analysis.checks.biases import Biases
+from switchback.analysis.checks.biases import Biases, spell_found
 from switchback.analysis.checks.carry_over import shown
 from switchback.analysis.headline import signed
 from switchback.analysis.report import Check, MetricResult
@@ -26,6 +26,10 @@ def explain(answer: Answer, row: MetricResult) -> Check | None:
     reach = f"from {signed(launch.low)} to {signed(launch.high)}"
     if decide(row.interval, row) == "undecided":
         finding = f"Once a full launch has settled, it could be anywhere {reach}."
+        if answer.settled and answer.settled.spell:
+            finding = f"{spell_found(answer.settled.spell)} {finding}"
+            step = "Find out what happened late in the holds. If it was an incident, you can set it aside."
+            return Check("launch", "suspect", finding, step)
         step = _SETTLES if table.settles_within_us is None else "Give it more time."
         return Check("launch", "suspect", finding if answer.from_holds else f"{known} {finding}", step)
     finding = f"Once a full launch has settled, its effect is likely to be {reach}."
