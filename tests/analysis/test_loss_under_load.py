@@ -79,6 +79,30 @@ def test_a_gain_that_no_disaster_could_undo_stands() -> None:
     assert analyze(keeping(world(-10), 1 - block(PEAK, 1))).verdict == "better"
 
 
+@pytest.mark.parametrize(("effect", "verdict"), [(0, "undecided"), (-10, "better")])
+def test_any_interval_holds_a_disaster_in_a_block_that_treatment_silenced(effect, verdict):
+    table = world(effect)
+    truth = effect + 9 * (22 + effect) / 100
+    found = analyze(keeping(table, 1 - block(PEAK, 1)))
+    assert found.verdict == verdict and found.low < effect < truth < found.high
+    assert found.metrics[0].launch.high > truth and found.low > effect - 0.1
+    assert "which the interval allows for" in " ".join(found.reasons)
+    assert "assumes" not in " ".join(found.reasons) and found.needed_pairs is None
+
+
+@pytest.mark.parametrize(("better", "worst"), [("lower", PEAK), ("higher", 150)])
+@pytest.mark.parametrize("arm", [0, 1])
+def test_the_interval_stretches_only_against_the_silenced_arm(better, worst, arm):
+    found = analyze(keeping(world(0, better=better), 1 - block(worst, arm)))
+    near, far = (-found.low, found.high) if (arm == 1) == (better == "lower") else (found.high, -found.low)
+    assert near < 0.1 and far > 0.5
+
+
+def test_a_block_that_is_lost_at_a_calm_time_widens_no_interval():
+    found = analyze(keeping(world(0), 1 - block(CALM, 1)))
+    assert found.high - found.low < 0.2 and "allows for" not in " ".join(found.reasons)
+
+
 def test_a_verdict_says_how_bad_its_lost_blocks_would_have_to_be() -> None:
     found = analyze(keeping(world(), 1 - block(CALM, 1) - block(150, 1)))
     assert found.verdict == "better" and "2 blocks of which treatment lost" in " ".join(found.reasons)

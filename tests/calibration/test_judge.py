@@ -87,7 +87,8 @@ def test_an_estimator_that_never_withholds_fails_the_loss_case(monkeypatch: pyte
 
     def credulous(run: Run) -> estimator.Results:
         results = real(run)
-        mean = msgspec.structs.replace(results.metrics[0], verdict="better")
+        row = results.metrics[0]
+        mean = msgspec.structs.replace(row.showing(row.likeliest), verdict="better")
         return msgspec.structs.replace(results, metrics=(mean,))
 
     monkeypatch.setattr(estimator, "at_end", credulous)

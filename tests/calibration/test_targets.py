@@ -67,7 +67,6 @@ def test_a_case_meets_its_targets(case: Case, seeds: int) -> None:
     assert_on_target(case, seeds)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a verdict is tested against the loss.")
 def test_an_undecided_runs_interval_allows_for_blocks_that_treatment_silenced() -> None:
     figures = {figure.name: figure.value for figure in loss.case(1, 0.05, 1.0).figures(range(40))}
     assert figures["no launch interval, or near the truth"] >= 0.9 - STANDARD_ERRORS * math.sqrt(0.09 / 40)

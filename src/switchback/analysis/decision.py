@@ -11,7 +11,7 @@ from switchback.analysis.headline import announced
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import MetricResult, Results
-from switchback.analysis.rows import Trust, bounds_on_loss, concluded, quantile_result
+from switchback.analysis.rows import Trust, concluded, despite_loss, quantile_result
 from switchback.analysis.rule import decide
 from switchback.analysis.table import Table
 from switchback.analysis.verdict import mean_result, order_is_confounded
@@ -116,7 +116,7 @@ def _primary_quantile(
     """It takes the mean's checks, but what the lost data could hide is measured against its own interval."""
     trust = dataclasses.replace(trust, checks=tuple(c for c in trust.checks if c.name not in BOUND_CHECKS))
     row = quantile_result(measure, blank, q, look, trust)
-    bounds = bounds_on_loss(DataLoss(measure), row)
+    row, bounds = despite_loss(DataLoss(measure), row)
     row = replace(row, checks=(*trust.checks, *row.checks, *bounds))
     return concluded(replace(row, reasons=(), next_steps=()), row.checks) if bounds else row
 
@@ -132,6 +132,8 @@ def _needed_pairs(measure: Measure, row: MetricResult) -> int | None:
     if row.effect is None:
         return MIN_PAIRS - measure.contrast.pairs
     if row.low is None or row.high is None or decide(row.interval, row) != "undecided":
+        return None
+    if any(check.name == "silenced" and check.status == "suspect" for check in row.checks):
         return None
     distance = max(abs(row.effect), (row.margin or 0) - abs(row.effect))
     # Each interval's standard error, taking it to have as many of them as one with the short blocks' freedom.

@@ -12,6 +12,7 @@ from switchback.analysis.checks import biases
 from switchback.analysis.checks.biases import Biases
 from switchback.analysis.checks.data_loss import DataLoss
 from switchback.analysis.checks.evidence import explain
+from switchback.analysis.checks.loss_under_load import FIND_THE_CAUSE
 from switchback.analysis.checks.outlasting import check_outlasting_tail
 from switchback.analysis.checks.tail import check_tail
 from switchback.analysis.headline import amount
@@ -27,6 +28,7 @@ from switchback.analysis.quantiles import (
 )
 from switchback.analysis.report import Check, Interval, MetricResult
 from switchback.analysis.rule import decide, harm, is_large_regression, tolerated, verdict_of
+from switchback.wire.stamp import Arm
 
 
 @dataclass(frozen=True)
@@ -69,11 +71,32 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
     return row
 
 
-def bounds_on_loss(loss: DataLoss, row: MetricResult) -> list[Check]:
-    """Whether what was lost could take away the verdict that the row is heading for."""
+def despite_loss(loss: DataLoss, row: MetricResult) -> tuple[MetricResult, list[Check]]:
+    """With room in its interval for an arm that seems to break under strain, whatever the verdict.
+
+    The checks ask whether what was lost could take away the verdict that the row is heading for.
+    """
     interval = row.interval if is_large_regression(row) else row.likeliest
     verdict, control = decide(interval, row), None if row.name == row.metric else row.control
-    return [] if verdict == "undecided" else loss.check_bounds(interval, verdict, control)
+    checks = [] if verdict == "undecided" else loss.check_bounds(interval, verdict, control)
+    if row.low is None or not (silenced := loss.silenced(control)):
+        return row, checks
+    for arm, hidden in silenced.items():
+        move = hidden.size if (arm == Arm.TREATMENT) == (row.better == "lower") else -hidden.size
+        row = replace(row, launch=_stretched(row.launch, move), long_holds=_stretched(row.long_holds, move))
+        row = row.showing(_stretched(row.interval, move))
+    if any(check.name == "silenced" and check.status != "passed" for check in checks):
+        return row, checks
+    finding = " ".join(f"{hidden.finding}, which the interval allows for." for hidden in silenced.values())
+    if decide(row.interval, row) == "undecided":
+        return row, [*checks, Check("silenced", "suspect", finding, FIND_THE_CAUSE)]
+    return row, [*checks, Check("silenced", "passed", finding, bears=True)]
+
+
+def _stretched(interval: Interval, move: float) -> Interval:
+    if interval.low is None or interval.high is None:
+        return interval
+    return replace(interval, low=interval.low + min(move, 0), high=interval.high + max(move, 0))
 
 
 def concluded(row: MetricResult, checks: Sequence[Check]) -> MetricResult:

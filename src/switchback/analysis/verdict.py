@@ -11,7 +11,7 @@ from switchback.analysis.checks.evidence import explain
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import Check, Interval, MetricResult
-from switchback.analysis.rows import Trust, answered, bounds_on_loss, concluded
+from switchback.analysis.rows import Trust, answered, concluded, despite_loss
 from switchback.analysis.rule import is_large_regression
 
 MIN_UNCONFOUNDED_PAIRS = 12
@@ -27,7 +27,8 @@ def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[Metric
     # Loss comes before the biases, since it can look like one.
     checks = [*_check_tosses(measure), *loss.checks(), *biases.checks]
     if measure.table.primary_quantile is None:
-        checks += bounds_on_loss(loss, row)
+        row, bounds = despite_loss(loss, row)
+        checks += bounds
     elif not measure.guardrails:
         checks += loss.check_left_out()  # The primary quantile's mean is a guardrail like any other.
     trust = Trust(tuple(checks), biases)

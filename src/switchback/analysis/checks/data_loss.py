@@ -8,11 +8,12 @@ Most of this is the same for every metric, so it is judged once, on the primary 
 """
 
 import math
+from functools import cached_property
 
 import numpy as np
 
 from switchback.analysis.checks.by_arm import Lean, gap_by_arm
-from switchback.analysis.checks.loss_under_load import LossUnderLoad, Outages
+from switchback.analysis.checks.loss_under_load import Hidden, LossUnderLoad, Outages
 from switchback.analysis.checks.outlasting import check_outlasting
 from switchback.analysis.checks.traffic import check_recorded, check_traffic, harmless_share
 from switchback.analysis.checks.uncounted import check_uncounted
@@ -95,11 +96,10 @@ class DataLoss:
 
     def check_bounds(self, interval: Interval, verdict: Verdict, control: float | None = None) -> list[Check]:
         """Whether what was not seen could take this verdict away. A quantile gives its own `control`."""
-        measure, contrast = self._measure, self._measure.contrast
+        measure = self._measure
         if measure.guardrails:
             return []
-        unseen = self._lost + contrast.seen * (1 - (1 - self._missing) * (1 - self._left_out))
-        to_mean = abs(measure.control / control) if control and measure.control else 1.0
+        to_mean = self._to_mean(control)
         effect, *ends = (to_mean * abs(each or 0) for each in (interval.effect, interval.low, interval.high))
         margin = to_mean * (measure.series.metric.margin_at(control or measure.control) or 0)
         # How far the effect, and the nearer end of its interval, are from losing this verdict.
@@ -108,16 +108,41 @@ class DataLoss:
             if margin and verdict == "no_difference"
             else (effect, min(ends))
         )
-        reach = REACH * math.sqrt(contrast.mean((measure.cells - contrast.mean(measure.cells)) ** 2))
-        reach /= 1 if self._schedule.paired else 2  # A single block's difference is twice its own deviation.
         favoured = {"better": (Arm.TREATMENT,), "worse": (Arm.CONTROL,)}.get(verdict, tuple(Arm))
-        outages = Outages(self._schedule, unseen)
-        hidden = self._hidden_effect(unseen, effect, room, reach)
+        outages, reach = self._outages, self._reach
+        hidden = self._hidden_effect(outages.unseen, effect, room, reach)
         if hidden.status == "passed":
             hidden = self._one_sided_outages(outages, favoured, edge, reach) or hidden
-        silenced = LossUnderLoad(measure, outages, self._unlabelled_lost).check(favoured, edge, reach)
+        silenced = self._under_load.check(favoured, edge, reach)
         uncounted = check_uncounted(measure, edge) if Arm.TREATMENT in favoured else None
         return list(filter(None, (hidden, silenced, uncounted, check_outlasting(measure, edge, favoured))))
+
+    def silenced(self, control: float | None = None) -> dict[Arm, Hidden]:
+        """The arms that seem to break under strain. A quantile gives its own `control`."""
+        if self._measure.guardrails or not self._outages.blocks.any():
+            return {}
+        found = {arm: self._under_load.hidden(arm, self._reach) for arm in Arm}
+        to_mean = self._to_mean(control)
+        return {arm: each._replace(size=each.size / to_mean) for arm, each in found.items() if each}
+
+    def _to_mean(self, control: float | None) -> float:
+        return abs(self._measure.control / control) if control and self._measure.control else 1.0
+
+    @cached_property
+    def _outages(self) -> Outages:
+        seen = self._measure.contrast.seen
+        return Outages(self._schedule, self._lost + seen * (1 - (1 - self._missing) * (1 - self._left_out)))
+
+    @cached_property
+    def _under_load(self) -> LossUnderLoad:
+        return LossUnderLoad(self._measure, self._outages, self._unlabelled_lost)
+
+    @cached_property
+    def _reach(self) -> float:
+        contrast, cells = self._measure.contrast, self._measure.cells
+        reach = REACH * math.sqrt(contrast.mean((cells - contrast.mean(cells)) ** 2))
+        # A single block's difference is twice its own deviation.
+        return reach if self._schedule.paired else reach / 2
 
     def _hidden_effect(self, unseen: Floats, effect: float, room: float, reach: float) -> Check:
         gap = gap_by_arm(self._schedule, unseen, self._traffic[:, None]) or Estimate(0.0, 0.0, 1)

@@ -9,6 +9,7 @@ sign. It is taken to have hidden nothing unusual, and the verdict says how bad i
 
 import math
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
@@ -33,6 +34,17 @@ DISASTER = 10
 """In a disaster a metric is this many times as high, as under timeouts, or zero if higher is better."""
 _NEARBY = np.array([1, 4, 16, 0, 16, 4, 1], np.float64)
 """The weights of a block's neighbours."""
+FIND_THE_CAUSE = (
+    "Find out whether the change or an accident lost those blocks: `switchback blocks` names the missing "
+    "nodes. Fix the cause, and run the experiment again."
+)
+
+
+class Hidden(NamedTuple):
+    """How much worse an arm may be than it seems."""
+
+    size: float
+    finding: str
 
 
 class Outages:
@@ -72,27 +84,36 @@ class LossUnderLoad:
 
     def check(self, arms: tuple[Arm, ...], edge: float, reach: float) -> Check | None:
         """Harm in one of `arms` would take the verdict away once it moved the effect by `edge`."""
-        measure = self._measure
-        lost = {arm: self._blocks & (measure.table.schedule.arms == arm) for arm in Arm}
-        times = DISASTER - 1 if measure.series.metric.better == "lower" else 1
-        harm = max(reach, times * abs(measure.control))
         for arm in arms:
-            suspects = self._suspects(self._outages.only_in(arm), lost[Arm(1 - arm)])
-            shares, first = self._shares[suspects], self._shares[_starts(suspects)]
-            # The tosses may have spared this arm more such moments than they showed: two standard errors.
-            share = float(shares.sum()) + 2 * math.sqrt(shares @ shares)
-            if (hidden := share * harm) > edge and first.sum() >= LEAST_SHARE:
-                return Check(
-                    "silenced",
-                    measure.table.doubt,
-                    f"{arm.label.capitalize()} lost much or all of {_count(suspects)} just when the "
-                    f"cluster was at its worst or busiest. If {arm.label} breaks under strain, that could "
-                    f"hide an effect of {amount(hidden)}: enough to change the verdict.",
-                    "Find out whether the change or an accident lost those blocks: `switchback blocks` names "
-                    "the missing nodes. Fix the cause, and run the experiment again.",
-                )
-        arm = max(arms, key=lambda each: self._shares[lost[each]].sum())
-        return self._assumption(arm, lost[arm] | self._unlabelled, edge, harm)
+            if (hidden := self.hidden(arm, reach)) and hidden.size > edge:
+                finding = f"{hidden.finding}: enough to change the verdict."
+                return Check("silenced", self._measure.table.doubt, finding, FIND_THE_CAUSE)
+        arm = max(arms, key=lambda each: self._shares[self._lost(each)].sum())
+        if self.hidden(arm, reach):
+            return None
+        return self._assumption(arm, self._lost(arm) | self._unlabelled, edge, self._disaster(reach))
+
+    def hidden(self, arm: Arm, reach: float) -> Hidden | None:
+        """None unless this arm seems to break under strain."""
+        suspects = self._suspects(self._outages.only_in(arm), self._lost(Arm(1 - arm)))
+        if self._shares[_starts(suspects)].sum() < LEAST_SHARE:
+            return None
+        # The tosses may have spared this arm more such moments than they showed: two standard errors.
+        shares = self._shares[suspects]
+        size = (float(shares.sum()) + 2 * math.sqrt(shares @ shares)) * self._disaster(reach)
+        return Hidden(
+            size,
+            f"{arm.label.capitalize()} lost much or all of {_count(suspects)} just when the cluster was at "
+            f"its worst or busiest. If {arm.label} breaks under strain, that could hide an effect of "
+            f"{amount(size)}",
+        )
+
+    def _lost(self, arm: Arm) -> Flags:
+        return np.asarray(self._blocks & (self._measure.table.schedule.arms == arm))
+
+    def _disaster(self, reach: float) -> float:
+        times = DISASTER - 1 if self._measure.series.metric.better == "lower" else 1
+        return max(reach, times * abs(self._measure.control))
 
     def _assumption(self, arm: Arm, blocks: Flags, edge: float, harm: float) -> Check | None:
         if not (share := float(self._shares[blocks].sum())):
