@@ -14,6 +14,9 @@ Blocks that are not in pairs are withheld for long runs, an exact cycle or a tre
 An unbroken pattern of pairs counts at 0.5%. The block comes from the times, `--block` may not contradict them, and with neither it is
 20 minutes throughout. About one fair file in twenty with two dozen unpaired tosses is now withheld.
 
+A second model tester shipped control by day and treatment by night, with one day swapped, since one exception brought back the old chance. Tosses that
+mostly fell one way now count at 0.5%, and those that repeat within three pairs at 0.1%. Two swaps in 14 days still pass: a fair coin does that once in 77.
+
 ## Tests
 
 `tests/analysis/test_infer_design.py` and `test_file_lengths.py`. The spreadsheet variants in `test_files.py` now state their block, since times give one.

@@ -145,3 +145,17 @@ def test_a_short_rollout_or_calendar_gets_no_verdict(letters: str) -> None:
 def test_a_fair_coin_for_every_block_is_seldom_doubted(blocks: int, most: float) -> None:
     tosses = np.random.default_rng(1).integers(2, size=(500, 1, blocks), dtype=np.int8)
     assert np.mean([bool(infer_design(arms)[0].pattern) for arms in tosses]) <= most
+
+
+@pytest.mark.parametrize(("orders", "pairs"), [((0,), 14), ((0,), 24), ((0, 1), 24)])
+def test_one_slip_does_not_pass_a_fixed_order_off_as_tossed(orders, pairs):
+    first = np.resize(orders, pairs) ^ (np.arange(pairs) == 5)
+    arms = np.stack([first, 1 - first], axis=1).reshape(1, -1).astype(np.int8)
+    assert "seems not to be tossed" in infer_design(arms)[0].pattern
+
+
+@pytest.mark.parametrize("pairs", [14, 40, 200])
+def test_a_fair_coin_for_every_pair_is_seldom_doubted(pairs):
+    first = np.random.default_rng(0).integers(2, size=(1000, pairs), dtype=np.int8)
+    runs = np.stack([first, 1 - first], axis=2).reshape(1000, 1, -1)
+    assert sum(bool(infer_design(arms)[0].pattern) for arms in runs) <= 15

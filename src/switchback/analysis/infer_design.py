@@ -33,11 +33,11 @@ from switchback.errors import InputError
 MIN_HOLD = 4
 MAX_LAG = 200
 NEAR_LAGS = 3
-NEAR_CHANCE = 1e-6
+NEAR_CHANCE = 1e-3
 FAR_CHANCE = 1e-8
-"""A long schedule from a fair coin has such a pattern about once in 200,000."""
 UNBROKEN_CHANCE = 0.005
-"""For a near pattern with no exception, which is all that a short schedule can show."""
+"""For a near pattern with no exception, which is all that a short schedule can show, and for tosses
+that mostly fell one way. With all these, a fair coin has a pattern in under 1% of schedules."""
 FEW_TOSSES_CHANCE, TOSSES_A_HALVING = 0.02, 6
 """Blocks that are not in pairs have only their coin against a trend or a cycle, and a few of them can show
 nothing very unlikely. So their patterns count at this chance, which falls once there are more tosses."""
@@ -148,7 +148,7 @@ def _patterns(
             count, excess = int(known.sum()), int(tosses.sum())
             unexplained, what = max(abs(excess) - lost, 0), heads
         chance = 2 * float(bdtr((count - unexplained) // 2, count, 0.5)) if count else 1.0
-        near = UNBROKEN_CHANCE if unexplained == count else NEAR_CHANCE
+        near = UNBROKEN_CHANCE if unexplained == count or not lag else NEAR_CHANCE
         as_planned = (lag == 1 and excess > 0) or excess == count >= lag > 0
         own_lax = lax if as_planned else lax / tosses.shape[1]
         if chance < max(near if lag <= NEAR_LAGS else FAR_CHANCE, own_lax):

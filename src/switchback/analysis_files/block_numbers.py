@@ -1,20 +1,25 @@
 """From the `block` column of a user's table, which holds numbers or times, to places in an unbroken run."""
 
 import re
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 import numpy as np
 
-from switchback.analysis.table import Integers
-from switchback.analysis_files.columns import Columns
-from switchback.schedule.durations import format_duration
+from switchback.analysis.table import Flags, Integers
+from switchback.analysis_files.columns import TIME_COLUMNS, Columns
+from switchback.errors import InputError
+from switchback.schedule.durations import UNITS_US, format_duration
 
 _EPOCH_RANGE_S = 1e9, 4e9
 """From 2001 to 2096. Such a number is a time in seconds, and a thousand times it one in milliseconds."""
 _FREE_GAP = 100
 """This many blocks may always be absent from every cluster."""
 _MOST_BLOCKS_PER_PRESENT = 10
+_JITTER = 0.02
+"""Of a block. Times that were logged beside its number are not exact."""
+_SPRING_MONTHS = 3, 9, 10
 
 
 class BlockNumbers(NamedTuple):
@@ -22,11 +27,11 @@ class BlockNumbers(NamedTuple):
     """By row, from 0."""
     first: int
     block_us: int | None
-    """If the column holds times."""
+    """If the table has times."""
 
 
 def block_numbers(columns: Columns) -> BlockNumbers:
-    times_us = _times_us(columns)
+    times_us = _times_us(columns, "block")
     values = columns.integers("block") if times_us is None else times_us
     distinct = np.unique(values)
     places, steps, block_us = values - distinct[0], np.diff(distinct), None
@@ -41,6 +46,7 @@ def block_numbers(columns: Columns) -> BlockNumbers:
         places, steps = places // block_us, steps // block_us
     if len(steps):
         _require_few_gaps(columns, places, steps)
+    block_us = block_us or _dated_block_us(columns, places)
     return BlockNumbers(places, int(distinct[0]) if times_us is None else 0, block_us)
 
 
@@ -63,22 +69,64 @@ def _require_few_gaps(columns: Columns, places: Integers, steps: Integers) -> No
         )
 
 
-def _times_us(columns: Columns) -> Integers | None:
-    if re.search(r"\d[-/:]\d", columns.first("block")):
-        texts, index = columns.labels("block")
-        times = [_iso_time(text) for text in texts]
-        example = "is not a block's number, or a time such as 2027-02-01T14:30:00Z"
-        columns.refuse(np.array([time is None for time in times])[index], example, "block")
-        zoned = np.array([bool(time and time.tzinfo) for time in times])[index]
-        columns.refuse(~zoned & zoned.any(), "has no offset from UTC, and other times have one", "block")
-        start, unit = datetime.fromtimestamp(0, UTC), timedelta(microseconds=1)
-        times_us = [(time.replace(tzinfo=time.tzinfo or UTC) - start) // unit for time in times if time]
-        return np.asarray(np.take(times_us, index), np.int64)
-    [values] = columns.numbers("block")
+def _dated_block_us(columns: Columns, places: Integers) -> int | None:
+    """From a column of times beside the blocks' numbers. It may date slices, or be something else."""
+    for name in filter(columns.__contains__, TIME_COLUMNS):
+        with suppress(InputError):
+            if (times_us := _times_us(columns, name)) is not None and places.any():
+                starts_us = np.full(places.max() + 1, times_us.max())
+                np.minimum.at(starts_us, places, times_us)
+                present = np.unique(places)
+                if (length_us := float(np.median(np.diff(starts_us[present]) / np.diff(present)))) >= 1000:
+                    rounded = (round(length_us / UNITS_US[unit]) * UNITS_US[unit] for unit in ("m", "s"))
+                    near = (each for each in rounded if abs(each - length_us) <= _JITTER * length_us)
+                    return next(near, round(length_us / 1000) * 1000)
+    return None
+
+
+def _times_us(columns: Columns, name: str) -> Integers | None:
+    first = columns.first(name)
+    if re.search(r"\d[-/:]\d", first) or _compact_time(first):
+        texts, index = columns.labels(name)
+        times = [_compact_time(text) or _iso_time(text) for text in texts]
+        if all(times) or not first.isdigit():
+            return _read_times_us(columns, name, times, index)
+    [values] = columns.numbers(name)
     for per_second in (1, 1e3, 1e6, 1e9):
         if _EPOCH_RANGE_S[0] * per_second <= values.min() <= values.max() < _EPOCH_RANGE_S[1] * per_second:
             return np.asarray(np.rint(values * (1e3 / per_second)) * 1000, np.int64)
     return None
+
+
+def _read_times_us(columns: Columns, name: str, times: list[datetime | None], index: Integers) -> Integers:
+    example = "is not a block's number, or a time such as 2027-02-01T14:30:00Z"
+    columns.refuse(np.array([time is None for time in times])[index], example, name)
+    known = [time for time in times if time]
+    zoned = np.array([bool(time.tzinfo) for time in known])[index]
+    columns.refuse(~zoned & zoned.any(), "has no offset from UTC, and other times have one", name)
+    start, unit = datetime.fromtimestamp(0, UTC), timedelta(microseconds=1)
+    times_us = np.array([(time.replace(tzinfo=time.tzinfo or UTC) - start) // unit for time in known])
+    if name == "block" and not zoned.any():
+        problem = (
+            "follows an hour that a change of clocks may have skipped. Give the times an offset from UTC"
+        )
+        columns.refuse(_after_a_skipped_hour(known, times_us)[index], problem, name)
+    return np.asarray(times_us[index], np.int64)
+
+
+def _after_a_skipped_hour(times: list[datetime], times_us: Integers) -> Flags:
+    """Clocks go forward early on a Sunday in spring. That would shift every later block out of its pair."""
+    distinct = np.unique(times_us)
+    steps = np.diff(distinct)
+    late = np.isin(times_us, distinct[1:][steps == steps.min(initial=UNITS_US["d"]) + UNITS_US["h"]])
+    return late & [time.weekday() == 6 and time.month in _SPRING_MONTHS and time.hour < 6 for time in times]
+
+
+def _compact_time(text: str) -> datetime | None:
+    """Such as 20270313, or 2027031314."""
+    if not re.fullmatch(r"20\d{6}(\d\d){0,3}", text):
+        return None
+    return _iso_time(f"{text[:8]}T{text[8:] or '00'}")
 
 
 def _iso_time(text: str) -> datetime | None:

@@ -10,6 +10,8 @@ from numpy.typing import NDArray
 from switchback.analysis.table import Flags, Floats, Integers
 from switchback.errors import InputError
 
+TIME_COLUMNS = "time", "timestamp"
+"""Each stands for `block`, or dates it if the table has both."""
 _SPACES = " '\u2019\u00a0\u202f"
 _STYLES = {
     # decimal mark: (a whole cell, the marks between thousands)
@@ -25,7 +27,9 @@ class Columns:
         """`first` is the number of the first row, as a `unit` of the file. Blank rows are dropped."""
         self._source, self._unit, self._delimiter = source, unit, delimiter
         self._columns = {name: _plain(column) for name, column in columns.items()}
-        blank = np.logical_and.reduce([_blank(column) for column in self._columns.values()])
+        blank = np.logical_and.reduce(
+            [_blank(column) for name, column in self._columns.items() if name not in TIME_COLUMNS]
+        )
         self._rows = np.flatnonzero(~blank) + first
         if not len(self._rows):
             raise InputError(f"{source} has a header but no rows.")
@@ -73,7 +77,7 @@ class Columns:
         """Columns that are written in one style, of which the first is likely whole. Blanks are NaN."""
         names = whole, *others
         # A point in a column of whole numbers may be a mark between thousands.
-        pointed = _has_a_point(self._columns[whole])
+        pointed = _has_a_point(self._columns[whole]) or any(_in_thousands(self._columns[n]) for n in others)
         if self._delimiter == "," and not (pointed and self._fit(names, ",")):
             try:
                 return [_floats(self._columns[name]) for name in names]
@@ -122,6 +126,13 @@ def _blank(column: Any) -> Flags:
 
 def _has_a_point(column: Any) -> bool:
     return bool(pa.types.is_string(column.type) and _flags(pc.match_substring(column, ".")).any())
+
+
+def _in_thousands(column: Any) -> bool:
+    """As in 923 beside 1.009. Decimals with three places would give 923.000, or now and then 1.01."""
+    if not _has_a_point(column):
+        return False
+    return bool(_flags(pc.match_substring_regex(column, r"^[+-]?[1-9]\d{0,2}$")).any())
 
 
 def _misfits(text: Any, mark: str) -> Flags:

@@ -9,7 +9,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.csv
 
-from switchback.analysis_files.columns import Columns
+from switchback.analysis_files.columns import TIME_COLUMNS, Columns
 from switchback.errors import InputError
 
 COLUMNS = ("cluster", "block", "slice", "arm", "count", "sum")
@@ -17,7 +17,8 @@ MAX_ROWS = 50_000_000
 MAX_FILE_BYTES = 4 << 30
 HEADER_BYTES = 1 << 16
 """The header must lie within this much of the file."""
-_OTHER_NAMES_FOR_BLOCK = "time", "timestamp"
+SHEET_ROWS = 1 << 20
+"""The most that a spreadsheet holds. It drops the rest of a longer file."""
 
 
 def read_columns(path: Path, required: tuple[str, ...]) -> Columns:
@@ -100,6 +101,11 @@ def _read_csv(source: str, data: bytes, required: tuple[str, ...]) -> Columns:
         raise
     if b'"' in data and line + len(table) < _lines(data):
         _check_quotes(source, data, delimiter, len(header))
+    if line + len(table) == SHEET_ROWS:
+        raise InputError(
+            f"{source} has exactly {SHEET_ROWS:,} lines, which is where a spreadsheet cuts a file off. "
+            "Export it again without one. If it is whole, add an empty line."
+        )
     return Columns(source, {name: table[at] for name, at in numbered.items()}, "line", line + 1, delimiter)
 
 
@@ -158,7 +164,7 @@ def _named(fields: list[str]) -> int:
 
 def _positions(source: str, header: list[str], required: tuple[str, ...]) -> dict[str, int]:
     names = [field.strip().lower() for field in header]
-    if "block" not in names and (other := next((n for n in _OTHER_NAMES_FOR_BLOCK if n in names), None)):
+    if "block" not in names and (other := next((n for n in TIME_COLUMNS if n in names), None)):
         names[names.index(other)] = "block"
     if lacking := [name for name in required if name not in names]:
         raise InputError(
@@ -167,4 +173,4 @@ def _positions(source: str, header: list[str], required: tuple[str, ...]) -> dic
         )
     if twice := [name for name in (*COLUMNS, *required) if names.count(name) > 1]:
         raise InputError(f"{source} has two columns named `{twice[0]}`. Remove one.")
-    return {name: names.index(name) for name in (*COLUMNS, *required) if name in names}
+    return {name: names.index(name) for name in (*COLUMNS, *required, *TIME_COLUMNS) if name in names}

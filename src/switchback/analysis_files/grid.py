@@ -1,6 +1,7 @@
 """Reads a user's CSV or Parquet file into arrays by cluster, block and slice."""
 
 from dataclasses import dataclass, field
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +21,7 @@ from switchback.analysis.table import (
 from switchback.analysis_files.block_numbers import block_numbers, require_steps_of_one
 from switchback.analysis_files.columns import Columns
 from switchback.analysis_files.formats import COLUMNS, MAX_ROWS, read_columns
+from switchback.analysis_files.totals import find_totals, refuse_running_totals
 from switchback.errors import InputError
 from switchback.ledger.values import MAX_MAGNITUDE
 from switchback.schedule.experiment import Metric
@@ -41,9 +43,15 @@ class Grid:
     sums: Floats
     has_row: Flags
     block_us: int | None = None
-    """If the file gives its blocks as times."""
+    """If the file has times."""
     by_value: dict[str, tuple[Floats, Floats]] = field(default_factory=dict)
     """The counts and sums of each value of the column that was asked for."""
+    totals: tuple[str, ...] = ()
+    """The clusters and values that only add up others, and so are left out."""
+
+    @property
+    def notes(self) -> list[str]:
+        return [f"The rows of {name[:60]!r} add up other rows, so they are left out." for name in self.totals]
 
     def table(self, washout_slices: int, name: str, metric: Metric) -> Table:
         slices = self.counts.shape[2]
@@ -136,13 +144,31 @@ def read_grid(path: Path, optional: tuple[str, ...] = (), by: str | None = None)
     if arm is not None:
         problem = "differs from another slice of the same cluster and block. Give a block its scheduled arm"
         columns.refuse(arms.reshape(-1)[at_block] != arm, problem, "arm")
-    if by is None:
-        return Grid(tuple(names), first_block, arms, counts[0], sums[0], has_row[0], block_us)
-    by_value: dict[str, tuple[Floats, Floats]] = dict(
-        zip(values, zip(counts, sums, strict=True), strict=True)
-    )
-    totals = counts.sum(axis=0), sums.sum(axis=0), np.asarray(has_row.any(axis=0))
-    return Grid(tuple(names), first_block, arms, *totals, block_us, by_value)
+    _check_spellings(path.name, names, np.asarray(has_row.any(axis=0)))
+    own = ~find_totals(path.name, "cluster", names, *(each.sum(axis=(0, 3)) for each in (counts, sums)))
+    by_value = (each.sum(axis=3)[:, own].reshape(len(values), -1) for each in (counts, sums))
+    listed = ~find_totals(path.name, by, values, *by_value) if by else np.ones(1, bool)
+    totals = *compress(names, ~own), *compress(values, ~listed)
+    if totals:
+        has_row, counts, sums = (each[np.ix_(listed, own)] for each in (has_row, counts, sums))
+        names, values, arms = list(compress(names, own)), list(compress(values, listed)), arms[own]
+    whole = (counts.sum(axis=0), sums.sum(axis=0)) if by else (counts[0], sums[0])
+    refuse_running_totals(path.name, *whole, has_arms=bool((arms == 0).any() and (arms == 1).any()))
+    parts: dict[str, tuple[Floats, Floats]]
+    parts = dict(zip(values, zip(counts, sums, strict=True), strict=True)) if by else {}
+    has_row = np.asarray(has_row.any(axis=0))
+    return Grid(tuple(names), first_block, arms, *whole, has_row, block_us, parts, totals)
+
+
+def _check_spellings(source: str, names: list[str], has_row: Flags) -> None:
+    """A spreadsheet takes such names for one, and so would the user. Two real clusters run side by side."""
+    first: dict[str, int] = {}
+    for row, name in enumerate(names):
+        other = first.setdefault(" ".join(name.casefold().split()).lstrip("0").removesuffix(".0"), row)
+        if other != row and not (has_row[row] & has_row[other]).any():
+            raise InputError(
+                f"{source}: {names[other][:60]!r} and {name[:60]!r} seem to be one cluster. Spell it one way."
+            )
 
 
 def _check_values(columns: Columns, count: Floats, total: Floats) -> None:

@@ -13,7 +13,7 @@ from switchback.analysis.decision import analyze
 from switchback.analysis.table import ASSUMED_BLOCK_US
 from switchback.analysis_files.formats import COLUMNS
 from switchback.analysis_files.grid import read_grid
-from switchback.cli.output import json_option
+from switchback.cli.output import json_option, note
 from switchback.cli.results import EXIT_CODES, detail_option, exit_code_option, show
 from switchback.errors import InputError
 from switchback.schedule.durations import format_duration, parse_duration_us
@@ -78,6 +78,8 @@ def analyze_command(
     if by is not None and (by := by.strip().lower()) in ("", *COLUMNS):
         raise InputError(f"--by needs a column of labels, other than {', '.join(COLUMNS)}.")
     grid = read_grid(file, by=by)
+    for line in grid.notes:
+        note(line)
     if grid.block_us and block_us not in (None, grid.block_us):
         raise InputError(
             f"The times in {file.name} are {format_duration(grid.block_us)} apart. Leave out --block."

@@ -23,7 +23,7 @@ from switchback.analysis_files.grid import read_grid
 from switchback.api.totals import TotalsView
 from switchback.cli.client import Client, segment
 from switchback.cli.options import read_duration_us
-from switchback.cli.output import json_option, print_json, print_table, say
+from switchback.cli.output import json_option, note, print_json, print_table, say
 from switchback.errors import InputError
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import UNITS_US, format_duration, format_second
@@ -33,8 +33,6 @@ from switchback.wording.format import size
 
 DEFAULT_BLOCK_US = UNITS_US["h"]
 _HISTORY_MINUTES = 5
-_TELLING_RISES = 12
-"""For each fall of a count."""
 _DEFAULT_ADVICE = (
     "History cannot show carry-over, so these are the default lengths. "
     "Plan again from a pilot before you shorten them."
@@ -218,6 +216,8 @@ def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> 
             "columns cluster, block, count and sum, or --from with the name of an experiment that has run."
         )
     grid = read_grid(file, optional=("arm",))
+    for line in grid.notes:
+        note(line)
     if grid.block_us and block_us not in (None, grid.block_us):
         raise InputError(
             f"The times in {file.name} are {format_duration(grid.block_us)} apart. Leave out --history-block."
@@ -232,7 +232,6 @@ def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> 
         return _from_pilot(
             pilot.from_table(table, block_us, [block_us * i // slices for i in range(slices + 1)])
         )
-    _refuse_running_totals(file, grid.counts.reshape(len(grid.clusters), -1))
     if block_us % slices:
         raise InputError(
             f"--history-block {format_duration(block_us)} does not divide into {slices} equal slices."
@@ -241,19 +240,6 @@ def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> 
     counts, sums = (array.reshape(len(grid.clusters), -1) for array in (grid.counts, grid.sums))
     planned_us = -(-DEFAULT_BLOCK_US // step_us) * step_us
     return _Past(grid.clusters, counts, sums, step_us, planned_us, planned_us // 2, _DEFAULT_ADVICE)
-
-
-def _refuse_running_totals(file: Path, counts: Floats) -> None:
-    """Traffic falls about as often as it rises. A counter falls only when it is reset."""
-    for row in counts:
-        steps = np.diff(row[row > 0])
-        if (rises := int((steps > 0).sum())) >= _TELLING_RISES and (
-            steps < 0
-        ).sum() <= rises / _TELLING_RISES:
-            raise InputError(
-                f"`count` in {file.name} hardly ever falls, so it looks like a running total, as Prometheus "
-                "stores a counter. Give each row only its own increase, or use --prometheus."
-            )
 
 
 def _from_totals(totals: TotalsView) -> _Past:

@@ -1,0 +1,143 @@
+"""What real spreadsheets add to a table gives the clean table's answer, or a refusal if it is ambiguous."""
+
+# ruff: noqa: DTZ001, F811
+
+from datetime import datetime, timedelta
+
+import numpy as np
+import pytest
+
+from switchback.analysis_files import formats
+from tests.analysis.test_file_lengths import UNDECLARED, held
+from tests.analysis.test_files import ANALYZE, CLEAN, HEADER, PLAN, answer, as_csv, renumbered, run  # noqa: F401
+from tests.analysis.worlds import World, experiment
+
+pytestmark = pytest.mark.filterwarnings("error")
+TABLE = World().table(experiment(4, 20, coin="fleet"))
+FLEET, SERIES, ARMS = as_csv(TABLE), TABLE.series[TABLE.primary], TABLE.schedule.arms[0]
+COUNTS, SUMS = SERIES.counts.round(), SERIES.sums.round(2)
+
+
+def rows(name, counts, sums, end=""):
+    return "".join(
+        f"{name},{b},{s},{'CT'[ARMS[b]]},{counts[b, s]:.0f},{sums[b, s]:.2f}{end}\n"
+        for b, s in np.ndindex(counts.shape)
+    )
+
+
+def total(name, members=slice(None), parts=1):
+    return rows(name, COUNTS[members].sum(axis=0) / parts, SUMS[members].sum(axis=0) / parts)
+
+
+TOTALS = {
+    "named": total("Total"),
+    "in another language": total("Gesamt"),
+    "by region": total("eu", [0, 3]) + total("us", [1, 2]) + total("Grand Total"),
+    "once a block": rows("All", *(each.sum(axis=(0, 2))[:, None] for each in (COUNTS, SUMS))),
+}
+
+
+@pytest.mark.parametrize("name", TOTALS)
+def test_totals_are_left_out_and_named(answer, run, name):
+    assert answer(FLEET + TOTALS[name]) == answer(FLEET)
+    assert "add up other rows, so they are left out" in run(FLEET + TOTALS[name]).stderr
+
+
+def test_a_plan_leaves_totals_out(answer):
+    untreated = FLEET.replace("treatment", "C"), total("Total").replace(",T,", ",C,")
+    assert answer("".join(untreated), *PLAN) == answer(untreated[0], *PLAN)
+
+
+def test_the_total_of_one_cluster_is_left_out(answer):
+    one = HEADER + total("a", [0])
+    assert answer(one + total("Total", [0])) == answer(one)
+
+
+def test_a_total_among_the_values_of_a_label_is_left_out(answer):
+    parts = {"get": [0], "put": [1], "all": [0, 1]}
+    text = [rows("a", COUNTS[m].sum(axis=0), SUMS[m].sum(axis=0), f",{name}") for name, m in parts.items()]
+    header, by = HEADER.replace("\n", ",kind\n"), (*ANALYZE, "--by", "kind")
+    assert answer(header + "".join(text), *by) == answer(header + "".join(text[:2]), *by)
+
+
+@pytest.mark.parametrize(
+    "extra", [total("Average", parts=4), total("EU Total", [0, 1], 0.9), total("All", parts=0.9)]
+)
+def test_a_total_that_does_not_add_up_is_refused(run, extra):
+    result = run(FLEET + extra)
+    assert result.exit_code == 1 and "sounds like a total" in result.stderr
+
+
+@pytest.mark.parametrize("name", ["total-recall", "all", "sum", "Cache-00"])
+def test_a_real_cluster_keeps_its_rows_whatever_its_name(answer, name):
+    assert (
+        answer(FLEET.replace("cache-03", name))["metrics"][0]["count"] == answer(FLEET)["metrics"][0]["count"]
+    )
+
+
+def test_clusters_under_fixed_loads_that_add_up_all_count(answer):
+    means = 1 - 1e-5 * np.random.default_rng(0).random(COUNTS.shape)
+    loads = 1e6 * np.array([1, 2, 3])[:, None, None] * np.ones(COUNTS.shape[1:])
+    text = HEADER + "".join(rows(f"c{at}", load, load * means[at]) for at, load in enumerate(loads))
+    assert answer(text)["metrics"][0]["count"] == loads[..., 6:].sum()
+
+
+@pytest.mark.parametrize("axis", ["run", "block"])
+def test_running_totals_are_refused(run, axis):
+    shape = (4, -1) if axis == "run" else COUNTS.shape
+    counts, sums = (each.reshape(shape).cumsum(axis=-1).reshape(COUNTS.shape) for each in (COUNTS, SUMS))
+    result = run(HEADER + "".join(rows(f"c{at}", counts[at], sums[at]) for at in range(4)))
+    assert result.exit_code == 1 and "running total" in result.stderr
+
+
+def test_a_load_that_grows_steadily_is_no_running_total(answer):
+    counts = 1000 + np.arange(COUNTS[0].size).reshape(COUNTS.shape[1:])
+    assert answer(HEADER + rows("a", counts, counts * SUMS[0] / COUNTS[0]))["effect"] < 0
+
+
+def test_one_cluster_under_two_spellings_is_refused(run):
+    result = run(FLEET.replace("cache-00", "Cache-00", 100))
+    assert result.exit_code == 1 and "seem to be one cluster" in result.stderr
+
+
+def test_a_file_that_a_spreadsheet_has_cut_off_is_refused(run, monkeypatch):
+    monkeypatch.setattr(formats, "SHEET_ROWS", CLEAN.count("\n"))
+    assert "cuts a file off" in run(CLEAN).stderr and run(CLEAN + "\n").exit_code == 0
+
+
+def with_time(text, cell):
+    header, *lines = text.splitlines()
+    return f"{header},time\n" + "".join(f"{each},{cell(*map(int, each.split(',')[1:3]))}\n" for each in lines)
+
+
+def test_times_beside_the_blocks_numbers_give_their_length(answer):
+    text = held(40, 400)
+    dated = with_time(text, lambda b, s: datetime(2027, 2, 1) + timedelta(seconds=60 * b + 5 * s + b % 3 / 9))
+    assert answer(dated, *UNDECLARED) == answer(text, *UNDECLARED, "--block", "1m")
+
+
+@pytest.mark.parametrize("cell", ["2027-02-01", "12:30", "1.5", "soon", ""])
+def test_a_time_column_that_dates_no_block_is_ignored(answer, cell):
+    assert answer(with_time(CLEAN, lambda *_: cell) + ",,,,,,note\n") == answer(CLEAN)
+
+
+@pytest.mark.parametrize(("spelling", "hours"), [("%Y%m%d", 24), ("%Y%m%d%H", 1), ("%Y%m%d%H%M", 1)])
+def test_dates_without_dashes_are_dates(answer, spelling, hours):
+    text = renumbered(FLEET, lambda b: f"{datetime(2027, 1, 31) + timedelta(hours=hours * b):{spelling}}")
+    assert answer(text) == answer(FLEET, *ANALYZE, "--block", f"{hours}h")
+
+
+@pytest.mark.parametrize(("day", "refused"), [(13, True), (15, False)])
+def test_local_times_that_skip_an_hour_on_a_sunday_in_spring_are_refused(run, day, refused):
+    text = renumbered(FLEET, lambda b: datetime(2027, 3, day) + timedelta(hours=b + (b >= 26)))
+    assert ("change of clocks" in run(text).stderr) == refused
+
+
+def test_german_sums_on_both_sides_of_a_thousand_are_refused(run):
+    def sheet(spell):
+        cells = np.ndenumerate((990 * SUMS[0] / COUNTS[0] / (SUMS[0].sum() / COUNTS[0].sum())).round())
+        return HEADER + "".join(f"a,{b},{s},{'CT'[ARMS[b]]},50,{spell(each)}\n" for (b, s), each in cells)
+
+    assert "decimal or thousands" in run(sheet(lambda each: f"{each:,.0f}".replace(",", "."))).stderr
+    assert run(sheet(lambda each: f"{each / 7:.3f}")).exit_code == 0
+    assert run(sheet(lambda each: f"{each / 8:g}")).exit_code == 0
