@@ -138,3 +138,30 @@ def test_an_extended_run_is_still_running_at_its_first_end():
     history = replace(History.begin(first), horizon=16).extended(longer, first.start_of(15))
     found = answer(seals(longer, range(20), factor=1.3), history)
     assert (found.look, found.running) == ("final", True) and found.headline.startswith("Halt it")
+
+
+def after_two_edits(second, third, first=None, made=(21, 21)):
+    """Both take effect at block 24, so the first of them never does. `made` are blocks."""
+    first = first or replace(PLAN, metrics=LATENCY)
+    history = replace(History.begin(first), horizon=24)
+    for plan, block in zip((second, third), made, strict=True):
+        history = history.extended(plan, first.start_of(block))
+    assert [version.first_block for version in history.versions] == [0, 24, 24]
+    return answer(seals(first), history)
+
+
+@pytest.mark.parametrize(
+    "mistake",
+    [
+        {"metrics": {"latency_ms": Metric("higher")}},
+        {"metrics": {"typo": Metric("lower")}, "primary": "typo"},
+    ],
+)
+def test_an_edit_that_is_undone_before_it_takes_effect_changes_nothing(mistake):
+    found = after_two_edits(replace(PLAN, **mistake), replace(PLAN, metrics=LATENCY))
+    assert (found.verdict, found.notes) == ("better", ())
+
+
+def test_a_blind_edit_that_never_takes_effect_does_not_excuse_the_one_that_replaces_it():
+    found = after_two_edits(replace(PLAN, auto_halt=False), replace(PLAN, metrics=LATENCY), PLAN, (5, 21))
+    assert found.verdict == "withheld" and "from harmful to better" in found.headline

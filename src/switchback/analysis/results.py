@@ -10,7 +10,7 @@ be seen. Someone who moves it afterwards may be reacting to them, so every other
 A pair that is set aside keeps its arms, on which the blocks after it depend, and is read as an idle one.
 """
 
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 from itertools import pairwise
@@ -129,7 +129,7 @@ def _before_edits(
     grid, end = history.experiment, sealed_everywhere(history, panel.sealed_until)
     start, arms = _restart(history, end), _arms(history.version_at(end - 1).experiment)
     aside = set_aside_pairs(history)
-    for before, after in pairwise(history.versions):
+    for before, after in pairwise(_in_force(history)):
         restarts = _question(before) != _question(after)
         if after.first_block >= end or not (restarts or cuts_off(before.experiment, after.experiment)):
             continue
@@ -197,7 +197,7 @@ def read_run(
     start = _restart(history, end)
     blocks = range(start, end)
     current = history.version_at(end - 1).experiment
-    planned_end = _last_blind(history, start).experiment.blocks
+    planned_end = _last_blind(history.versions, start).experiment.blocks
     stage: Stage = "planned_end" if end == planned_end else "other_end" if end == last_block else "running"
 
     clusters = tuple(
@@ -336,14 +336,20 @@ def _arms(experiment: Experiment) -> bytes:
 
 def _seen_versions(history: History, start: int, end: int) -> list[Version]:
     """From the last that was written blind to the one in force."""
-    first, last = _last_blind(history, start).number, history.version_at(end - 1).number
-    return [version for version in history.versions if first <= version.number <= last]
+    versions = _in_force(history)
+    first, last = _last_blind(versions, start).number, history.version_at(end - 1).number
+    return [version for version in versions if first <= version.number <= last]
 
 
-def _last_blind(history: History, start: int) -> Version:
+def _in_force(history: History) -> list[Version]:
+    """Without those that another replaced before they took effect."""
+    return list({version.first_block: version for version in history.versions}.values())
+
+
+def _last_blind(versions: Sequence[Version], start: int) -> Version:
     """The last version that was written before the run could show any numbers."""
-    numbers_us = history.experiment.start_of(start + 2 * MIN_PAIRS)
-    blind = (each for each in history.versions if each.first_block <= start or each.created_us < numbers_us)
+    numbers_us = versions[-1].experiment.start_of(start + 2 * MIN_PAIRS)
+    blind = (each for each in versions if each.first_block <= start or each.created_us < numbers_us)
     return list(blind)[-1]
 
 
