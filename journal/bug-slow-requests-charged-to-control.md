@@ -15,6 +15,11 @@ stands if either arm served them all. It does so for the primary metric, each gu
 A second model tester then shipped requests that hang until the flip back, and so end in control's washout. Those are now charged to the
 block before, and count as far as the arms differ in them. A block of the first release has no totals of excluded requests for either test.
 
+A third found three ways past that. A hold's hung requests all end at once, and those few spikes set their own standard error, so the error now comes
+from the other arm. Requests that a node's early return to control frees end in their own guard window, which now counts too. And a quantile
+looked only at the kept window. It now supposes as many of these requests beyond it as their total allows, if that happens one-sidedly.
+One outage across a block's end can now withhold a small effect, as it would have widened the interval had it been counted. It can be set aside.
+
 ## What was tried or weighed
 
 Charging them to the arm of an earlier block fails when their lengths are spread over several blocks, since pairs then even them out.
@@ -23,4 +28,4 @@ withheld too, and needs a longer washout.
 
 ## Tests
 
-The last four tests of `tests/analysis/test_untreated.py`.
+The last seven tests of `tests/analysis/test_untreated.py`.

@@ -9,7 +9,7 @@ from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History
 from tests.analysis.test_results import answer
-from tests.analysis.worlds import experiment, recorded, summary
+from tests.analysis.worlds import HOUR_US, experiment, recorded, summary
 
 pytestmark = pytest.mark.filterwarnings("error")
 SHAPE = SLICES, 200
@@ -140,3 +140,50 @@ def test_requests_that_hang_until_a_flip_are_charged_to_the_arm_that_held_them(a
             excluded, stuck = {"mixed": (stuck, *rest), "applying": (300, *rest)}, 0
             sealed[block] = replace(sealed[block], excluded=excluded, excluded_metrics=totals)
     assert answer(sealed, History.begin(plan)).verdict == verdict
+
+
+def hanging(plan, arms, ends_in=0, ms=None, every=1):
+    """Treatment is faster. In `arms`, one request in 200 hangs until the flip, and ends in this slice."""
+
+    def draw(random, seal):
+        latency_ms = random.normal(19 - 3 * seal.plan.arm, 2, (SLICES, 1000))
+        return {"latency_ms": latency_ms, "error": 0 * latency_ms + (np.arange(1000) < 2)}
+
+    sealed, stay = recorded(plan, draw), 0
+    for block in range(1, plan.blocks):
+        stay += 1
+        if (arm := sealed[block - 1].plan.arm) != sealed[block].plan.arm:
+            counts = tuple(60 * stay * (arm in arms and stay >= every) * (np.arange(SLICES) == ends_in))
+            totals = {"latency_ms": (ms or 200 * stay) * np.array(counts), "error": counts}
+            totals = {name: ExcludedSummary(ints(counts), ints(sums)) for name, sums in totals.items()}
+            at, stay = block - (ends_in > 0), 0
+            sealed[at] = replace(sealed[at], excluded={"mixed": ints(counts)}, excluded_metrics=totals)
+    found = answer(sealed, History.begin(plan))
+    return found.verdict, {c.name for row in found.metrics for c in row.checks if c.status == "failed"}
+
+
+def ints(values):
+    return tuple(map(int, values))
+
+
+WITHHELD, SHIPPED = ("withheld", {"outlasting"}), ("better", set())
+
+
+@pytest.mark.parametrize("every", [1, 3])
+def test_a_holds_hung_requests_are_not_their_own_error(every):
+    """With `every` at 3, only holds have any."""
+    plan = experiment(1, 96, coin="staged", hold_us=24 * HOUR_US, settles_within_us=12 * HOUR_US)
+    assert (hanging(plan, (), every=every), hanging(plan, (1,), every=every)) == (SHIPPED, WITHHELD)
+
+
+@pytest.mark.parametrize(("arms", "outcome"), [((1,), WITHHELD), ((0, 1), SHIPPED)])
+def test_hung_requests_that_end_in_their_own_guard_window_count_against_their_arm(arms, outcome):
+    plan = experiment(1, 12, metrics={"latency_ms": Metric("lower"), "error": Metric("lower", margin=0.001)})
+    assert hanging(plan, arms, ends_in=SLICES - 1, ms=30) == outcome
+
+
+@pytest.mark.parametrize("ends_in", [0, SLICES - 1])
+@pytest.mark.parametrize(("arms", "outcome"), [((1,), WITHHELD), ((0, 1), SHIPPED), ((), SHIPPED)])
+def test_hung_requests_that_leave_the_mean_a_gain_count_against_a_quantile(arms, outcome, ends_in):
+    plan = experiment(1, 24, metrics={"latency_ms": Metric("lower", (0.999,))})
+    assert hanging(plan, arms, ends_in, ms=200) == outcome

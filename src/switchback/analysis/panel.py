@@ -161,11 +161,11 @@ class Panel:
         counts, sums = (fields[at : at + SLICES_USED].transpose(1, 2, 0) for at in (0, SLICES_USED))
         invalid, *left_out = fields[2 * SLICES_USED :]
         histograms = merged.over(range(blocks.start // 2, blocks.stop // 2))
-        excluded, washout, carried = (Totals(*left_out[at : at + 2]) for at in (0, 2, 4))
+        excluded, washout, carried, guard = (Totals(*left_out[at : at + 2]) for at in (0, 2, 4, 6))
         mixed = self.tallies(clusters, blocks).mixed > 0
         strays = Totals(*(each * mixed for each in excluded)) if mixed.any() else None
         return Series(
-            counts, sums, metric, histograms, invalid, excluded, washout, strays=strays, carried=carried
+            counts, sums, metric, histograms, invalid, excluded, washout, None, strays, carried, guard
         )
 
     def label_series(self, key: str, metric: Metric, clusters: Sequence[str], blocks: range) -> Series:

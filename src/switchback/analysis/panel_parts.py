@@ -25,9 +25,9 @@ FORMAT = 4
 """Servers store parts, so a release that derives anything else from a seal must raise this."""
 
 SLICES_USED = KEPT.stop
-"""The guard window is of no use here."""
-METRIC_FIELDS = 2 * SLICES_USED + 7
-"""Each slice's count, each slice's sum, the kept invalid values, `_left_out` and `_carried_over`."""
+"""No estimate uses the guard window."""
+METRIC_FIELDS = 2 * SLICES_USED + 9
+"""Each slice's count, each slice's sum, the kept invalid values, and three kinds that are left out."""
 LABEL_FIELDS = 2
 """The kept window's count and sum. There may be hundreds of these series, so they have no slices."""
 _STUCK = (
@@ -216,7 +216,8 @@ class PartBuilder:
         self._digests += bytes.fromhex(digest)
         for name, summary in seal.metrics.items():
             by_slice = *summary.slice_counts[:SLICES_USED], *summary.slice_sums[:SLICES_USED]
-            left_out = *_left_out(summary, seal.excluded_metrics.get(name)), *_carried_over(seal, name)
+            others = seal.excluded_metrics.get(name)
+            left_out = *_left_out(summary, others), *_carried_over(seal, name), *_guard(summary, others)
             self._metric(name)[0].append(place, (*by_slice, sum(summary.slice_invalid[KEPT]), *left_out))
         for key, summary in seal.by_label.items():
             self._metric(key, by_label=True)[0].append(place, (summary.count, summary.sum))
@@ -272,6 +273,15 @@ def _carried_over(seal: Seal, name: str) -> tuple[float, float]:
     if not (mixed and excluded):
         return 0, 0
     return sum(compress(excluded.slice_counts, mixed)), sum(compress(excluded.slice_sums, mixed))
+
+
+def _guard(summary: MetricSummary, excluded: ExcludedSummary | None) -> tuple[float, float]:
+    """The count and sum in the guard window, confirmed or not."""
+    both = (summary, excluded) if excluded else (summary,)
+    return (
+        sum(sum(each.slice_counts[KEPT.stop :]) for each in both),
+        sum(sum(each.slice_sums[KEPT.stop :]) for each in both),
+    )
 
 
 def _left_out(summary: MetricSummary, excluded: ExcludedSummary | None) -> tuple[float, ...]:

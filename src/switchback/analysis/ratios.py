@@ -63,6 +63,7 @@ class Ratio:
             washout=left_out(top.washout, bottom.washout),
             strays=left_out(top.strays, bottom.strays),
             carried=left_out(top.carried, bottom.carried),
+            guard=left_out(top.guard, bottom.guard),
         )
 
     def by_cluster(self) -> Floats:

@@ -155,6 +155,8 @@ class Series:
     """Those of `excluded` that are in a block with `mixed` requests, and so may be from an earlier block."""
     carried: Totals | None = None
     """Excluded in a part of the washout that has `mixed` requests, which began in the block before."""
+    guard: Totals | None = None
+    """Those of `washout` that are in the guard window, at the block's end."""
     parts: "tuple[Series, Series] | None" = None
     """A ratio's numerator and denominator. It has no sums of its own until it is measured."""
 
@@ -182,6 +184,7 @@ class Series:
             self.edges and (merged(self.edges[0]), merged(self.edges[1])),
             self.strays and Totals(*map(cut, self.strays)),
             self.carried and Totals(*map(cut, self.carried)),
+            self.guard and Totals(*map(cut, self.guard)),
             self.parts and (self.parts[0]._with(cut, merged), self.parts[1]._with(cut, merged)),
         )
 

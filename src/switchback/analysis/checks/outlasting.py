@@ -3,13 +3,16 @@
 They are excluded as `mixed` in the block where they end, whose arm need not be the one that served them. They
 are the slowest requests, and the estimate has lost them. A seal does not say which arm began them, so a
 verdict must stand whichever began those that end after the washout. Some requests end in every washout, so
-those are charged to the block before, and count only as far as the arms differ.
+those are charged to the block before, with its own guard window, and count as far as the arms differ.
 """
+
+import math
 
 import numpy as np
 
-from switchback.analysis.checks.by_arm import gap_by_arm
+from switchback.analysis.checks.by_arm import Lean
 from switchback.analysis.headline import amount
+from switchback.analysis.intervals import norm
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import Check, MetricResult
 from switchback.analysis.table import Floats, ratio
@@ -20,6 +23,8 @@ CLEAR = 2
 """In standard errors of the effect. A stray error or two is less."""
 TAIL_SHARE = 0.25
 """Of the requests beyond a quantile. So many more would move it."""
+FAR = 4
+"""In distances from the mean to a quantile, for each root of their count. Usual requests add up to less."""
 _STEP = "Run a new experiment, with a washout that is longer than the slowest request."
 
 
@@ -31,40 +36,76 @@ def check_outlasting(
     usual = measure.values * measure.contrast.seen + measure.control * ~measure.contrast.seen
     hidden = abs(float((sums - counts * usual).sum())) / _an_arm(measure)
     if hidden <= (room := max(room, CLEAR * measure.effect.se)):
-        return _in_the_next_washout(measure, room, favoured)
+        return _until_the_flip(measure, room, favoured)
     return _found(measure, f"they would move {measure.name} by {amount(hidden, measure.series.metric.unit)}")
 
 
 def check_outlasting_tail(measure: Measure, row: MetricResult, q: float) -> Check | None:
     """None unless enough of them lie beyond this quantile to move it."""
     counts, sums = _strays(measure)
-    beyond = (ratio(sums, counts) - (row.control or 0)) * (q - 0.5) > 0
-    if (share := float((counts * beyond).sum()) / _an_arm(measure)) <= TAIL_SHARE * min(q, 1 - q):
+    beyond, enough = (ratio(sums, counts) - (row.control or 0)) * (q - 0.5) > 0, TAIL_SHARE * min(q, 1 - q)
+    if (share := float((counts * beyond).sum()) / _an_arm(measure)) > enough:
+        return _found(measure, f"they would put {share:.2%} more of its requests beyond {row.name}")
+    # Only totals are known, so as many are taken to lie beyond it as their harm could put there.
+    counts, harm = _around_the_end(measure)
+    reach = abs((row.control or 0) - measure.control)
+    slow = np.minimum(counts, ratio(harm, np.asarray(reach))) * (harm > FAR * reach * np.sqrt(counts))
+    share, schedule = _gap(measure, slow), measure.table.schedule
+    if share <= enough or not Lean.of(schedule, slow, Arm.TREATMENT).one_sided:
         return None
-    return _found(measure, f"they would put {share:.2%} more of its requests beyond {row.name}")
+    return _held_back(measure, Arm.TREATMENT, f"could put {share:.2%} more of its requests beyond {row.name}")
 
 
-def _in_the_next_washout(measure: Measure, room: float, favoured: tuple[Arm, ...]) -> Check | None:
-    """As when requests hang under one arm until the flip frees them."""
+def _until_the_flip(measure: Measure, room: float, favoured: tuple[Arm, ...]) -> Check | None:
+    """As when requests hang under one arm until the flip frees them.
+
+    A hold's all end at once. Such spikes must not be their own error, so the other arm shows what is chance.
+    """
+    harm = _around_the_end(measure)[1]
+    gap = _gap(measure, harm)
+    arm = Arm.TREATMENT if gap > 0 else Arm.CONTROL
+    if arm not in favoured or abs(gap) <= room:
+        return None
+    requests, other = _requests(measure), measure.table.schedule.arms == 1 - arm
+    left = (harm - requests * ratio(harm[other].sum(), requests[other].sum())) * other
+    if abs(gap) * requests[other].sum() <= CLEAR * math.sqrt(2) * norm(left.sum(axis=0)):
+        return None
+    size = amount(abs(gap), measure.series.metric.unit)
+    return _held_back(measure, arm, f"make its {measure.name} worse by {size}")
+
+
+def _around_the_end(measure: Measure) -> tuple[Floats, Floats]:
+    """By block: its requests that ended in its guard window or the next washout, and their harm in all."""
     series, seen = measure.series, measure.contrast.seen
-    if not (series.carried and series.washout and series.carried.counts.any()):
-        return None
-    worse = 1 if series.metric.better == "lower" else -1
-    usual = worse * np.where(seen, measure.values, measure.control)
-    counts, sums = (each[:, 1:] for each in series.carried)
-    # Others are excluded beside them, around the flip. Those are as good as one of the two blocks.
-    harm = np.pad(worse * sums - counts * np.maximum(usual[:, :-1], usual[:, 1:]), ((0, 0), (0, 1)))
-    requests = measure.recorded + series.washout.counts
-    if not (gap := gap_by_arm(measure.table.schedule, ratio(harm, requests), requests)):
-        return None
-    arm = Arm.TREATMENT if gap.value > 0 else Arm.CONTROL
-    if arm not in favoured or abs(gap.value) <= max(room, CLEAR * gap.se):
-        return None
-    finding = (
-        f"Requests that began under {arm.label} and ended in the next block's washout, which no estimate "
-        f"counts, make its {measure.name} worse by {amount(abs(gap.value), series.metric.unit)}."
+    if not (series.carried and series.guard):
+        return 0 * measure.counts, 0 * measure.counts
+    counts, sums = (
+        (own + np.pad(later[:, 1:], ((0, 0), (0, 1)))) * (_requests(measure) > 0)
+        for own, later in zip(series.guard, series.carried, strict=True)
     )
-    step = f"Find out why requests under {arm.label} do not end until its block has, and run again."
+    worse = 1 if series.metric.better == "lower" else -1
+    usual = np.pad(worse * np.where(seen, measure.values, measure.control), ((0, 0), (0, 1)), "edge")
+    # Others end beside them, around the flip. Those are as good as one of the two blocks.
+    return counts, worse * sums - counts * np.maximum(usual[:, :-1], usual[:, 1:])
+
+
+def _requests(measure: Measure) -> Floats:
+    return measure.recorded + (measure.series.washout.counts if measure.series.washout else 0)
+
+
+def _gap(measure: Measure, totals: Floats) -> float:
+    """For each request, under treatment less under control."""
+    requests, arms = _requests(measure), measure.table.schedule.arms
+    control, treatment = (float(ratio(totals[arms == arm].sum(), requests[arms == arm].sum())) for arm in Arm)
+    return treatment - control
+
+
+def _held_back(measure: Measure, arm: Arm, harm: str) -> Check:
+    finding = (
+        f"Requests that began under {arm.label} and ended at the very end of their block or in the next "
+        f"washout, which no estimate counts, {harm}."
+    )
+    step = f"Find out why requests under {arm.label} do not end until its block does, and run again."
     return Check(NAME, measure.table.doubt, finding, step)
 
 
