@@ -247,6 +247,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An interrupted `remove` could not be run again](bug-interrupted-remove.md)
 - [An interrupted restore of a split cluster could not be run again](bug-interrupted-restore-of-split-cluster.md)
 - [An interrupted rotation skipped a step](bug-interrupted-rotate-skips-a-step.md)
+- [An undecided run's interval ignored blocks that treatment silenced](bug-interval-ignored-silenced-blocks.md)
 - [An edit of `keep_raw` hid the blocks that were kept](bug-keep-raw-edit-hides-blocks.md)
 - [Counts that 0.3.0 had exactly were left out as uncertain](bug-known-counts-left-out.md)
 - [Kubernetes refused the Secrets of an install on S3](bug-kubernetes-secrets-too-large.md)
@@ -282,6 +283,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
 - [A refused connection was taken for a cache that serves nothing](bug-refusal-taken-for-a-stopped-cache.md)
 - [A release at the hour when holds flip gave verdicts on no effect](bug-releases-at-the-hour-of-a-flip.md)
+- [A leak shipped if a restart cut it short](bug-restart-hid-a-leak.md)
 - [An agent that was restarted with a new `--setting` never excluded anything again](bug-restarted-agent-never-excludes.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [After one bad bit in a checkpoint, a restore dropped all of a cluster's raw rows](bug-restore-drops-rows-behind-a-bad-state.md)
@@ -313,6 +315,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A standby exporter never took over from a dead one](bug-standby-exporter-never-takes-over.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
 - [Tests were eased, and the manual dropped promises, without a word](bug-tests-and-manual-were-eased.md)
+- [analyze counted a spreadsheet's total as a cluster](bug-total-counted-as-a-cluster.md)
+- [An edit that was undone before it took effect broke results for good](bug-undone-edit-broke-results.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)
 - [The upgrade from 0.3.0 locked stored experiments for good](bug-upgrade-locks-stored-experiments.md)
