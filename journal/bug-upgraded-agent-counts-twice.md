@@ -20,9 +20,12 @@ the span that the old stream left, and the new stream could count from before th
 A name with a machine in it that has no owner takes over from the ended owner of the bare name. It counts from that end,
 and its first report ends the old span. Logs of format 3 and before are replayed as they were.
 
-An old agent that was killed has not ended when the new one starts, and the ledger cannot tell it from a live one on
-another machine. That case is still open, and is in the README's known issues.
+That first fix left out an old agent that was killed, or whose last report comes late. It has not ended when the new one
+starts, and the ledger cannot tell it from a live one on another machine. Standing by until it ends would leave such a
+machine uncounted. So the new name counts from the present, which is right in both cases. When the old stream ends, its
+spans are cut short at that time, unless it has reported on a later one.
 
 ## Test
 
-`test_a_name_with_a_machine_takes_over_from_the_ended_owner_of_the_bare_name` in `tests/ledger/test_sources.py`.
+`test_a_name_with_a_machine_takes_over_from_the_ended_owner_of_the_bare_name` and the three after it, in
+`tests/ledger/test_sources.py`.

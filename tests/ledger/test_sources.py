@@ -160,3 +160,48 @@ def test_a_name_with_a_machine_takes_over_from_the_ended_owner_of_the_bare_name(
     story.report(100, other)
     (gap,) = story.ledger.seal("e", 0).missing
     assert (gap.node, gap.from_us, gap.to_us) == (bare, START + 9 * S, START + 15 * S)
+
+
+def upgraded_before_its_end():
+    """The bare name's owner last reports at second 10, and a name with a machine joins at second 12."""
+    story, name = Story(), on_machine("t", "host", "0" * 12)
+    story.at(1, Upgrade(4), Leave(B, None))
+    story.report(10, A, CacheReport(source=SourceReport()))
+    story.at(12, Join(C, name, "source", START + 12 * S))
+    story.report(13, C, CacheReport(source=SourceReport()))
+    return story, name
+
+
+def spans_named(story):
+    story.report(100, C, CacheReport(source=SourceReport()))
+    return [
+        ((gap.from_us - START) // S, (gap.to_us - START) // S) for gap in story.ledger.seal("e", 0).missing
+    ]
+
+
+@pytest.mark.parametrize("end", [Leave(A, START + 30 * S), Mark(A, True, None)], ids=["delivered", "gone"])
+def test_an_agent_that_is_killed_and_upgraded_does_not_count_a_local_target_again(end):
+    story, name = upgraded_before_its_end()
+    assert uncounted_from_us(story.ledger.state, name, C) == START + 12 * S
+    story.at(40, end)
+    assert spans_named(story) == [(10, 12)]
+
+
+@pytest.mark.parametrize(("stopped_s", "named"), [(11, (11, 12)), (30, (30, 100))], ids=["late", "elsewhere"])
+def test_an_old_agent_s_last_span_is_cut_short_only_if_it_stopped_before_the_new_one_began(stopped_s, named):
+    story, _ = upgraded_before_its_end()
+    last = CacheReport(source=SourceReport(unread=((START + stopped_s * S, START + 900 * S),)))
+    batch = decode_batch(encode_batch(A, 1, START + stopped_s * S, []))
+    data = msgspec.msgpack.encode(msgspec.structs.replace(batch, cache=last))
+    story.at(30, Deliver(data, 0, False), Leave(A, None))
+    assert spans_named(story) == [named]
+
+
+def test_a_new_agent_that_restarts_beside_an_old_one_on_another_machine_ends_its_own_span():
+    (story, name), heir = upgraded_before_its_end(), "d" * 32
+    story.report(20, C, CacheReport(source=SourceReport(unread=((START + 19 * S, START + 900 * S),))))
+    story.at(21, Leave(C, None), Join(heir, name, "source", START + 21 * S))
+    for time_s, stream in (22, heir), (100, heir), (100, A):
+        story.report(time_s, stream, CacheReport(source=SourceReport()))
+    (gap,) = story.ledger.seal("e", 0).missing
+    assert (gap.from_us, gap.to_us) == (START + 19 * S, START + 22 * S)

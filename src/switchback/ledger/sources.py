@@ -71,11 +71,25 @@ def _server_of(stream: RosterEntry) -> str:
 
 
 def _forerunner(state: State, key: str) -> Owner | None:
-    """The ended owner of the name that an agent of 0.4.0 gave the same source, with no machine in it."""
+    """The owner of the name that an agent of 0.4.0 gave the same source, with no machine in it."""
     if state.format <= 3 or (bare := without_machine(key)) is None:
         return None
-    ended = ((name, owner) for name, owner in state.roster.owners.items() if owner.ended_us is not None)
-    return next((owner for name, owner in ended if beside_host(name) == bare), None)
+    return next((owner for name, owner in state.roster.owners.items() if beside_host(name) == bare), None)
+
+
+def _awaits_forerunner(state: State, key: str, owner: Owner) -> bool:
+    """It began before that had ended, so `release` is yet to cut the other's last spans short."""
+    before = state.roster.streams.get(owner.before or "")
+    if state.format <= 3 or not before:
+        return False
+    return before.ended_us is None and without_machine(key) == beside_host(before.node)
+
+
+def _cut_gaps(stream: RosterEntry, heir_from_us: int) -> None:
+    stream.gaps = tuple(
+        msgspec.structs.replace(gap, to_us=min(gap.to_us, max(heir_from_us, gap.from_us)))
+        for gap in stream.gaps
+    )
 
 
 def _claim(state: State, stream_id: str, name: str) -> None:
@@ -89,7 +103,10 @@ def _claim(state: State, stream_id: str, name: str) -> None:
     elif last.stream == stream_id:
         last.ended_us = None
     elif last.ended_us is not None:
-        roster.owners[name] = Owner(stream_id, max(last.from_us, last.ended_us), last.before or last.stream)
+        before = last.stream if _awaits_forerunner(state, name, last) else last.before or last.stream
+        roster.owners[name] = Owner(stream_id, max(last.from_us, last.ended_us), before)
+    elif name not in roster.owners:  # The forerunner may be dead, or live on another machine.
+        roster.owners[name] = Owner(stream_id, state.at_us, last.stream)
 
 
 def release(state: State, stream_id: str) -> None:
@@ -98,6 +115,11 @@ def release(state: State, stream_id: str) -> None:
     for name in _key(state, stream.node), _server_of(stream):
         if (owner := state.roster.owners.get(name)) and owner.stream == stream_id:
             owner.ended_us = stream.ended_us
+    for name, heir in state.roster.owners.items() if state.format > 3 else ():
+        if heir.before == stream_id and without_machine(name) == beside_host(stream.node):
+            if stream.watermark_us <= heir.from_us:  # Or else they ran side by side, on two machines.
+                _cut_gaps(stream, heir.from_us)
+            heir.before = None
 
 
 def uncounted_from_us(state: State, name: str, stream_id: str) -> int | None:
@@ -133,13 +155,10 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
         report = msgspec.structs.replace(
             report, state=SourceState(report.state.problems, report.state.server)
         )
-    owner = roster.owners.get(_key(state, stream.node))
-    if owner and owner.before and owner.stream == stream_id:
+    owner = roster.owners.get(key := _key(state, stream.node))
+    if owner and owner.before and owner.stream == stream_id and not _awaits_forerunner(state, key, owner):
         if before := roster.streams.get(owner.before):
-            before.gaps = tuple(
-                msgspec.structs.replace(gap, to_us=min(gap.to_us, max(stream.watermark_us, gap.from_us)))
-                for gap in before.gaps
-            )
+            _cut_gaps(before, stream.watermark_us)
         owner.before = None
     for from_us, to_us in report.unread:
         if stream.gaps and (last := stream.gaps[-1]).reason == "unread" and last.to_us == from_us:

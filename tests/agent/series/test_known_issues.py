@@ -6,14 +6,10 @@ from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.points import Reading
 from switchback.agent.series.turnover import Turnover
 from switchback.agent.series.twins import Twins
-from switchback.ledger.records import Join, Leave, Upgrade
-from switchback.ledger.sources import uncounted_from_us
-from switchback.wire.source_names import on_machine
 from tests.agent.series.meters import Bench, attributes, counter, gauge, level, rules, us
 from tests.agent.series.test_first_values import observed
 from tests.agent.series.test_increases import ONE, page
 from tests.agent.series.test_unknown_increases import asked, relayed
-from tests.ledger.test_sources import START, A, B, C, S, Story
 
 PYTHON = {"telemetry.sdk.language": "python"}
 
@@ -105,13 +101,3 @@ def test_a_series_that_has_left_an_observable_gauge_is_not_named_for_ever():
         points += [point | {"attributes": attributes(queue="deleted")}] * (at_s < 50)
         bench.export(depth)
     assert all(to_s < 900 for _, to_s in bench.settle().named("depth"))
-
-
-@known("A machine's name takes over from the name that 0.4.0 gave the same source only once that has ended.")
-def test_an_agent_that_is_killed_and_upgraded_does_not_count_a_local_target_again():
-    story, name = Story(), on_machine("t", "host", "0" * 12)
-    story.at(1, Upgrade(4), Leave(B, None))
-    story.report(10, A)
-    story.at(11, Join(C, name, "source", START + 11 * S))
-    from_us = uncounted_from_us(story.ledger.state, name, C)
-    assert from_us is None or from_us >= START + 10 * S
