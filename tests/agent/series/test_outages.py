@@ -19,7 +19,7 @@ from switchback.node.spool.folder import MemoryFolder
 from switchback.spans import union
 from switchback.wire.messages import ExperimentGrant, Grant, GrantedRun
 from switchback.wire.series import UNTIL_READ_US
-from tests.agent.series.meters import S, T, counter, ratio, request, us
+from tests.agent.series.meters import S, T, counter, exports, ratio, request, us
 from tests.agent.series.test_increases import ONE
 
 OTHER = ratio("other", "other", "other")
@@ -167,3 +167,36 @@ def test_deltas_that_are_refused_while_no_server_answers_are_named(line, monkeyp
 
     asyncio.run(export())
     assert line.named("one") == [(15, 25)]
+
+
+def exported_once(line, count):
+    """A process adds to a counter just before its only export, at second 5."""
+    line.grant(source := line.source(), experiment("e", ONE, 0, 30))
+    line.now_s, body = 5, request(counter("asked_total", (4.999, 5, count), delta=True))
+    (export,) = exports(body, source.rules)
+    asyncio.run(source.see(Reading(export.page, us(5), us(5), (0, 0), False), source.rules, 190 * S))
+    asyncio.run(source.settle())
+    return source
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_a_death_that_is_known_only_after_the_experiment_is_named_whole(line, is_answered):
+    """Answers that are late get a later span named first."""
+    source = exported_once(line, 200)
+    for line.now_s in range(6, 195):
+        if line.now_s % 10 == 0:
+            line.grant(source, *[experiment("e", ONE, line.now_s, 30)] if line.now_s < 30 else ())
+        line.is_up = is_answered or line.now_s < 100
+        source.rest(patience_us=None)
+        source.on_ack(source.spool.progress.next_seq)
+    source.end("unread")
+    assert line.named("one") == [(5, 194)]
+
+
+def test_no_block_stops_waiting_for_an_idle_process_before_its_first_value_is_named(line):
+    source = exported_once(line, 200)
+    line.now_s = 215
+    line.grant(source, experiment("e", ONE, 215, 300))
+    source.idle(190 * S)
+    assert line.watermark_s == 25
+    assert any(each.most == 200 for _, report in line.sent if report for each in report.uncertain)

@@ -16,7 +16,7 @@ from typing import Literal, TypeVar
 
 from switchback.agent.cache.observer import Observations
 from switchback.agent.series.meter import Meter, Part, Settled
-from switchback.agent.series.points import Reading
+from switchback.agent.series.points import MEMORY, Reading
 from switchback.agent.series.rules import UNLISTED, Rules
 from switchback.agent.series.stamps import Past, Stamps, blocks_at
 from switchback.agent.series.unscheduled import scheduled_until_us, unscheduled
@@ -28,7 +28,7 @@ from switchback.node.spool.orphans import new_folder
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US
 from switchback.schedule.selectors import Selector
-from switchback.spans import Span, union
+from switchback.spans import Span, Spans, minus, union
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.batch import Rows
 from switchback.wire.limits import MAX_GROUPS
@@ -85,7 +85,9 @@ class Source(AgentStream):
         self._ever_owned = False
         self._set_back_to_us = 0
         self._told = SourceState()
-        self._owned_until_us = self._watermark_us = self._named_until_us = self._cut_us = 0
+        self._owned_until_us = self._watermark_us = self._cut_us = 0
+        self._named: Spans = ()
+        """The latest that it has named `unread`. An earlier one may be known only after a later."""
         self.needs_schedule = spool.origin.role == "source"
         """Series go uncounted while it has none."""
         self._sent_us = 0
@@ -147,7 +149,8 @@ class Source(AgentStream):
     def _follow_set_back(self) -> None:
         """Fleet time goes back only while no experiment runs, so the source can begin afresh."""
         if (now := self.now()) and max(self._watermark_us, self._born_us) > now.high_us + NEWBORN_WAIT_US:
-            self._watermark_us = self._named_until_us = self._claimed_us = self._set_back_to_us = now.low_us
+            self._watermark_us = self._claimed_us = self._set_back_to_us = now.low_us
+            self._named = ((0, now.low_us),)
             self._sent_us = min(self._sent_us, now.low_us)
             self.listed_us = min(self.listed_us, now.low_us)
             if self.meter:
@@ -296,6 +299,8 @@ class Source(AgentStream):
     def idle(self, lag_us: int) -> None:
         """It is known to have had nothing to count, until so long ago."""
         if self.owns and self.meter and self.meter.is_settled and (now := self.now()):
+            if self.meter.withheld:  # No next reading has come to decide on it.
+                self._settle_last()
             self.meter.complete_us = max(self.meter.complete_us, now.low_us - lag_us)
             if self._is_due(self.meter.complete_us):
                 span = self._watermark_us, self.meter.complete_us
@@ -402,8 +407,8 @@ class Source(AgentStream):
         asks: bool = True,
     ) -> None:
         """It `asks` for a grant if a block waits for one."""
-        spans = union((max(from_us, self._named_until_us), to_us) for from_us, to_us in unread)
-        self._named_until_us = spans[-1][1] if spans else self._named_until_us
+        spans = minus(union(unread), self._named)
+        self._named = union(self._named, spans)[-MEMORY:]
         self._watermark_us, self._cut_us = max(self._watermark_us, watermark_us), self._clock.monotonic_us()
         by_metric: dict[str, list[Uncertain]] = defaultdict(list)
         for each in uncertain:
