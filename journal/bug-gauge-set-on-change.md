@@ -18,10 +18,19 @@ A gauge that a live source stops giving is named `uncertain` until it is back, u
 mend that. So is one that is refused. A point with no value is invalid in a gauge, and refused in a counter.
 
 Letting the last value stand was rejected. It is right for a gauge that is set, and wrong for an observed one whose
-series has gone, and OTLP does not say which it is. The price is that such a series is named for as long as its process
-exports.
+series has gone, and OTLP does not say which it is.
+
+A model tester of the fixes showed the price: one deleted queue was named in every later block. A cumulative SDK exports
+a gauge again whether or not it was set, so there a series that is absent has gone. It is no longer named if others of
+its name are still given, and the exports have cumulative counters and no deltas. For Python the version says so
+instead: 1.45 keeps a gauge that was set, and 1.44 does not.
+
+With deltas the two cases are the same bytes, as `tests/agent/series/test_same_bytes.py` shows with the stock SDK, so
+they are still named. So is a gauge with no series left, whose callback may be failing. Ending the doubt after five
+minutes, or for a series that had been in every export, was rejected: a pool whose size stops changing would again drop
+out of the sum in silence. A Collector that makes deltas cumulative hides the evidence.
 
 ## Test
 
-`test_a_gauge_that_a_live_source_no_longer_exports_is_named_until_it_is_back` and the two after it, in
+`test_a_gauge_that_a_live_source_no_longer_exports_is_named_until_it_is_back` and the five after it, in
 `tests/agent/series/test_gauges.py`.

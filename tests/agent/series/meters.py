@@ -110,7 +110,7 @@ class Bench:
             if self.cadence.is_next(export):
                 self.settle(final=False)
             self._now_s = max(self._now_s, export.end_us / S - T)
-            reading = Reading(export.page, export.end_us, export.end_us, (0, 0), False)
+            reading = Reading(export.page, export.end_us, export.end_us, (0, 0), False, self.line)
             self.meter.see(reading, self.rules, self.cadence.patience_us)
             if lost := self.cadence.take(export, self.line):
                 self.uncertain[""].append(lost)

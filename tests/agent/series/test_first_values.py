@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.agent.series.meters import ERROR, Bench, counter
+from tests.agent.series.meters import ERROR, Bench, counter, level, ratio
 from tests.agent.series.test_increases import ONE, page
 
 
@@ -65,3 +65,98 @@ def test_a_series_that_was_hidden_until_it_was_forgotten_is_not_counted_again():
     for at_s in range(1, 90):
         bench.scrape(at_s, page({"200": 0} | ({} if 1 < at_s < 80 else {"500": 7})))
     assert not bench.stored
+
+
+PYTHON, NODE = ({"telemetry.sdk.language": each} for each in ("python", "nodejs"))
+
+
+def exported(bench, start_s, values, delta, *, name="asked_total", has_gauge=True, times_s=None, sdk=PYTHON):
+    """As `observed`, and with a gauge, whose callback may be slow."""
+    total, last_s = 0, start_s
+    for at_s, value in zip(times_s or range(20, 99, 10), values, strict=False):
+        total += value
+        point = (last_s, at_s, value) if delta else (start_s, at_s, total)
+        bench.export(counter(name, point, delta=delta), *[level("cpu", at_s, 1)] * has_gauge, **sdk)
+        last_s = at_s
+    return bench.settle()
+
+
+@pytest.mark.parametrize("delta", [False, True])
+@pytest.mark.parametrize(
+    ("takes_s", "past", "has_gauge", "sdk"),
+    [
+        (0.2, 50_000, True, PYTHON),
+        (1, 4000, True, PYTHON),
+        (25, 50_000, True, PYTHON),
+        (2, 50_000, False, PYTHON),
+        (45, 50_000, False, NODE),
+    ],
+    ids=["a gauge", "a smaller past", "a slower gauge", "a callback that fails", "an earlier reader"],
+)
+def test_an_observed_counter_brings_no_past_though_its_collection_is_slow(
+    takes_s, past, has_gauge, sdk, delta
+):
+    bench = exported(
+        Bench(ONE), 60 - takes_s, [past, 100, 100], delta, has_gauge=has_gauge, times_s=(60, 70, 80), sdk=sdk
+    )
+    assert bench.stored["one"] == 200 and bench.named("one") == [(60 - takes_s, 60)]
+
+
+@pytest.mark.parametrize("delta", [False, True])
+def test_a_counter_that_is_first_observed_in_a_later_slow_collection_brings_no_past(delta):
+    bench = Bench(ONE, ratio("other", "other", "other"))
+    bench.export(counter("other", (5, 10, 1), delta=delta), **PYTHON)
+    assert exported(bench, 19.8, [50_000, 100, 100], delta).stored["one"] == 200
+
+
+def test_a_process_that_restarts_under_the_same_name_with_deltas_brings_no_past():
+    bench = exported(Bench(ONE), 19.8, [50_000, 100], delta=True)
+    bench.line = object()
+    assert exported(bench, 39.8, [50_100, 100], delta=True, times_s=(40, 50)).stored["one"] == 200
+
+
+@pytest.mark.parametrize("delta", [False, True])
+@pytest.mark.parametrize("sdk", [PYTHON, NODE], ids=["python", "nodejs"])
+@pytest.mark.parametrize(
+    ("values", "times_s"),
+    [([5000], None), ([5000, 0], (20, 20.3)), ([900, 0, 0], None), ([500_000, 2_000_000], None)],
+    ids=["a job", "a flush and a shutdown", "a burst", "a busy start"],
+)
+def test_a_young_process_with_a_gauge_has_its_first_traffic_counted(values, times_s, sdk, delta):
+    bench = exported(Bench(ONE), 18, values, delta, times_s=times_s, sdk=sdk)
+    assert bench.stored["one"] == sum(values) and not bench.named("one")
+
+
+@pytest.mark.parametrize(("start_s", "has_gauge"), [(58, False), (25, True)])
+def test_a_first_burst_that_no_callback_explains_is_counted(start_s, has_gauge):
+    bench = exported(Bench(ONE), start_s, [5000, 0], delta=False, has_gauge=has_gauge, times_s=(60, 70))
+    assert bench.included("one")[0] == 5000 and not bench.named("one")
+
+
+@pytest.mark.parametrize("delta", [False, True])
+def test_a_burst_in_a_new_series_of_a_known_counter_is_counted(delta):
+    bench = Bench(ERROR)
+    for at_s in 10, 20, 30:
+        points = [(at_s - 10, at_s, 10, {"code": "200"}) if delta else (0, at_s, at_s, {"code": "200"})]
+        points += [(19.5, at_s, 9000, {"code": "500"})] * (at_s == 20 or (at_s > 20 and not delta))
+        bench.export(counter("asked_total", *points, delta=delta), level("cpu", at_s, 1), **PYTHON)
+    assert bench.settle().included("error") == (9030, 9000)
+
+
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_a_worker_s_first_flush_counts_once_its_deltas_show_that_it_is_not_observed(is_relayed):
+    """Python gives an observed counter at every collection. A Collector may have lost one, though."""
+    bench = Bench(ONE)
+    bench.line = None if is_relayed else bench.line
+    for point in (19.999, 20, 200), (26, 28, 200):
+        bench.export(counter("asked_total", point, delta=True), **PYTHON)
+    assert bench.settle().included("one")[0] == 400 - 200 * is_relayed
+
+
+@pytest.mark.parametrize("language", ["python", "go"])
+def test_a_small_past_of_errors_is_not_charged_to_later_requests(language):
+    bench = Bench(ratio("failed", "errors", "asked_total"))
+    for at_s, asked in (20, 50_000), (30, 50_100):
+        counters = counter("asked_total", (19, at_s, asked)), counter("errors", (19, at_s, 900))
+        bench.export(*counters, **{"telemetry.sdk.language": language})
+    assert bench.settle().included("failed") == (100, 0)

@@ -6,7 +6,7 @@ import pytest
 from switchback.analysis.from_series import _over_time
 from switchback.analysis.table import Series, Totals
 from switchback.schedule.experiment import Metric
-from tests.agent.series.meters import Bench, counter, gauge, level, ratio, us
+from tests.agent.series.meters import Bench, attributes, counter, gauge, level, ratio, us
 
 MEMORY = gauge("memory", "memory_bytes")
 
@@ -88,6 +88,47 @@ def test_a_gauge_that_a_live_source_no_longer_exports_is_named_until_it_is_back(
         bench.export(counter("other", (-9, at_s, 1)), *[level("memory.bytes", at_s, value)] * set_now)
     assert bench.settle().named("memory") == [(15, 300)] * bool(value)
     assert ("every export" in bench.said("memory")) == bool(value)
+
+
+def python(version):
+    return {"telemetry.sdk.language": "python", "telemetry.sdk.version": version}
+
+
+def queues(queues_at, resource, delta=None):
+    """Each queue has a depth of 3. Unless `delta` is None, the exports have a counter too."""
+    bench = Bench(gauge("depth", "depth"))
+    for at_s in range(0, 400, 10):
+        depth = level("depth", at_s, 3)
+        (point,) = depth["gauge"]["dataPoints"]
+        depth["gauge"]["dataPoints"] = [point | {"attributes": attributes(queue=q)} for q in queues_at(at_s)]
+        other = (
+            [counter("other", (at_s - 10 if delta else -9, at_s, 1), delta=delta)]
+            if delta is not None
+            else []
+        )
+        bench.export(depth, *other, **resource)
+    return bench.settle()
+
+
+@pytest.mark.parametrize("lives_s", [(0, 50), (20, 30)])
+@pytest.mark.parametrize(
+    ("resource", "delta"), [(python("1.45.0"), None), (python("2.0.0b1"), True), ({}, False)], ids=str
+)
+def test_a_series_that_has_left_an_observable_gauge_is_not_named(resource, delta, lives_s):
+    bench = queues(lambda at_s: "ab" if lives_s[0] <= at_s < lives_s[1] else "a", resource, delta)
+    assert bench.included("depth", 0) == (100, 300 + 3 * (lives_s[1] - lives_s[0]))
+    assert bench.included("depth", 2) == (100, 300) and not bench.named("depth")
+
+
+@pytest.mark.parametrize(("resource", "delta"), [(python("1.44.0"), False), ({}, True), ({}, None)], ids=str)
+def test_a_series_that_may_only_not_have_been_set_is_named_though_others_are_given(resource, delta):
+    bench = queues(lambda at_s: "ab" if at_s < 50 or at_s >= 300 else "a", resource, delta)
+    assert bench.named("depth") == [(50, 300)]
+
+
+def test_a_gauge_whose_callback_fails_is_named_until_it_gives_any_series_again():
+    bench = queues(lambda at_s: "ab" if at_s < 50 else "a" * (at_s >= 200), python("1.45.0"), delta=False)
+    assert bench.named("depth") == [(50, 200)]
 
 
 def test_a_gauge_that_was_only_in_a_first_export_is_named():

@@ -14,12 +14,8 @@ from tests.agent.series.test_unknown_increases import asked, relayed
 PYTHON = {"telemetry.sdk.language": "python"}
 
 
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def same_bytes_as(what):
-    return known(f"It has the same bytes as {what}.")
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"It has the same bytes as {what}.")
 
 
 @same_bytes_as("a swap to an older process")
@@ -80,19 +76,13 @@ def test_a_target_that_crashes_and_is_replaced_after_two_minutes_has_died():
     assert turnover.pair(us(120), [0], arrives=True)
 
 
-@known("A Python series that is over 0.1 s old at its first export is taken on trust.")
-@pytest.mark.parametrize("delta", [False, True])
-def test_an_observed_counter_brings_no_past_though_its_collection_is_slow(delta):
-    assert observed(19.8, [50_000, 100, 100], delta, **PYTHON).included("one")[0] == 200
-
-
 @same_bytes_as("the past of an observed counter")
 @pytest.mark.parametrize("delta", [False, True])
 def test_what_a_job_first_adds_just_before_its_export_is_counted(delta):
     assert observed(19.999, [200], delta, **PYTHON).included("one")[0] == 200
 
 
-@known("Nothing ends the doubt that it may have kept its value.")
+@same_bytes_as("a gauge that is exported only when it is set")
 def test_a_series_that_has_left_an_observable_gauge_is_not_named_for_ever():
     bench = Bench(gauge("depth", "depth"))
     for at_s in range(0, 1000, 10):

@@ -5,59 +5,113 @@ scraped series with no `_created` has no date at all. So a first value that is t
 waits one reading, and counts only if its series goes on at a pace that would have made it.
 """
 
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 
 from switchback.agent.series.intervals import LATE, Doubt, First, Increase, Interval, earliest_us
-from switchback.agent.series.points import Point, Series
+from switchback.agent.series.points import COLLECTION_US, Point, Reading, Series
 from switchback.clock import SECOND_US
 
 PLAUSIBLE_UNDATED, _PLAUSIBLE_AT_START = 100, 1000
-_COLLECTION_US, _PLAUSIBLE_EVERY_US = SECOND_US // 10, 100
-"""A series that is no older than the first may have begun in the collection that exports it."""
-_DATING_EACH_SERIES = {("telemetry_sdk_language", each) for each in ("python", "nodejs")}
+_PLAUSIBLE_EVERY_US = 100
+_PYTHON, _NODE = (("telemetry_sdk_language", each) for each in ("python", "nodejs"))
+"""These date each series by itself. Python dates an observed one before the later callbacks have run, and
+Node.js when any of its readers first collects it."""
+_PYTHONS_TIMEOUT_US = 30 * SECOND_US
+"""For all the callbacks of one collection."""
 _FASTER = 3
+_PACED_AFTER_US = SECOND_US
+"""A sooner export may be that of a shutdown just after a flush, which shows no pace."""
+_NAMES_KEPT = 4096
 
 
-def exported_first(series: Series, point: Point, may_be_sdks_start: bool) -> First | None:
-    """None if it cannot hold a past. A histogram is never observed."""
-    if point.buckets is not None or not point.start_us:
-        return None
-    if (span_us := point.end_us - point.start_us) < _COLLECTION_US:
-        return First(span_us, span_us / _PLAUSIBLE_EVERY_US)
-    if may_be_sdks_start and _DATING_EACH_SERIES.isdisjoint(series.shared):
-        return First(span_us, _PLAUSIBLE_AT_START)
-    return None
+class Beginnings:
+    """Which first values of a source's exports need proof."""
+
+    def __init__(self) -> None:
+        self._rounds: OrderedDict[tuple[object, str], int] = OrderedDict()
+        """In which each name first came on each line. A new line may be a new process's."""
+        self._line: object = None
+        self._round, self._shows_callbacks = 0, False
+        self._deltas: dict[Series, tuple[object, First]] = {}
+        """Python's that are yet to be decided, each with its line."""
+
+    def see(self, reading: Reading, round_: int) -> None:
+        if round_ != self._round:
+            self._deltas = {series: each for series, each in self._deltas.items() if each[1].is_new is None}
+        self._line, self._round, self._shows_callbacks = reading.line, round_, reading.page.shows_callbacks
+        for name in () if reading.whole else {series.name for series, _ in reading.page.points}:
+            self._rounds.setdefault((reading.line, name), round_)
+            self._rounds.move_to_end((reading.line, name))
+        while len(self._rounds) > _NAMES_KEPT:
+            self._rounds.popitem(last=False)
+
+    def first(self, series: Series, point: Point, may_be_sdks_start: bool) -> First | None:
+        """None if it cannot hold a past. A histogram is never observed."""
+        if point.buckets is not None or not point.start_us:
+            return None
+        span_us = point.end_us - point.start_us
+        for_its_age = span_us / _PLAUSIBLE_EVERY_US
+        if span_us < COLLECTION_US:
+            return First(span_us, for_its_age)
+        if series.shared.isdisjoint((_PYTHON, _NODE)):
+            return First(span_us, _PLAUSIBLE_AT_START) if may_be_sdks_start else None
+        if _PYTHON in series.shared and span_us >= _PYTHONS_TIMEOUT_US:
+            return None
+        if may_be_sdks_start and (self._shows_callbacks or _NODE in series.shared):
+            return First(span_us, _PLAUSIBLE_AT_START, plausible_alone=for_its_age)
+        is_new_name = self._rounds.get((self._line, series.name)) == self._round
+        return First(span_us, for_its_age) if may_be_sdks_start or is_new_name else None
+
+    def first_delta(self, series: Series, point: Point, may_be_sdks_start: bool) -> First | None:
+        """For one that does not begin where the last of its series ended.
+
+        Python leaves such a gap only in a counter that is added to, so then the last held no past either.
+        """
+        line, last = self._deltas.pop(series, (None, None))
+        if last and line is self._line and last.is_new is None:
+            last.is_new = True
+            return None
+        first = self.first(series, point, may_be_sdks_start)
+        if first and point and self._line and _PYTHON in series.shared:
+            self._deltas[series] = self._line, first
+        return first
 
 
 class Firsts:
     def __init__(self) -> None:
         self.held: list[Interval] = []
-        self._waiting: list[list[tuple[Increase, First]]] = []
-        """Those of the last reading, by name."""
+        self._waiting: list[tuple[list[tuple[Increase, First]], int]] = []
+        """The first values of one name in one reading, and its time."""
 
     @property
     def held_from_us(self) -> int | None:
         return earliest_us(self.held)
 
-    def weigh(self, increases: list[Increase], final: bool) -> None:
-        """Those of one reading. They decide on the first values of the one before."""
+    def weigh(self, increases: list[Increase], now_us: int, final: bool) -> None:
+        """Those of one reading. They decide on the first values that wait."""
         paces: dict[Series, float] = defaultdict(float)
         for each in increases if self._waiting else ():
             if not each.first:
-                paces[each.series] += each.point.count / max(each.low_us - each.from_us, _COLLECTION_US)
-        for its in self._waiting:
-            _decide(its, _FASTER * sum(paces[each.series] * first.span_us for each, first in its))
+                paces[each.series] += each.point.count / max(each.low_us - each.from_us, COLLECTION_US)
         by_name: dict[str, list[tuple[Increase, First]]] = defaultdict(list)
         for each in increases:
             if each.first:
                 by_name[each.series.name].append((each, each.first))
-        self._waiting = []
-        for its in by_name.values():
-            plausible = max(first.plausible for _, first in its)
-            if final or sum(each.point.count for each, _ in its) <= plausible:
-                _decide(its, plausible)
+        groups, self._waiting = [*self._waiting, *((its, None) for its in by_name.values())], []
+        for its, since_us in groups:
+            count = sum(each.point.count for each, _ in its)
+            paced = (
+                0.0 if since_us is None else sum(paces[each.series] * first.span_us for each, first in its)
+            )
+            stands_alone = count <= max(first.plausible_alone for _, first in its)
+            is_early = since_us is None or (stands_alone and now_us - since_us < _PACED_AFTER_US)
+            most = max(_FASTER * paced, *(first.plausible for _, first in its))
+            if count <= most or any(first.is_new for _, first in its):
+                _decide(its, is_new=True)
+            elif is_early and not final:
+                self._waiting.append((its, now_us if since_us is None else since_us))
             else:
-                self._waiting.append(its)
+                _decide(its, is_new=is_early and stands_alone)
 
     def sift(self, interval: Interval) -> tuple[Interval, list[Doubt]]:
         """What counts of it now. It is `held` whole while it waits, so that a ratio keeps both its sides."""
@@ -73,7 +127,6 @@ class Firsts:
         return Interval(counted, interval.invalid), doubts
 
 
-def _decide(its: list[tuple[Increase, First]], most: float) -> None:
-    is_new = sum(each.point.count for each, _ in its) <= most
+def _decide(its: list[tuple[Increase, First]], *, is_new: bool) -> None:
     for _, first in its:
         first.is_new = is_new

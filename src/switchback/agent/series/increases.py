@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from switchback.agent.series.deltas import FORGOTTEN, Deltas, starts_of
-from switchback.agent.series.firsts import PLAUSIBLE_UNDATED, exported_first
+from switchback.agent.series.firsts import PLAUSIBLE_UNDATED, Beginnings
 from switchback.agent.series.intervals import DOWN, LATE, Doubt, First, Increase
 from switchback.agent.series.lives import Lives
 from switchback.agent.series.points import CLOCK_SLACK_US, MAX_SERIES, MEMORY, Page, Point, Reading, Series
@@ -131,7 +131,7 @@ class Increases:
         """An export's by their start too, since processes that do not tell themselves apart share series."""
         self._latest_starts_us: dict[Series, int] = {}
         self._fallen: set[Series | tuple[Series, int]] = set()
-        self._deltas = Deltas()
+        self._deltas, self._beginnings = Deltas(), Beginnings()
         self._forgotten: set[Series] = set()
         """Scraped series whose tracks were dropped. They would not be new if they came back."""
         self._unclear_in = self._changed_in = 0
@@ -198,6 +198,7 @@ class Increases:
         self._reading, self._longest_us = reading, longest_us
         page, whole, tracks = reading.page, reading.whole, self._tracks
         self._probe_if(self.read_us is None)
+        self._beginnings.see(reading, self._round)
         if rules is not self._rules:
             self._rules, self._selected_us = rules, max(self._selected_us, self.read_us or 0)
         if change := self.lives.see(reading, self.read_us or 0):
@@ -379,7 +380,7 @@ class Increases:
         if not is_new or earliest_us < max(self.uncounted_from_us, self._selected_us) or is_old:
             return False
         is_sdks = not self.read_us or born_us < self.read_us or track.series in self._latest_starts_us
-        first = None if reading.whole else exported_first(track.series, point, is_sdks)
+        first = None if reading.whole else self._beginnings.first(track.series, point, is_sdks)
         track.count_from_zero(point, min(born_us, self.read_us or earliest_us), first)
         return True
 
@@ -465,7 +466,8 @@ class Increases:
         if point and deltas.may_be_forgotten(point):
             self._doubts.append(Doubt(series, from_us, high_us, FORGOTTEN, point.count))
             return
-        first = None if deltas.follows(series, point) else exported_first(series, point, not self.read_us)
+        follows = deltas.follows(series, point)
+        first = None if follows else self._beginnings.first_delta(series, point, not self.read_us)
         deltas.note(series, point)
         if point and from_us >= self.uncounted_from_us:
             if start_us:

@@ -19,6 +19,8 @@ class First:
     """In which it is said to have been counted."""
     plausible: float
     """So many, in all such series of its name, need no proof."""
+    plausible_alone: float = 0.0
+    """Nor do so many, if there is no later reading to give any."""
     is_new: bool | None = None
     """None until that is known."""
 

@@ -162,7 +162,7 @@ class Meter:
         increases, doubts = self.increases.settle()
         self.is_settled, self._findings = True, self._matching.findings()
         invalid = self._name(doubts, increases, read_us, stamps, settled)
-        self._firsts.weigh(increases, final)
+        self._firsts.weigh(increases, self._now_us, final)
         intervals, doubts = self._spikes.sift(
             Interval(increases, invalid), stamps.rules_at(self._now_us), self._now_us, final
         )
@@ -210,6 +210,9 @@ class Meter:
                 settled.uncertain += (self._doubt(metric, span, UNREAD) for metric in sorted(metrics))
             if rows := to_rows(table, its_stamps, time_us):
                 settled.parts.append(Part(rows, time_us, max(time_us - span[0], 0) * bool(confirmed)))
+        # The measurements that these totals belong to are in doubt, so later ones must not get them.
+        dropped = self._columns.drop_waiting(interval.invalid)
+        settled.uncertain += (self._doubt(each, self._last_span, "") for each in sorted(dropped))
 
     def _is_out_of_place(self, span: Span, stamps: Stamps) -> bool:
         """Its rows are excluded in its last block. After a missed reading, earlier blocks must say so too."""

@@ -5,8 +5,10 @@ A point that is bad is refused by itself, as the protocol's partial success allo
 
 import hashlib
 import math
+import re
 from collections import Counter
 from collections.abc import Iterable
+from dataclasses import replace
 from functools import lru_cache
 from operator import attrgetter
 from typing import Any, NamedTuple
@@ -20,6 +22,7 @@ from opentelemetry.proto.metrics.v1 import metrics_pb2 as proto
 
 from switchback.agent.series.increases import TWICE
 from switchback.agent.series.points import (
+    COLLECTION_US,
     NO_BUCKETS,
     UNTIMELY,
     UP,
@@ -37,6 +40,8 @@ from switchback.schedule.selectors import plain_name
 
 _INSTANCE_KEYS = "service_instance_id", "k8s_pod_name", "host_name"
 _DELTA, _CUMULATIVE = proto.AGGREGATION_TEMPORALITY_DELTA, proto.AGGREGATION_TEMPORALITY_CUMULATIVE
+_PYTHON_KEEPS_GAUGES = 1, 45
+"""From this version on it does, even beside deltas. Before, it never did."""
 _TIMES = "startTimeUnixNano", "timeUnixNano"
 _UNITS = {
     "s": "seconds",
@@ -163,6 +168,8 @@ def _export(resource: proto.ResourceMetrics, of_resource: Labels, rules: Rules, 
             continue
         is_delta = getattr(getattr(metric, kind), "aggregation_temporality", 0) == _DELTA
         is_steady |= not is_delta
+        age_us = (points[-1].time_unix_nano - points[-1].start_time_unix_nano) // 1000
+        page.shows_callbacks |= kind == "gauge" or (kind == "sum" and age_us < COLLECTION_US)
         if is_timely(at_us := points[0].time_unix_nano // 1000, wall_us):
             times_us.append(at_us)
             if is_delta and 0 < (from_us := points[0].start_time_unix_nano // 1000) < at_us:
@@ -170,10 +177,22 @@ def _export(resource: proto.ResourceMetrics, of_resource: Labels, rules: Rules, 
         own, *others = _spellings(metric.name, metric.unit)
         for name in rules.names.intersection((own, *(each for each in others if each not in names))):
             _add(page, Series(name, frozenset(), of_resource | _scope_labels(scope)), metric, rules, wall_us)
+    page.keeps_gauges = _keeps_gauges(dict(of_resource), [metric for _, metric in metrics])
     end_us = latest_us(times_us + [point.end_us for _, point in page.points + page.levels], wall_us)
     if UP.name in rules.gauges and UP.name not in names and end_us:
         page.levels.append((Series(UP.name, frozenset(), of_resource), Point(1.0, end_us=end_us)))
     return Export(page, end_us, start_us, names, is_steady)
+
+
+def _keeps_gauges(labels: dict[str, str], metrics: list[proto.Metric]) -> bool | None:
+    """A gauge does not say whether it is cumulative, so this goes by the counters beside it."""
+    if labels.get("telemetry_sdk_language") == "python":
+        version = re.findall(r"\d{1,9}", labels.get("telemetry_sdk_version", ""))
+        return tuple(map(int, version)) >= _PYTHON_KEEPS_GAUGES
+    counters = (each.sum if each.sum.is_monotonic else each.histogram for each in metrics)
+    kinds = {each.aggregation_temporality for each in counters}
+    kinds |= {each.exponential_histogram.aggregation_temporality for each in metrics}
+    return False if _DELTA in kinds else _CUMULATIVE in kinds or None
 
 
 def _by_time(export: Export, wall_us: int) -> list[Export]:
@@ -181,13 +200,13 @@ def _by_time(export: Export, wall_us: int) -> list[Export]:
     page = export.page
     if all(len({series for series, _ in each}) == len(each) for each in (page.points, page.levels)):
         return [export]
-    pages = [Page(refused=page.refused, is_gauge=page.is_gauge)]
+    pages = [replace(page, points=[], levels=[])]
     for field in "points", "levels":
         earlier = Counter[tuple[Series, int]]()
         for series, point in sorted(getattr(page, field), key=lambda each: each[1].end_us):
             key = series, 0 if point.delta else point.start_us
             if earlier[key] == len(pages):
-                pages.append(Page(refused=dict(page.refused), is_gauge=page.is_gauge))
+                pages.append(replace(page, points=[], levels=[], refused=dict(page.refused)))
             getattr(pages[earlier[key]], field).append((series, point))
             earlier[key] += 1
     return [

@@ -20,6 +20,8 @@ MAX_SERIES = 100_000
 TOO_MANY = f"has too many series. A source may have {MAX_SERIES:,} in all"
 CLOCK_SLACK_US = 2 * SECOND_US
 """How far a scraped account of when something began may be off, by rounding or by the clock."""
+COLLECTION_US = SECOND_US // 10
+"""A series that is no older than this may have begun in the collection that exports it."""
 MEMORY = 64
 """For this many readings, a series that has vanished or fallen is remembered."""
 
@@ -111,6 +113,10 @@ class Page:
     """How the names begin of the series that an exporter has from a server."""
     down: tuple[str, ...] = ()
     """How the names begin of the series of a server that its exporter cannot reach."""
+    shows_callbacks: bool = False
+    """An export has a gauge, or a sum that has only just begun. So its SDK may have waited for a callback."""
+    keeps_gauges: bool | None = None
+    """Its SDK exports a gauge again even if that was not set again. None if the export does not show."""
 
     def keep_within_limit(self) -> None:
         """By refusing the names that have the most series, so that the others are still read."""
@@ -151,6 +157,8 @@ class Reading(NamedTuple):
     """The least and the most that turns a time by the source's clock into fleet time."""
     whole: bool
     """A scrape has every series. An export may not."""
+    line: object = None
+    """The connection of an export that came straight from an SDK, since it last had one refused."""
 
     def span_of(self, point: Point) -> Span:
         """When it was taken."""

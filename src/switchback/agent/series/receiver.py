@@ -306,9 +306,8 @@ class Receiver:
                 await source.settle()
             at_us = min(export.end_us, end_us)
             span = (at_us + least_us, at_us + most_us) if at_us else arrived
-            await source.see(
-                Reading(export.page, *span, (least_us, most_us), False), source.rules, cadence.patience_us
-            )
+            reading = Reading(export.page, *span, (least_us, most_us), False, line)
+            await source.see(reading, source.rules, cadence.patience_us)
             if export.end_us and (lost := cadence.take(export, line)):
                 source.doubt((lost[0] + least_us, lost[1] + most_us), LOST)
         was_news, exporter.arrived_us = exporter.heard_us == exporter.arrived_us, self._clock.monotonic_us()

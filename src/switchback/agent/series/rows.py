@@ -53,9 +53,10 @@ class Columns:
         self._shared_labels: dict[SeriesRule, set[str]] = {}
         """Those that both sides of a ratio have. Any other would part a total from its count."""
 
-    def drop_waiting(self) -> set[str]:
-        """Return the metrics that had a total waiting."""
-        sums, self._sums = self._sums, {}
+    def drop_waiting(self, metrics: set[str] | None = None) -> set[str]:
+        """Of these, or else of all. Return the metrics that had a total waiting."""
+        sums = {rule: its for rule, its in self._sums.items() if metrics is None or rule.metric in metrics}
+        self._sums = {rule: its for rule, its in self._sums.items() if rule not in sums}
         return {rule.metric for rule, its in sums.items() if any(any(each.totals) for each in its.values())}
 
     def take(self, increases: Iterable[tuple[Series, Point]], rules: Rules) -> Table:
