@@ -21,7 +21,7 @@ _PYTHONS_TIMEOUT_US = 30 * SECOND_US
 _FASTER = 3
 _PACED_AFTER_US = SECOND_US
 """A sooner export may be that of a shutdown just after a flush, which shows no pace."""
-_NAMES_KEPT = 4096
+_NAMES_KEPT = 512
 
 
 class Beginnings:
