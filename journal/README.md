@@ -198,6 +198,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
 - [One cut link between servers kept a dead node from being named](bug-cut-link-excuses-every-silence.md)
 - [A server that took no calls kept its shards, and healthy nodes were named](bug-deaf-server-keeps-shards.md)
+- [A death went unnamed if a later span had been named first](bug-death-behind-a-later-span.md)
 - [A door that had lost etcd and one peer sent all its nodes away](bug-doors-empty-without-etcd-and-a-peer.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
 - [A cluster that was drained during a hold gave a quantile a false effect](bug-drained-cluster-moved-a-quantile.md)
