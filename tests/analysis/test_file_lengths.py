@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
-from switchback.analysis import planning
+from switchback.analysis import planning, rehearsal
 from switchback.analysis.panel import Panel
 from switchback.analysis.results import pilot
 from switchback.schedule.experiment import MINUTE_US, Metric
@@ -110,3 +110,21 @@ def test_a_pilot_keeps_the_washout_that_a_quantile_needs():
         lambda random, arm: random.normal(np.where(cold, 30, 16) if arm else 19, 2, (SLICES, 99)),
     )
     assert pilot(Panel.of(sealed), history).washout_us == HOUR_US // 2
+
+
+def test_a_plan_for_days_of_one_second_blocks_rehearses_short_runs(monkeypatch):
+    real, counts = rehearsal.analyze, np.full((1, 50), 500.0)
+
+    def short_only(table):
+        assert table.pairs < 10_000
+        return real(table)
+
+    monkeypatch.setattr(rehearsal, "analyze", short_only)
+    sums = counts * np.random.default_rng(0).normal(19, 0.1, counts.shape)
+    hour, days = (
+        planning.plan(
+            counts, sums, 10**6, planning.Question(10**6, 500_000, duration_us=us, settles_within_us=0)
+        )
+        for us in (HOUR_US // 4, 100 * HOUR_US)
+    )
+    assert hour.detectable / days.detectable == pytest.approx(20, rel=0.3)

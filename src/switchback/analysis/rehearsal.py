@@ -102,8 +102,9 @@ class Past:
         self._day_pairs = UNITS_US["d"] / (2 * block_us)
 
     def rehearse(self, planned: Design) -> Rehearsal:
-        blocks = min(planned.blocks, max(LONGEST_BLOCKS, LONGEST_HOLDS * planned.hold_blocks))
-        design, counts, sums = replace(planned, blocks=blocks), self._counts, self._sums
+        design = self._coarser(planned)
+        blocks = min(design.blocks, max(LONGEST_BLOCKS, LONGEST_HOLDS * design.hold_blocks))
+        design, counts, sums = replace(design, blocks=blocks), self._counts, self._sums
         if design.coin == "fleet" or (design.coin == "staged" and blocks >= 2 * RAMP_FORGOTTEN_PAIRS):
             design, (counts, sums) = replace(design, weights={"0": 1.0}), _as_one(counts, sums)
         ends, confirmed = np.full((RUNS, 2), np.inf), 0
@@ -127,10 +128,23 @@ class Past:
             raise InputError("The history has too many gaps to plan from. Give history with fewer of them.")
         short_run_only = confirmed < RUNS / 2
         by_holds = not (short_run_only or design.settles_in_washout)
-        scales = self._misjudgements(design.hold_blocks if by_holds else 0) * math.sqrt(
+        scales = self._misjudgements(planned.hold_blocks if by_holds else 0) * math.sqrt(
             blocks / planned.blocks
         )
         return Rehearsal(np.outer(ends, scales).ravel(), short_run_only, self._no_mishap())
+
+    def _coarser(self, planned: Design) -> Design:
+        """With fewer, longer blocks, if a hold outlasts all of history, which then has no more to show."""
+        times = planned.hold_blocks // max(2 * self.pairs, LONGEST_BLOCKS // 4)
+        if times < 2:
+            return planned
+        return replace(
+            planned,
+            block_us=planned.block_us * times,
+            washout_us=planned.washout_us * times,
+            blocks=planned.blocks // times // 2 * 2,
+            hold_us=planned.hold_us and planned.hold_blocks // times // 2 * 2 * times * planned.block_us,
+        )
 
     def _no_mishap(self) -> float:
         """A fleet is like a single cluster as far as two of its requests are likely to share one."""
