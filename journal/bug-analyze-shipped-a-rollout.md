@@ -15,7 +15,7 @@ An unbroken pattern of pairs counts at 0.5%. The block comes from the times, `--
 20 minutes throughout. About one fair file in twenty with two dozen unpaired tosses is now withheld.
 
 A second model tester shipped control by day and treatment by night, with one day swapped, since one exception brought back the old chance. Tosses that
-mostly fell one way now count at 0.5%, and those that repeat within three pairs at 0.1%. Two swaps in 14 days still pass: a fair coin does that once in 77.
+mostly fell one way now count at 0.5%, and those that repeat within three pairs, or exactly at any distance, at 0.1%. Two swaps in 14 days still pass: a fair coin does that once in 77.
 
 ## Tests
 

@@ -159,3 +159,9 @@ def test_a_fair_coin_for_every_pair_is_seldom_doubted(pairs):
     first = np.random.default_rng(0).integers(2, size=(1000, pairs), dtype=np.int8)
     runs = np.stack([first, 1 - first], axis=2).reshape(1000, 1, -1)
     assert sum(bool(infer_design(arms)[0].pattern) for arms in runs) <= 15
+
+
+def test_a_weekly_rota_of_orders_is_not_taken_for_tosses():
+    first = np.resize([0, 1, 1, 0, 1, 0, 0], 21)
+    arms = np.stack([first, 1 - first], axis=1).reshape(1, -1).astype(np.int8)
+    assert "repeat the one 7 before" in infer_design(arms)[0].pattern

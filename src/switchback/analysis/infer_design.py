@@ -151,7 +151,8 @@ def _patterns(
         near = UNBROKEN_CHANCE if unexplained == count or not lag else NEAR_CHANCE
         as_planned = (lag == 1 and excess > 0) or excess == count >= lag > 0
         own_lax = lax if as_planned else lax / tosses.shape[1]
-        if chance < max(near if lag <= NEAR_LAGS else FAR_CHANCE, own_lax):
+        far = NEAR_CHANCE if excess == count >= lag else FAR_CHANCE
+        if chance < max(near if lag <= NEAR_LAGS else far, own_lax):
             share = f"{(count + excess) / 2 / count:.0%} of the {unit}s {what}"
             yield _Pattern(chance, f"{problem}: {share}, where a fair coin gives half")
 
