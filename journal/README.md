@@ -275,6 +275,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)
 - [Pins piled up until nothing could expire](bug-pins-stop-expiry.md)
 - [plan promised 80% power for a quantile, or from hourly history, and gave far less](bug-plan-promised-too-much.md)
+- [plan ran for minutes on a pilot with blocks of a second](bug-plan-ran-for-minutes.md)
 - [Workers that became another user had no spool](bug-preloaded-workers-have-no-spool.md)
 - [The OpenFeature provider answered from another node's request](bug-provider-uses-another-nodes-request.md)
 - [Jobs that were queued in a thread pool at the main thread's end ran control](bug-queued-jobs-lose-their-arm.md)

@@ -15,6 +15,9 @@ A verdict for shipping is withheld if the run, as it stood at such an edit, was 
 A second model tester cleared harm in two steps, by widening a margin and then cutting off the data. Judging the run as it stood at the
 first step missed harm that was proved later. So the look at the cut is judged under every earlier definition too.
 
+A third widened a margin once harm was proved, and the harm then faded, or the same edit coarsened the precision. The look back now goes for every
+edit of the rule, and a coarser precision is one. An earlier definition is also judged with its suspended requests, as the present one is.
+
 ## Tests
 
-`tests/analysis/test_edits.py`, from `test_harm_that_stood_at_an_edit_is_not_cleared_by_cutting_off_its_data` on.
+`tests/analysis/test_edits.py`, from `test_harm_that_stood_at_an_edit_is_not_cleared_by_cutting_off_its_data` on, and the last test of `test_untreated.py`.

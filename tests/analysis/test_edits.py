@@ -165,3 +165,34 @@ def test_an_edit_that_is_undone_before_it_takes_effect_changes_nothing(mistake):
 def test_a_blind_edit_that_never_takes_effect_does_not_excuse_the_one_that_replaces_it():
     found = after_two_edits(replace(PLAN, auto_halt=False), replace(PLAN, metrics=LATENCY), PLAN, (5, 21))
     assert found.verdict == "withheld" and "from harmful to better" in found.headline
+
+
+def with_wider_margin(cpu_ms, before, after):
+    """The edit comes at pair 16 of 40. `cpu_ms` takes a generator and a plan of a block."""
+    first = experiment(1, 40, metrics=LATENCY | {"cpu_ms": before})
+    second = replace(first, metrics=LATENCY | {"cpu_ms": after})
+    history = replace(History.begin(first), horizon=32).extended(second, first.start_of(31))
+
+    def draw(random, seal):
+        latency_ms = random.normal(19 - 3 * seal.plan.arm, 2, (SLICES, 200))
+        return {"latency_ms": latency_ms, "cpu_ms": cpu_ms(random, seal.plan)}
+
+    return answer(recorded(first, draw), history)
+
+
+@pytest.mark.parametrize(("harm", "verdict"), [(12, "withheld"), (0, "better")])
+def test_harm_that_stood_at_a_wider_margin_is_not_cleared_by_fading(harm, verdict):
+    def cpu_ms(random, plan):
+        return random.normal(100 + harm * plan.arm * (plan.block < 32), 3, (SLICES, 200))
+
+    margins = (Metric("lower", margin_percent=each) for each in (5, 30))
+    assert with_wider_margin(cpu_ms, *margins).verdict == verdict
+
+
+def test_harm_to_a_quantile_is_not_cleared_by_a_coarser_precision():
+    def cpu_ms(random, plan):
+        return random.normal(100, 3 + 4 * plan.arm, (SLICES, 200))
+
+    before = Metric("lower", (0.9,), margin_percent=2)
+    found = with_wider_margin(cpu_ms, before, replace(before, margin_percent=30, precision_percent=10))
+    assert found.verdict == "withheld" and "lowered the precision of cpu_ms" in found.notes[0]

@@ -9,7 +9,7 @@ from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History
 from tests.analysis.test_results import answer
-from tests.analysis.worlds import HOUR_US, experiment, recorded, summary
+from tests.analysis.worlds import HOUR_US, experiment, recorded, seals, summary
 
 pytestmark = pytest.mark.filterwarnings("error")
 SHAPE = SLICES, 200
@@ -19,7 +19,7 @@ METRICS = {
 }
 
 
-def with_suspensions(pairs, gain=3.0, cost=0.0, incidents=(), seed=1, **fields):
+def with_suspensions(pairs, gain=3.0, cost=0.0, incidents=(), seed=1, edit=None, strained=METRICS, **fields):
     """Treatment's blocks in these pairs run control. Both metrics are three times as high in `incidents`."""
     plan = experiment(1, 60, seed, **{"metrics": METRICS} | fields)
 
@@ -29,7 +29,8 @@ def with_suspensions(pairs, gain=3.0, cost=0.0, incidents=(), seed=1, **fields):
     def draw(random, seal):
         treated, strain = seal.plan.arm * (not is_suspended(seal)), 3 if seal.plan.block in incidents else 1
         return {
-            "latency_ms": strain * random.normal(19 - gain * treated, 2, SHAPE),
+            "latency_ms": (strain if "latency_ms" in strained else 1)
+            * random.normal(19 - gain * treated, 2, SHAPE),
             "cpu_ms": strain * random.normal(10 + cost * treated, 1, SHAPE),
         }
 
@@ -45,7 +46,10 @@ def with_suspensions(pairs, gain=3.0, cost=0.0, incidents=(), seed=1, **fields):
         )
 
     sealed = [excluded(seal) if is_suspended(seal) else seal for seal in recorded(plan, draw)]
-    return answer(sealed, History.begin(plan))
+    history = History.begin(plan)
+    if edit:
+        history = replace(history, horizon=14).extended(replace(plan, **edit), plan.start_of(13))
+    return answer(sealed, history)
 
 
 def test_a_long_suspension_does_not_dilute_harm():
@@ -187,3 +191,28 @@ def test_hung_requests_that_end_in_their_own_guard_window_count_against_their_ar
 def test_hung_requests_that_leave_the_mean_a_gain_count_against_a_quantile(arms, outcome, ends_in):
     plan = experiment(1, 24, metrics={"latency_ms": Metric("lower", (0.999,))})
     assert hanging(plan, arms, ends_in, ms=200) == outcome
+
+
+@pytest.mark.parametrize(("slow", "verdict"), [(10, "withheld"), (0, "better")])
+def test_other_exclusions_do_not_hide_slow_stragglers_from_a_quantile(slow, verdict):
+    plan = experiment(1, 24, metrics={"latency_ms": Metric("lower", (0.999,))})
+    sealed = recorded(
+        plan, lambda random, seal: {"latency_ms": random.normal(100 - 40 * seal.plan.arm, 10, (SLICES, 2000))}
+    )
+    for at, seal in enumerate(sealed):
+        inside, own = 1 * (np.arange(SLICES) == 8), 0 if seal.plan.arm else slow
+        totals = ExcludedSummary(
+            ints(100 * inside), ints((100 * (100 - 40 * seal.plan.arm) + 250 * own) * inside)
+        )
+        excluded = {"mixed": ints(own * inside), "expired": ints((100 - own) * inside)}
+        sealed[at] = replace(seal, excluded=excluded, excluded_metrics={"latency_ms": totals})
+    assert answer(sealed, History.begin(plan)).verdict == verdict
+
+
+def test_harm_that_shows_only_with_suspended_requests_is_not_cleared_by_a_wider_margin():
+    pairs, wider = range(20, 60), METRICS | {"cpu_ms": Metric("lower", margin_percent=500)}
+    arms = np.array([seal.plan.arm for seal in seals(experiment(1, 60, 1), requests=1)])
+    incidents = {block for block in np.flatnonzero(arms) if block // 2 in pairs}
+    assert with_suspensions(pairs, incidents=incidents, strained=("cpu_ms",)).verdict == "harmful"
+    found = with_suspensions(pairs, incidents=incidents, strained=("cpu_ms",), edit={"metrics": wider})
+    assert found.verdict == "withheld"

@@ -1,8 +1,8 @@
 """Edits that could flatter a result, because they were made after its numbers could be seen.
 
 Each is announced. The run is also judged as it was defined before, and an edit cannot turn a verdict against
-shipping into one for it. Where an edit cuts off the data that showed harm, as by removing a guardrail or a
-cluster, the later blocks cannot be judged that way. The verdict that stood at the edit then counts too.
+shipping into one for it. An edit may also cut off or blur the data that showed harm, as by removing a
+guardrail or a cluster, and later blocks may dilute it. So the verdict that stood at the edit counts too.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -61,7 +61,11 @@ def despite_earlier_looks(results: Results, stood: Iterable[tuple[Version, Verdi
     return _withheld(results, worst, reason)
 
 
-def cuts_off(before: Experiment, after: Experiment) -> bool:
+def could_flatter(before: Experiment, after: Experiment) -> bool:
+    return _cuts_off(before, after) or any(_changes_of_rule(before, after))
+
+
+def _cuts_off(before: Experiment, after: Experiment) -> bool:
     """Whether the blocks after this edit no longer measure all that those before it did, or measure more."""
     made = [{name: _made_of(metric) for name, metric in each.metrics.items()} for each in (before, after)]
     return before.weights.keys() != after.weights.keys() or not made[0].items() <= made[1].items()
@@ -107,3 +111,5 @@ def _metric_changes(old: Metric, new: Metric) -> Iterator[str]:
         yield "redefined"
     if set(old.quantiles) - set(new.quantiles):
         yield "removed a quantile of"
+    if old.quantiles and new.kept_bits < old.kept_bits:
+        yield "lowered the precision of"

@@ -20,7 +20,7 @@ import numpy as np
 
 from switchback.analysis.decision import analyze
 from switchback.analysis.edits import (
-    cuts_off,
+    could_flatter,
     despite_earlier_looks,
     despite_edits,
     earlier_definitions,
@@ -92,12 +92,15 @@ def _judged(
 
 
 def _with_suspensions(
-    panel: Panel, history: History, table: Table, aside: Collection[int]
+    panel: Panel, history: History, table: Table, aside: Collection[int], earlier: Experiment | None = None
 ) -> tuple[Results, list[str]]:
+    """With `earlier`, the table has the metrics as that defined them."""
+
     def again(more: Collection[int] = (), as_scheduled: bool = False) -> Results:
         end = table.first_block + 2 * table.pairs
         other = read_run(panel, history, {*aside, *more}, end, as_scheduled)[0]
-        series = {name: other.series[name] for name in table.series}
+        made = _as_defined(panel, history, earlier, other, {*aside, *more}) if earlier else other.series
+        series = {name: made[name] for name in table.series}
         return analyze(replace(other, series=series, settles_within_us=table.settles_within_us))
 
     return despite_suspensions(analyze(table), table, partial(again, as_scheduled=True), again)
@@ -111,9 +114,16 @@ def _verdict_under(
     declared_us: int | None,
     experiment: Experiment,
 ) -> Verdict:
-    series = as_made(_series(panel, history, experiment, table, aside), table, panel, experiment)
+    series = _as_defined(panel, history, experiment, table, aside)
     settles_us = experiment.settles_within_us if declared_us is None else declared_us
-    return analyze(_as_recorded(replace(table, series=series, settles_within_us=settles_us))).verdict
+    table = _as_recorded(replace(table, series=series, settles_within_us=settles_us))
+    return _with_suspensions(panel, history, table, aside, experiment)[0].verdict
+
+
+def _as_defined(
+    panel: Panel, history: History, experiment: Experiment, table: Table, aside: Collection[int]
+) -> dict[str, Series]:
+    return as_made(_series(panel, history, experiment, table, aside), table, panel, experiment)
 
 
 def _as_recorded(table: Table) -> Table:
@@ -125,13 +135,13 @@ def _as_recorded(table: Table) -> Table:
 def _before_edits(
     panel: Panel, history: History, declared_us: int | None
 ) -> Iterator[tuple[Version, Verdict]]:
-    """The verdicts that stood when an edit cut off the data behind them, each with that edit."""
+    """The verdicts that stood when an edit was made that could flatter the run, each with that edit."""
     grid, end = history.experiment, sealed_everywhere(history, panel.sealed_until)
     start, arms = _restart(history, end), _arms(history.version_at(end - 1).experiment)
     aside = set_aside_pairs(history)
     for before, after in pairwise(_in_force(history)):
         restarts = _question(before) != _question(after)
-        if after.first_block >= end or not (restarts or cuts_off(before.experiment, after.experiment)):
+        if after.first_block >= end or not (restarts or could_flatter(before.experiment, after.experiment)):
             continue
         then = History(versions=history.versions[: before.number], suspensions=history.suspensions)
         made = min(grid.block_at(after.created_us), after.first_block) // 2 * 2
@@ -231,6 +241,7 @@ def read_run(
         missing=absences.lost_share(requests, late_share) * kept,
         deaths=tuple(each * kept for each in absences.deaths()),
         late=late * kept,
+        mixed=tallies.mixed * kept,
         exclusion_causes=panel.exclusion_causes(clusters, blocks),
         suspended=touched(history, clusters, blocks) | (tallies.suspended > 0),
         suspended_pairs=suspended,

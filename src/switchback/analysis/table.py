@@ -213,6 +213,8 @@ class Table:
     """How many nodes crashed or fell silent in the whole block, for each way of dating that."""
     late: Floats | None = None
     """Measurements of the whole block that came after its seal. `missing` and `off_arm` allow for them."""
+    mixed: Floats | None = None
+    """Of the excluded, those that began in an earlier block."""
     exclusion_causes: NDArray[np.object_] | None = None
     """The main one, as a clause."""
     suspended: Flags | None = None
@@ -282,6 +284,7 @@ class Table:
             missing=cut(self.missing),
             deaths=tuple(each[blocks] for each in self.deaths),
             late=cut(self.late),
+            mixed=cut(self.mixed),
             exclusion_causes=cut(self.exclusion_causes),
             suspended=cut(self.suspended),
             planned_pairs=self.planned_pairs or self.pairs,

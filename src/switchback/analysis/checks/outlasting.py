@@ -33,8 +33,7 @@ def check_outlasting(
 ) -> Check | None:
     """None unless they could move the mean's effect by `room`, against an arm that the verdict favours."""
     counts, sums = _strays(measure)
-    usual = measure.values * measure.contrast.seen + measure.control * ~measure.contrast.seen
-    hidden = abs(float((sums - counts * usual).sum())) / _an_arm(measure)
+    hidden = abs(float((sums - counts * _usual(measure)).sum())) / _an_arm(measure)
     if hidden <= (room := max(room, CLEAR * measure.effect.se)):
         return _until_the_flip(measure, room, favoured)
     return _found(measure, f"they would move {measure.name} by {amount(hidden, measure.series.metric.unit)}")
@@ -44,16 +43,24 @@ def check_outlasting_tail(measure: Measure, row: MetricResult, q: float) -> Chec
     """None unless enough of them lie beyond this quantile to move it."""
     counts, sums = _strays(measure)
     beyond, enough = (ratio(sums, counts) - (row.control or 0)) * (q - 0.5) > 0, TAIL_SHARE * min(q, 1 - q)
-    if (share := float((counts * beyond).sum()) / _an_arm(measure)) > enough:
+    reach, side = abs((row.control or 0) - measure.control), 1 if q > 0.5 else -1
+    # Other excluded requests may hide a few slow ones in their mean.
+    excess = side * sums - counts * np.maximum(side * _usual(measure), side * measure.control)
+    hidden = np.minimum(_at_most_beyond(counts, excess, reach), _mixed(measure))
+    if (share := float(np.where(beyond, counts, hidden).sum()) / _an_arm(measure)) > enough:
         return _found(measure, f"they would put {share:.2%} more of its requests beyond {row.name}")
-    # Only totals are known, so as many are taken to lie beyond it as their harm could put there.
-    counts, harm = _around_the_end(measure)
-    reach = abs((row.control or 0) - measure.control)
-    slow = np.minimum(counts, ratio(harm, np.asarray(reach))) * (harm > FAR * reach * np.sqrt(counts))
+    slow = _at_most_beyond(*_around_the_end(measure), reach)
     share, schedule = _gap(measure, slow), measure.table.schedule
     if share <= enough or not Lean.of(schedule, slow, Arm.TREATMENT).one_sided:
         return None
     return _held_back(measure, Arm.TREATMENT, f"could put {share:.2%} more of its requests beyond {row.name}")
+
+
+def _at_most_beyond(counts: Floats, excess: Floats, reach: float) -> Floats:
+    """Only totals are known, so as many count as beyond a quantile as their excess could put there."""
+    return np.asarray(
+        np.minimum(counts, ratio(excess, np.asarray(reach))) * (excess > FAR * reach * counts**0.5)
+    )
 
 
 def _until_the_flip(measure: Measure, room: float, favoured: tuple[Arm, ...]) -> Check | None:
@@ -76,7 +83,7 @@ def _until_the_flip(measure: Measure, room: float, favoured: tuple[Arm, ...]) ->
 
 def _around_the_end(measure: Measure) -> tuple[Floats, Floats]:
     """By block: its requests that ended in its guard window or the next washout, and their harm in all."""
-    series, seen = measure.series, measure.contrast.seen
+    series = measure.series
     if not (series.carried and series.guard):
         return 0 * measure.counts, 0 * measure.counts
     counts, sums = (
@@ -84,9 +91,17 @@ def _around_the_end(measure: Measure) -> tuple[Floats, Floats]:
         for own, later in zip(series.guard, series.carried, strict=True)
     )
     worse = 1 if series.metric.better == "lower" else -1
-    usual = np.pad(worse * np.where(seen, measure.values, measure.control), ((0, 0), (0, 1)), "edge")
+    usual = np.pad(worse * _usual(measure), ((0, 0), (0, 1)), "edge")
     # Others end beside them, around the flip. Those are as good as one of the two blocks.
     return counts, worse * sums - counts * np.maximum(usual[:, :-1], usual[:, 1:])
+
+
+def _usual(measure: Measure) -> Floats:
+    return np.where(measure.contrast.seen, measure.values, measure.control)
+
+
+def _mixed(measure: Measure) -> Floats:
+    return 0 * measure.counts if measure.table.mixed is None else measure.table.mixed
 
 
 def _requests(measure: Measure) -> Floats:
