@@ -7,6 +7,7 @@ import pytest
 from switchback.agent.cache.actuator import Lookups, Reading
 from switchback.agent.cache.command import Command
 from switchback.agent.cache.observer import CacheObserver, Look
+from switchback.agent.cache.rollbacks import Handovers
 from tests.agent.rig import LFU, Agent, Cache
 from tests.agent.test_halt_reach import POOLS, kill_with_its_watchdog
 from tests.agent.test_parts import S
@@ -76,6 +77,27 @@ def test_the_agents_own_control_is_no_rollback_though_it_lands_late(rig):
     service.load(CONTROL)
     service.wait_for(16)
     assert "Somebody put it back" not in service.agent.said()
+
+
+def test_an_overlapping_hand_over_is_no_rollback(rig, cache):
+    own = "--cluster", rig.create(), "--name", "v", "--valkey", cache.url, "--poll", "100ms"
+    old = Agent(rig, *own, "--state-dir", rig.folder / "old")
+    until(lambda: cache.policy() == LFU)
+    new = Agent(rig, *own, "--state-dir", rig.folder / "new")
+    until(lambda: LFU in new.said())
+    old.process.terminate()
+    old.process.wait(60)
+    until(lambda: cache.policy() == LFU and not rig.troubles())
+
+
+def test_only_a_rollback_that_comes_with_another_agent_is_put_down_to_it():
+    handovers = Handovers()
+    assert handovers.explain(["alone"], False, 0) == set()
+    assert handovers.explain(["as it came"], True, 60 * S) == {"as it came"}
+    assert handovers.explain(["between"], True, 120 * S) == set()
+    assert handovers.explain(["as it left"], True, 180 * S) == set()
+    assert handovers.explain([], False, 181 * S) == {"as it left"}
+    assert handovers.explain(["later"], False, 240 * S) == set()
 
 
 def test_two_deployments_under_one_name_do_not_vouch_for_each_other(rig):

@@ -204,6 +204,8 @@ class Grant(Message, frozen=True, tag=19):
     """The same for all the cluster's nodes, whatever their credentials. They sign stamps with it."""
     owed: tuple[OwedControl, ...] = ()
     """For a node with `on_flip`."""
+    has_namesake: bool = False
+    """Another agent of its name is connected. A grant comes whenever that changes."""
 
 
 class Closed(Message, frozen=True, tag=20):

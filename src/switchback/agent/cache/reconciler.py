@@ -97,6 +97,7 @@ class Reconciler:
         self._unseen_control = frozenset[str]()
         """Those for which control was written, and has not been read back."""
         self._rolled_back = frozenset[str]()
+        self._handovers = rollbacks.Handovers()
         self._twin: Membership | None = None
         """The driver that has this server, under another of its addresses."""
         self._retry_us: dict[str, int] = {}
@@ -300,13 +301,17 @@ class Reconciler:
         if last and last.instance != reading.instance:
             log.warning("It has restarted.")
             return
+        rolled_back = self._rolled_back
         for grant in self._stream.grant_state.experiments:
             held = {name: v for name, v in self._held.get(grant.name, {}).items() if name not in landed}
             if not (self._actuator.holds(reading, held) or (applied and applied[1].keys() & held.keys())):
                 log.warning("Someone else changed a setting of %s.", grant.name)
-                self._rolled_back = rollbacks.after_change(
-                    self._rolled_back, self._actuator, reading, held, grant, decisions
+                rolled_back = rollbacks.after_change(
+                    rolled_back, self._actuator, reading, held, grant, decisions
                 )
+        overlaps = bool((latest := self._stream.link.grant) and latest.has_namesake)
+        new, now_us = rolled_back - self._rolled_back, self._clock.monotonic_us()
+        self._rolled_back = rolled_back - self._handovers.explain(new, overlaps, now_us)
         if applied and not self._actuator.holds(reading, applied[1]):
             found = {name: reading.values[name] for name in applied[1]}
             debt = self._debt.adding({name: self._debt.control[name] for name in found}, [found])

@@ -4,12 +4,34 @@ Whoever puts a cache back on control while it runs treatment probably has an inc
 agent applies that experiment's treatment no more, until somebody sets it by hand again.
 """
 
+import math
 from collections.abc import Iterable, Mapping
 
 from switchback.agent.cache.actuator import Actuator, Reading, driven
+from switchback.clock import SECOND_US
 from switchback.node.stamper import Decision, Settings
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Arm
+
+HANDOVER_US = 10 * SECOND_US
+
+
+class Handovers:
+    """Another agent of the same name sets control as it starts, and again as it stops."""
+
+    def __init__(self) -> None:
+        self._overlaps, self._changed_us = False, -math.inf
+        self._rolled_back_us: dict[str, int] = {}
+
+    def explain(self, new: Iterable[str], overlaps: bool, now_us: int) -> set[str]:
+        """The rollbacks, `new` or recent, that came just as such an agent did, or as it left."""
+        if overlaps != self._overlaps:
+            self._overlaps, self._changed_us = overlaps, now_us
+        recent = {name: us for name, us in self._rolled_back_us.items() if now_us - us <= HANDOVER_US}
+        self._rolled_back_us = recent | dict.fromkeys(new, now_us)
+        return {
+            name for name, us in self._rolled_back_us.items() if abs(us - self._changed_us) <= HANDOVER_US
+        }
 
 
 def after_change(

@@ -245,6 +245,7 @@ class OwnedShard:
         self.senders.remove(line.sender)
         if self.held:
             self.held.left(line.sender)
+            self._tell_namesakes_of(line.sender)
 
     def receive(self, line: Line, message: Send | Renew | Close) -> None:
         if isinstance(message, Renew):
@@ -283,6 +284,8 @@ class OwnedShard:
                 sender.wants_grant, sender.last_ack = False, ack or sender.last_ack
                 summary = AckSummary(answer.batches, ack.next_seq, ack.credit_bytes) if ack else None
                 line.reply(welcome if answer.welcome else None, ack, grant, ack=summary, last=last)
+                if answer.welcome:
+                    self._tell_namesakes_of(sender)
         for (_, done), marked in zip(self._marks, ready.marks, strict=False):
             if not done.done():
                 done.set_result(marked)
@@ -330,6 +333,10 @@ class OwnedShard:
         streams = self.state.roster.streams if self.held else {}
         self._send_grants_to([key for key, entry in streams.items() if entry.takes_questions])
 
+    def _tell_namesakes_of(self, sender: Sender) -> None:
+        for namesake in self.senders.namesakes_of(sender):
+            self._send_grant(namesake)
+
     def _send_grants_to(self, streams: Iterable[str]) -> None:
         for stream in streams:
             if sender := self.senders.by_stream.get(stream):
@@ -355,7 +362,8 @@ class OwnedShard:
         if grant is None:
             return None
         owed = owed_controls(self.state, self._owner.catalog.histories, sender.hello.stream)
-        grant = replace(grant, signing_key=self._signing_key, owed=owed)
+        has_namesake = bool(self.senders.namesakes_of(sender))
+        grant = replace(grant, signing_key=self._signing_key, owed=owed, has_namesake=has_namesake)
         if self.withheld is None:
             return grant
         names = self.withheld.names

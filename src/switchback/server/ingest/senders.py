@@ -74,6 +74,12 @@ class Senders:
     def agents(self) -> list[Sender]:
         return [each for each in self.by_stream.values() if each.hello.role == "agent"]
 
+    def namesakes_of(self, sender: Sender) -> list[Sender]:
+        """The other agents of its name, if it is an agent's own connection."""
+        if sender.hello.role != "agent" or sender.hello.courier:
+            return []
+        return [each for each in self.agents() if each is not sender and each.hello.node == sender.hello.node]
+
     def add(self, sender: Sender) -> None:
         if sender.hello.courier:
             self.couriers[sender] = None
