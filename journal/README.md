@@ -185,6 +185,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [On a full disk the agent accepted calls that it did not keep, or crashed](bug-agent-202-on-a-full-disk.md)
 - [An agent's restart sealed a block before its clients' 5 s were up](bug-agent-restart-seals-early.md)
 - [Two live agents with one name vouched for each other's caches](bug-agents-of-one-name.md)
+- [A large analysis could kill the reader](bug-analysis-outgrows-memory.md)
 - [analyze shipped a rollout, and runs without twelve hours on treatment](bug-analyze-shipped-a-rollout.md)
 - [`audit` passed over damaged late rows](bug-audit-misses-damaged-late-rows.md)
 - [A backlog of short blocks got the owner killed for ever](bug-backlog-kills-the-owner.md)

@@ -180,6 +180,12 @@ class Panel:
         digests = self._view(self._digests, clusters, blocks).transpose(1, 2, 0)[sealed]
         return len(digests), blake3(digests.tobytes()).hexdigest()
 
+    @staticmethod
+    def seal_bytes(metrics: int, by_label: int) -> int:
+        """What each seal adds, with so many series of each kind."""
+        own = _DIGEST_WORDS + SEAL_FIELDS
+        return 8 * (own + metrics * METRIC_FIELDS + by_label * LABEL_FIELDS)
+
     @property
     def size_bytes(self) -> int:
         """Nearly all of it."""

@@ -26,6 +26,7 @@ from switchback.schedule.versions import History
 from switchback.segments.store import Ref, SegmentStore
 from switchback.server.results.follower import Follower
 from switchback.server.results.outliving import outliving
+from switchback.server.results.room import require_room
 from switchback.server.results.summaries import Chunk, Index, Line, Lines, load, unpack
 from switchback.server.results.tail import Recent
 
@@ -230,6 +231,8 @@ class Reader:
             if (known := self._known_answer(history, analysis, seals)) is not None:
                 return known
             self._make_room(cached)
+            if not small:
+                require_room(history, count, cached.panel)
             panel, recent = await self._panel(history, cached, seals, lane), seals.recent.builder.build()
 
             def with_recent() -> T:
