@@ -1,4 +1,4 @@
-"""Nodes that no server can know of when a block seals."""
+"""Nodes that have no stream of their own on the roster when a block seals."""
 
 import asyncio
 
@@ -6,14 +6,15 @@ import pytest
 
 from switchback.clock import SECOND_US
 from tests.server.clients import CLUSTER, started
+from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
 from verification.simulation.rawlog import Stored
 
 
-async def running():
-    world = await started()
+async def running(servers=1, **fields):
+    world = await started(servers)
     node = world.node(CLUSTER)
-    fields = {"blocks": 20, "missing_after_us": 5 * SECOND_US}
+    fields = {"blocks": 20, "missing_after_us": 5 * SECOND_US} | fields
     assert await world.users.write("create", world.experiment("alpha", [CLUSTER], **fields))
     await asyncio.sleep(4)
     return world, node
@@ -34,7 +35,6 @@ async def test_a_node_that_is_born_cut_off_is_named_in_the_seals_that_lack_its_r
     assert seals_that_name_nobody(world, newborn.client.born_us) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A crash in a cut sends the same bytes.")
 @simulated
 async def test_a_cut_off_node_is_named_though_the_spool_of_its_clone_has_been_closed():
     world, node = await running()
@@ -44,3 +44,66 @@ async def test_a_cut_off_node_is_named_though_the_spool_of_its_clone_has_been_cl
     clone.adopt()
     await asyncio.sleep(20)
     assert seals_that_name_nobody(world, clone.client.born_us + 2 * SECOND_US) == []
+
+
+def named_until_us(world):
+    seals = Stored(world.install).logs[CLUSTER].seals
+    return max((gap.to_us for seal in seals for gap in seal.missing), default=None)
+
+
+@pytest.mark.parametrize("clone_after_s", [0, 65])
+@pytest.mark.parametrize("clone_dies", [False, True])
+@simulated
+async def test_a_cut_off_clone_is_named_from_its_last_report_until_it_returns(clone_after_s, clone_dies):
+    world, node = await running(3, blocks=56, missing_after_us=200 * SECOND_US)
+    heal, cut_us = world.network.cut((node.place,), ("s",)), true_us()
+    await asyncio.sleep(clone_after_s)
+    clone = node.clone()
+    if clone_dies:
+        clone.crash()
+        clone.adopt()
+    await asyncio.sleep(15)
+    heal()
+    healed_us = true_us()
+    await asyncio.sleep(20)
+    named_us = named_until_us(world)
+    assert named_us and healed_us < named_us < healed_us + 5 * SECOND_US
+    assert min(whole := seals_that_name_nobody(world, cut_us)) > (healed_us - cut_us) // (2 * SECOND_US)
+    assert whole == list(range(whole[0], whole[-1] + 1))
+
+
+@simulated
+async def test_a_clone_that_never_returns_is_named_until_its_grant_ends():
+    world, node = await running(lease_us=10 * SECOND_US)
+    world.network.cut((node.place,), ("s",))
+    node.clone()
+    cut_us = true_us()
+    await asyncio.sleep(30)
+    assert named_until_us(world) == pytest.approx(cut_us + 10 * SECOND_US, abs=1.5 * SECOND_US)
+
+
+@pytest.mark.parametrize("cut_s", [5, 65])
+@pytest.mark.parametrize("dies", [False, True])
+@simulated
+async def test_a_node_that_returns_or_is_adopted_in_its_own_place_after_a_cut_is_not_named(cut_s, dies):
+    world, node = await running(3, blocks=40, missing_after_us=200 * SECOND_US)
+    heal = world.network.cut((node.place,), ("s",))
+    await asyncio.sleep(cut_s)
+    if dies:
+        node.crash()
+        node.adopt()
+    heal()
+    await world.settle()
+    assert named_until_us(world) is None
+
+
+@pytest.mark.parametrize("seed", range(3))
+@simulated
+async def test_a_killed_node_whose_spool_another_container_delivers_at_once_is_not_named(seed):
+    world, node = await running(3)
+    await asyncio.sleep(seed * 0.4)
+    node.crash()
+    node.client.name = "elsewhere"
+    node.adopt()
+    await world.settle()
+    assert named_until_us(world) is None

@@ -306,7 +306,10 @@ class Node:
             return Witness(await self.install.network.connect(process, address), self)
 
         random = Random(self.random.getrandbits(64))
-        return LinkConfig(self.client.cluster, TOKEN, self.install.addresses, connect, self.clock, random)
+        cluster, name = self.client.cluster, self.client.name
+        return LinkConfig(
+            cluster, TOKEN, self.install.addresses, connect, self.clock, random, place=lambda: name
+        )
 
     async def _apply(self, experiment: str, arm: str, settings: dict[str, Any]) -> None:
         assert self.in_force is not None

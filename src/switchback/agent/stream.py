@@ -18,6 +18,7 @@ from switchback.node.link import tls
 from switchback.node.link.config import LinkConfig
 from switchback.node.spool.folder import Folder
 from switchback.node.spool.orphans import boot_id
+from switchback.node.spool.proof import place
 from switchback.node.spool.records import Origin, SpooledBatch
 from switchback.node.spool.spool import Spool
 from switchback.timing import RECORD_WINDOW_US
@@ -140,7 +141,7 @@ def link_config_of(config: ClientConfig, cluster: str) -> LinkConfig:
         raise InputError("An agent needs `ingest` and `node_token` in its client configuration.")
     opener = partial(tls.open_tls, config.tls())
     return LinkConfig(
-        cluster, config.node_token, config.ingest, opener, SystemClock(), Random(), token_reader()
+        cluster, config.node_token, config.ingest, opener, SystemClock(), Random(), token_reader(), place
     )
 
 

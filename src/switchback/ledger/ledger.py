@@ -29,6 +29,8 @@ from switchback.ledger.merge import SealPart, merge
 from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import (
     AnswersArchived,
+    CloneCutOff,
+    CloneHeard,
     Deliver,
     Dropped,
     Join,
@@ -133,6 +135,10 @@ class Ledger:
                 self._leave(record)
             case Mark():
                 self._mark(record)
+            case CloneCutOff():
+                self.state.roster.name_clone(record.stream, record.place, record.from_us, record.until_us)
+            case CloneHeard():
+                self.state.roster.hear_clone(record.stream, record.place, self.state.at_us)
             case Withdraw():
                 withdraw(self.tally(record.experiment, record.block), record)
             case Upgrade():

@@ -138,6 +138,22 @@ class Dropped(_Record, frozen=True, tag=17):
     block: int
 
 
+class CloneCutOff(_Record, frozen=True, tag=18):
+    """A process at that place may still serve as this stream, until its grant ends. Seals name it."""
+
+    stream: str
+    place: str
+    from_us: int
+    until_us: int
+
+
+class CloneHeard(_Record, frozen=True, tag=19):
+    """It has called again, so it answers for itself from here on."""
+
+    stream: str
+    place: str
+
+
 class Totalled(_Record, frozen=True, tag=30):
     """What this step's batches had outside every block. Those with nothing else are logged with no rows."""
 
@@ -167,6 +183,8 @@ Record = (
     | PartClosed
     | PartMerged
     | Dropped
+    | CloneCutOff
+    | CloneHeard
     | Totalled
     | TotalsReported
 )

@@ -41,6 +41,8 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
     source: SourceState | None = None
     uncertain: dict[str, list[Uncertain]] | None = None
     """By metric, when a source may have counted more. Only blocks that have the metric name these spans."""
+    cut_off_places: tuple[str, ...] = ()
+    """Where its clones may be. While it has any, a gap may end in the future."""
 
     @property
     def takes_questions(self) -> bool:
@@ -91,6 +93,18 @@ class Roster(msgspec.Struct, array_like=True):
             last, gaps = gaps[-1], gaps[:-1]
             from_us, to_us, count = min(from_us, last.from_us), max(to_us, last.to_us), None
         stream.gaps = (*gaps, Missing(stream_id, stream.node, from_us, to_us, reason, count))
+
+    def name_clone(self, stream_id: str, place: str, from_us: int, until_us: int) -> None:
+        stream = self.streams[stream_id]
+        if place not in stream.cut_off_places and len(stream.cut_off_places) < _MAX_GAPS:
+            stream.cut_off_places += (place,)
+        self.add_gap(stream_id, from_us, until_us, "lost")
+
+    def hear_clone(self, stream_id: str, place: str, at_us: int) -> None:
+        stream = self.streams[stream_id]
+        stream.cut_off_places = tuple(each for each in stream.cut_off_places if each != place)
+        if not stream.cut_off_places:
+            stream.gaps = tuple(msgspec.structs.replace(g, to_us=min(g.to_us, at_us)) for g in stream.gaps)
 
     def add_uncertain(self, stream_id: str, span: Uncertain) -> None:
         stream = self.streams[stream_id]

@@ -23,6 +23,7 @@ from switchback.node.restores import RestoreNotices
 from switchback.node.runtime import CallbackThread, OnFlip, Runtime
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.orphans import boot_id, cluster_spools_path, finish_orphans, new_folder
+from switchback.node.spool.proof import place
 from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
 from switchback.node.stream import Stream
@@ -71,7 +72,7 @@ class RunningStream:
         origin = Origin(stream, name, role, boot_id(), now_us, clock.wall_us() - now_us, float32)
         opener = partial(self._open_connection, config)
         self._link_config = LinkConfig(
-            cluster, config.node_token, config.ingest, opener, clock, Random(), options.read_token
+            cluster, config.node_token, config.ingest, opener, clock, Random(), options.read_token, place
         )
         spool = Spool(new_folder(self._spools, stream), origin, spool_bytes)
         self._callbacks = CallbackThread(on_flip) if on_flip else None

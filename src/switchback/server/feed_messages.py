@@ -44,6 +44,8 @@ class Forward(Message, frozen=True, tag=66):
 
 class Detach(Message, frozen=True, tag=67):
     number: int
+    fell_silent: bool = False
+    """The door ended it for its silence, or for a newer connection. The node had not hung up."""
 
 
 class Probe(Message, frozen=True, tag=68):

@@ -56,6 +56,8 @@ class Hello(Message, frozen=True, tag=1):
     """The sender understands Halted. Release 0.3 does not, and hears of a halt from a Grant or a Refuse."""
     fleet_us: Count | None = None
     """Fleet time as the sender last measured it, carried on to now. Servers that have rebooted need it."""
+    place: Annotated[str, msgspec.Meta(max_length=16)] = ""
+    """Differs between a machine or container and its clone. Empty if the sender does not say."""
 
 
 class Ping(Message, frozen=True, tag=2):

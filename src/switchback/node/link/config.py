@@ -17,3 +17,5 @@ class LinkConfig(NamedTuple):
     random: Random
     read_token: Callable[[], str] | None = None
     """Asked after a server has denied the token, which may have been replaced. Empty if there is none."""
+    place: Callable[[], str] = str
+    """For each Hello, since a process cannot tell when it has been cloned."""

@@ -56,7 +56,7 @@ class Link(LinkState):
     ) -> None:
         super().__init__(spool, listener, config.random, sender)
         self.cluster, self._token, self._clock = config.cluster, config.token, config.clock
-        self._read_token = config.read_token
+        self._read_token, self._place = config.read_token, config.place
         self.born_us = born_us
         self.dialer = Dialer(config.addresses, config.open_connection, config.random, self._caller)
         self.introduced = False
@@ -173,9 +173,10 @@ class Link(LinkState):
         who = wire.PROTOCOL, self._token, self.cluster, origin.stream, origin.node, origin.role
         age_us, courier = max(0, now_us - self.born_us), self.sender is Sender.COURIER
         fleet_us = self.fix and self.fix.at(now_us).middle_us
-        hello = wire.Hello(
-            *who, age_us, self.spool.unanswered_seq, courier=courier, hears_halts=True, fleet_us=fleet_us
-        )
+        # A reboot has shown that the process is dead. A source is in the same place as its agent.
+        place = self._place() if self.same_clock and not courier and origin.role != "source" else ""
+        seq = self.spool.unanswered_seq
+        hello = wire.Hello(*who, age_us, seq, "", courier, hears_halts=True, fleet_us=fleet_us, place=place)
         self._open, self.introduced = (session, connection), True
         try:
             connection.write(b"".join(map(encode_frame, [hello, *session.to_send(now_us)])))

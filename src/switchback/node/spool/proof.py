@@ -65,6 +65,18 @@ def is_local(folder: DiskFolder) -> bool:
 @cache
 def hardware_id() -> str:
     """What a reboot keeps and a machine image does not. Empty if this process can see none of it."""
+    return _read_hardware()
+
+
+def place() -> str:
+    """A clone of a running machine has its boot and its files, but other hardware or another network."""
+    network = 0
+    with contextlib.suppress(OSError):
+        network = Path("/proc/self/ns/net").stat().st_ino
+    return _digest(f"{_read_hardware()} {network}")
+
+
+def _read_hardware() -> str:
     cards = [device.with_name("address") for device in Path("/sys/class/net").glob("*/device")]
     return "".join(sorted(map(_read, [Path("/sys/class/dmi/id/product_uuid"), *cards])))
 

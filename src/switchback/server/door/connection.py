@@ -70,6 +70,7 @@ class Connection(asyncio.Protocol):
 
     def __init__(self, door: DoorSide) -> None:
         self.open = True
+        self.fell_silent = False
         self.refusal: Refuse | None = None
         self.heard_us = door.clock.monotonic_us()
         self.called_us = 0
@@ -159,7 +160,7 @@ class Connection(asyncio.Protocol):
         if isinstance(last, Refuse):
             if last.code == "unavailable":  # It will get no grant to tell it of a halt.
                 last = replace(last, halted=self._door.halted(self.hello))
-            self.refusal = last
+            self.refusal, self.fell_silent = last, last.contested
         self.send(last)
         self._end()
         self._transport.close()

@@ -286,6 +286,7 @@ class Door:
             self._oldest_heard_us = now_us
             for connection in self._all_admitted():
                 if now_us - connection.heard_us > QUIET_AFTER_US:
+                    connection.fell_silent = True
                     connection.abort()
                 else:
                     self._oldest_heard_us = min(self._oldest_heard_us, connection.heard_us)

@@ -86,8 +86,9 @@ class Feed:
 
     def detach(self, connection: Connection) -> None:
         del self._connections[number := self.numbers.pop(connection)]
+        silent = connection.fell_silent
         if self._writer:
-            self._writer.say(Detach(number), can_wait=bool(self.numbers))
+            self._writer.say(Detach(number, silent), can_wait=bool(self.numbers) and not silent)
 
     def tell_of_crowd(self, tags: tuple[int, ...] | None) -> None:
         if self._writer:

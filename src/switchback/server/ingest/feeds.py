@@ -49,6 +49,8 @@ class Host(Protocol):
 
     def detach(self, line: "Line") -> None: ...
 
+    def fell_silent(self, line: "Line") -> None: ...
+
 
 class Line:
     """One node's connection, as an owner sees it."""
@@ -72,7 +74,7 @@ class Line:
         if frames or last:
             self.feed.writer.say(Reply(self._number, frames, ack, last))
         if last:
-            self.feed.end_line(self._number)
+            self.feed.end_line(self._number, displaced=isinstance(last, Refuse) and last.contested)
 
 
 class Feeds:
@@ -121,6 +123,8 @@ class FeedProtocol(asyncio.Protocol):
         self.heard_us = feeds.clock.monotonic_us()
         self._feeds = feeds
         self._lines: dict[int, Line] = {}
+        self._displaced: dict[int, Line] = {}
+        """Ended lines, until the door says whether their nodes had hung up."""
         self._frames = FrameReader(FROM_DOOR, MAX_HELLO_BYTES)
 
     @property
@@ -157,9 +161,11 @@ class FeedProtocol(asyncio.Protocol):
     def tell_of_halts(self, cluster: str, names: tuple[str, ...]) -> None:
         self.writer.say(TellOfHalts(cluster, names))
 
-    def end_line(self, number: int) -> None:
+    def end_line(self, number: int, *, displaced: bool = False) -> None:
         if line := self._lines.pop(number, None):
             line.host.detach(line)
+            if displaced:
+                self._displaced[number] = line
 
     def _write(self, data: bytes) -> None:
         if not self._transport.is_closing():
@@ -178,7 +184,10 @@ class FeedProtocol(asyncio.Protocol):
             line = self._lines[message.number] = Line(self, message)
             self._feeds.route(line)
         elif isinstance(message, Detach):
+            line = self._displaced.pop(message.number, None) or self._lines.get(message.number)
             self.end_line(message.number)
+            if line and message.fell_silent:
+                line.host.fell_silent(line)
         elif isinstance(message, Probe):
             self.writer.say(Echo())
         elif isinstance(message, Crowded):

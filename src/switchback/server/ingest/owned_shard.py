@@ -36,6 +36,7 @@ from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.edition import only_halts
 from switchback.server.feed_messages import AckSummary, AttachAgain
 from switchback.server.ingest import errands
+from switchback.server.ingest.clones import Clones
 from switchback.server.ingest.errands import Errand, Stores
 from switchback.server.ingest.feeds import Line
 from switchback.server.ingest.owed import owed_controls
@@ -114,6 +115,7 @@ class OwnedShard:
         self.senders = Senders()
         self.withheld: Withheld | None = None
         self._owner = owner
+        self._clones = Clones()
         self._about = {"cluster": name}
         self._lost_ledger = asyncio.Event()
         self._edition = owner.catalog.edition(cluster_of(name))
@@ -203,7 +205,7 @@ class OwnedShard:
             except UnavailableError as error:
                 log.warning("the shard of %s waits for its log: %s", self.name, error, extra=self._about)
                 await asyncio.sleep(_RETRY_REPLAY_S)
-        self.held = Shard(writer, ledger, self.senders, owner.catalog)
+        self.held = Shard(writer, ledger, self.senders, owner.catalog, self._clones)
         self.stage = Stage.SERVING
         self._owner.pace.ask(self)
         log.info(
@@ -232,8 +234,14 @@ class OwnedShard:
         sender = line.sender
         if not sender.hello.courier and (other := self.senders.by_stream.get(sender.hello.stream)):
             if self._lines[other].called_us > line.called_us:
-                return line.reply(last=_CALLED_AGAIN)
+                self._clones.displaced(sender, by=other)
+                line.reply(last=_CALLED_AGAIN)
+                line.host = self  # Its door has yet to say how it ended.
+                return
+            self._clones.displaced(other, by=sender)
             self._lines[other].reply(last=_CALLED_AGAIN)
+        if not sender.hello.courier:
+            self._clones.called(sender)
         line.host.detach(line)
         line.host, self._lines[sender] = self, line
         self.senders.add(sender)
@@ -246,6 +254,11 @@ class OwnedShard:
         if self.held:
             self.held.left(line.sender)
             self._tell_namesakes_of(line.sender)
+
+    def fell_silent(self, line: Line) -> None:
+        self._clones.fell_silent(line.sender)
+        if self.held and self._clones.has_news:
+            self._owner.pace.ask(self)
 
     def receive(self, line: Line, message: Send | Renew | Close) -> None:
         if isinstance(message, Renew):

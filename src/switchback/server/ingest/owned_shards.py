@@ -42,6 +42,9 @@ class _Lobby:
     def detach(self, line: Line) -> None:
         del self.lines[line]
 
+    def fell_silent(self, line: Line) -> None:
+        """There is no shard to tell."""
+
 
 class OwnedShards:
     def __init__(

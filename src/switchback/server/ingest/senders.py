@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from switchback.server.flow_control import weight_bytes
 from switchback.server.ingest.traffic import Meter
+from switchback.spans import Span
 from switchback.wire.batch import Group
 from switchback.wire.messages import Ack, Close, Hello, Send
 
@@ -27,6 +28,10 @@ class Sender:
         self.meter = Meter()
         self.groups: tuple[Group, ...] = ()
         """Of its latest batch."""
+        self.fell_silent = False
+        self.successor_place: str | None = None
+        self.unreported_us: Span | None = None
+        """From its stream's watermark to its own end. See `clones` for all three."""
 
     def put(self, message: Send | Close) -> None:
         self.queued_bytes += weight_bytes(message)

@@ -25,12 +25,14 @@ from switchback.ledger.split import upper_half
 from switchback.log.chain import Draft, LogWriter
 from switchback.log.lanes import UNKNOWN_KEEPS_S, LateLanes, chapter_lane, step_lane
 from switchback.metadata.audit_trail import Act, marking
+from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import Lane, SegmentKind
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.feed_messages import AttachAgain
 from switchback.server.ingest import joint_sealing, limits
 from switchback.server.ingest.archiver import Archiver
+from switchback.server.ingest.clones import Clones
 from switchback.server.ingest.errands import Errand, ErrandList
 from switchback.server.ingest.refolder import DoubtsOf, Refolder
 from switchback.server.ingest.senders import Sender, Senders
@@ -81,7 +83,9 @@ class Ready:
 
 
 class Shard:
-    def __init__(self, log: LogWriter, ledger: Ledger, senders: Senders, catalog: Catalog) -> None:
+    def __init__(
+        self, log: LogWriter, ledger: Ledger, senders: Senders, catalog: Catalog, clones: Clones | None = None
+    ) -> None:
         self.cluster = ledger.state.cluster
         self.log = log
         self.ledger = ledger
@@ -89,6 +93,7 @@ class Shard:
         """So much of the latest silence may be the servers' fault, and makes no stream missing or gone."""
         self._senders = senders
         self._catalog = catalog
+        self._clones = clones or Clones()
         self._errands = ErrandList()
         self._refolder = Refolder(self._errands)
         self._archiver = Archiver(self._errands)
@@ -111,6 +116,7 @@ class Shard:
         state, stream = self.ledger.state, sender.hello.stream
         if not sender.hello.courier and state.roster.active(stream):
             self._left_us[stream] = state.worked_us
+            sender.unreported_us = state.roster.streams[stream].watermark_us, state.at_us
         self._archiver.forget(stream, sender)
 
     def grant(self, sender: Sender, question: CacheQuestion | None, redial_us: int) -> Grant | None:
@@ -190,6 +196,10 @@ class Shard:
             step.apply(Resume())
         if archived := self._archiver.stored(ledger):
             step.apply(archived)
+        if self._clones.has_news:
+            lease_us = max((each.lease_us for each in self._experiments()), default=0)
+            for cut_off in self._clones.records(state, lease_us):
+                step.apply(cut_off)
         share_bytes = budget_bytes // max(1, self._senders.pending)
         cost_bytes = self._take_messages(step, budget_bytes)
         step.add_totals()
@@ -325,18 +335,22 @@ class Shard:
         acts = [marking(state.at_us, by, self.cluster, names, gone) for (by, gone), names in nodes.items()]
         return marked, acts
 
-    def _mark_gone(self, step: StepBuilder) -> None:
-        state = self.ledger.state
-        experiments = (
+    def _experiments(self) -> Iterator[Experiment]:
+        """Every version that has this cluster, of those that have not ended."""
+        return (
             version.experiment
             for history in self._catalog.histories.values()
-            if history.end_us > state.at_us
+            if history.end_us > self.ledger.state.at_us
             for version in history.versions
             if self.cluster in version.experiment.weights
         )
+
+    def _mark_gone(self, step: StepBuilder) -> None:
+        state = self.ledger.state
+        self._clones.forget_ended(state)
         self._left_us = {key: us for key, us in self._left_us.items() if state.roster.active(key)}
         couriered = {sender.hello.stream for sender in self._senders.couriers}
-        for stream in sealing.gone(state, experiments, self._left_us, self.blind_us):
+        for stream in sealing.gone(state, self._experiments(), self._left_us, self.blind_us):
             if not (stream in self._senders.by_stream or stream in couriered):
                 step.apply(Mark(stream, gone=True, by=None))
 

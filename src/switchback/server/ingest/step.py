@@ -19,6 +19,7 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.merge import SealPart
 from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import (
+    CloneHeard,
     Deliver,
     Join,
     Leave,
@@ -226,6 +227,9 @@ class StepBuilder:
             return True
         if not self._owe_answers(sender, owed, hello.unanswered_seq):
             return False
+        entry = self._ledger.state.roster.streams.get(hello.stream)
+        if entry and hello.place in entry.cut_off_places:
+            self.apply(CloneHeard(hello.stream, hello.place))
         owed.welcome = hello.courier or owed.mark.closed or self._join(sender, owed)
         if not owed.welcome:
             owed.from_seq = None
