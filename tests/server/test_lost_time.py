@@ -73,10 +73,10 @@ async def test_no_row_is_included_in_the_wrong_block_after_a_short_pause_of_a_do
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node believes a door whose time is behind")
+@pytest.mark.parametrize("seed", range(4))
 @simulated
-async def test_no_node_confirms_a_block_that_has_ended_after_a_short_pause_of_a_door_s_machine():
-    world = await after_short_pauses(0)
+async def test_no_node_confirms_a_block_that_has_ended_after_a_short_pause_of_a_door_s_machine(seed):
+    world = await after_short_pauses(seed)
     log = Stored(world.install).logs[CLUSTER]
     ends_us = {seal.plan.block: seal.plan.end_us for seal in log.seals}
     late_us = [

@@ -79,3 +79,21 @@ async def test_time_jumps_only_once_the_blocks_that_wait_for_a_backlog_are_seale
     assert included > 5 * excluded
     await asyncio.sleep(70)
     assert all(abs(error_us - step_s * SECOND_US) < 100_000 for error_us in errors_us(world))
+
+
+@pytest.mark.parametrize("step_s", [-3, -0.4, 0.4, 3])
+@simulated
+async def test_a_backlog_counts_though_fleet_time_was_steered_while_it_waited(step_s):
+    world = await started()
+    node = world.node(CLUSTER, rate=20)
+    node.clock.drift_ppm = 0
+    fields = {"block_us": 6 * SECOND_US, "washout_us": SECOND_US, "start_us": true_us() + 4 * SECOND_US}
+    await world.users.write("create", world.experiment("alpha", [CLUSTER], **fields))
+    await asyncio.sleep(6)
+    step_clocks(world, int(step_s * SECOND_US))
+    heal = world.network.cut((node.place,), ("s",))
+    await asyncio.sleep(300)
+    heal()
+    await world.all_seal()
+    included, excluded = (sum(seal.counts[key] for seal in seals(world)) for key in ("included", "excluded"))
+    assert included > 300 and excluded < included / 20

@@ -13,7 +13,7 @@ Over a slow link even a good clock is known only roughly. Measurements that migh
 the kept window in which they are dated go in a batch of their own, with its clock in doubt.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
@@ -53,7 +53,9 @@ class Dating(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return beyond_drift or _gap_us(self.fix, later, drift_ppm=0) > self.margin_us
 
 
-def dating_of(batch: Batch, fix: Fix, grants: Iterable[ExperimentGrant]) -> Dating | None:
+def dating_of(
+    batch: Batch, fix: Fix, grants: Iterable[ExperimentGrant], uses: Sequence[Use] = ()
+) -> Dating | None:
     """None if it confirms no stamp and vouches for no cache, so that it cannot sway an estimate."""
     by_name = {grant.name: grant for grant in grants}
     claims = [
@@ -72,7 +74,9 @@ def dating_of(batch: Batch, fix: Fix, grants: Iterable[ExperimentGrant]) -> Dati
         )
         for name, first_us, last_us in claims
     ]
-    margins_us = [_margin_us(by_name.get(name), first_us, last_us) for name, first_us, last_us in claims]
+    margins_us = [
+        _margin_us(by_name.get(name), uses, first_us, last_us) for name, first_us, last_us in claims
+    ]
     return Dating(fix, min(deadlines_us), min(margins_us)) if claims else None
 
 
@@ -104,12 +108,15 @@ def is_exact(trip_us: int, fix: Fix) -> bool:
     return trip_us <= fix.then.high_us - fix.then.low_us + TOLERANCE_US
 
 
-def _margin_us(grant: ExperimentGrant | None, first_us: int, last_us: int) -> int:
+def _margin_us(grant: ExperimentGrant | None, uses: Sequence[Use], first_us: int, last_us: int) -> int:
+    """A washout absorbs an error at a block's start, as far as the guard does at its end."""
     if grant is None:
         return 0
     left_us = to_next_edge_us(grant, first_us)
     from_start_us, to_end_us = grant.block_us - left_us, first_us + left_us - last_us
-    return min(max(from_start_us, TOLERANCE_US), max(to_end_us, guard_us_of(grant.block_us)))
+    guard_us = guard_us_of(grant.block_us)
+    washout_us = min((use.washout_us for use in uses if use.from_us <= first_us < use.to_us), default=0)
+    return min(max(from_start_us, TOLERANCE_US, min(washout_us, guard_us)), max(to_end_us, guard_us))
 
 
 def _inside_until_us(grant: ExperimentGrant | None, first_us: int, last_us: int, fix: Fix) -> int:
@@ -129,12 +136,21 @@ class FixKeeper:
         """An older fix, since a slew hardly shows between two round trips that are close together."""
         self.settled_us = 0
         """An earlier round trip bears out no batch, since the time has just been put back."""
+        self._before_set_back: Fix | None = None
+
+    @property
+    def may_lag_us(self) -> int:
+        """How much later than `fix` it is, if the server that has just put the time back is wrong."""
+        fix, before = self.fix, self._before_set_back
+        if fix is None or before is None or fix.monotonic_us >= self.settled_us:
+            return 0
+        return max(0, before.at(fix.monotonic_us).high_us - fix.then.high_us)
 
     def observe(self, sent_us: int, answer: Interval, received_us: int) -> Fix:
         old, anchor = self.fix, self._anchor or self.fix
         fix = observe(old and old._replace(drift_ppm=DRIFT_PPM), sent_us, answer, received_us)
         if old and is_set_back(old, fix):
-            self.settled_us = received_us + STEADY_AFTER_US
+            self.settled_us, self._before_set_back = received_us + STEADY_AFTER_US, old
         if old is None or anchor is None:
             anchor = fix
         elif max(_gap_us(old, fix), _gap_us(anchor, fix)) > TOLERANCE_US:

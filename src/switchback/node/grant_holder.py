@@ -29,7 +29,7 @@ class GrantHolder:
 
     def on_fix(self, fix: Fix) -> None:
         self.spool.progress.offset_us = fix.offset_us
-        self._learn(self.grant_state._replace(fix=fix))
+        self._learn(self.grant_state._replace(fix=fix, may_lag_us=self.link.fix_keeper.may_lag_us))
 
     def on_grant(self, grant: Grant) -> None:
         self.spool.see_grants(grant.experiments)

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from zlib import crc32
 
 import msgspec
+from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Clock, Fix
 from switchback.node.spool.backlog import Entry
@@ -31,7 +32,7 @@ BOARD_BYTES = 4 << 20
 
 _HEAD = struct.Struct("II")
 _HEAD_AT = 64
-_decoder = msgspec.msgpack.Decoder(tuple[tuple[ExperimentGrant, ...], int, Fix | None])
+_decoder = msgspec.msgpack.Decoder(tuple[tuple[ExperimentGrant, ...], int, Fix | None, None, int])
 _LOSSES_AT = 3 << 20
 _losses_decoder = msgspec.msgpack.Decoder(dict[int, tuple[int, int]])
 
@@ -68,8 +69,13 @@ class Board:
         self.post_losses({})
 
     def post(self, grant_state: GrantState) -> None:
-        body = msgspec.msgpack.encode((grant_state.experiments, grant_state.granted_us, grant_state.fix))
-        self._write(_HEAD_AT, _LOSSES_AT, body)
+        """Without the rules for series, which only an agent reads, and for which there may be no room."""
+        experiments = tuple(
+            replace(grant, runs=tuple(replace(run, rules=()) for run in grant.runs))
+            for grant in grant_state.experiments
+        )
+        posted = grant_state._replace(experiments=experiments, applied=None)
+        self._write(_HEAD_AT, _LOSSES_AT, msgspec.msgpack.encode(posted))
 
     def read(self) -> GrantState | None:
         """None while the parent is in the middle of posting."""

@@ -38,6 +38,8 @@ class GrantState(NamedTuple):
     fix: Fix | None = None
     applied: Mapping[str, Choice | Status] | None = None
     """What the flip callback last did for each experiment. None if the node has no callback."""
+    may_lag_us: int = 0
+    """Fleet time has just been put back, so it may yet turn out to be this much later than `fix` says."""
 
 
 def due(grant_state: GrantState, monotonic_us: int) -> tuple[dict[str, Decision], int]:
@@ -47,13 +49,16 @@ def due(grant_state: GrantState, monotonic_us: int) -> tuple[dict[str, Decision]
     if grant_state.fix is None:
         return decisions, until_us
     now = grant_state.fix.at(monotonic_us)
+    latest_us = now.high_us + grant_state.may_lag_us
     for grant in grant_state.experiments:
         if not grant.runs:
             continue
         lease_left_us = grant_state.granted_us + grant.lease_us - drift_us(grant.lease_us) - monotonic_us
-        left_us = min(grant.expires_us - now.high_us, lease_left_us)
-        decisions[grant.name] = _decide(grant, now, expired=left_us <= 0)
-        wait_us = min(to_next_edge_us(grant, instant_us) for instant_us in (*now, now.middle_us))
+        left_us = min(grant.expires_us - latest_us, lease_left_us)
+        decisions[grant.name] = _decide(grant, now, latest_us, expired=left_us <= 0)
+        wait_us = min(
+            to_next_edge_us(grant, instant_us) for instant_us in (now.low_us, now.middle_us, latest_us)
+        )
         if left_us > 0:
             wait_us = min(wait_us, left_us)
         until_us = min(
@@ -92,10 +97,10 @@ def to_next_edge_us(grant: ExperimentGrant, instant_us: int) -> int:
     return grant.block_us - (instant_us - grant.start_us) % grant.block_us
 
 
-def _decide(grant: ExperimentGrant, now: Interval, expired: bool) -> Decision:
+def _decide(grant: ExperimentGrant, now: Interval, latest_us: int, expired: bool) -> Decision:
     first, block, last = (
         (instant_us - grant.start_us) // grant.block_us
-        for instant_us in (now.low_us, now.middle_us, now.high_us)
+        for instant_us in (now.low_us, now.middle_us, latest_us)
     )
     run = _latest_run(grant, block)
     known_block = block
@@ -113,7 +118,9 @@ def _decide(grant: ExperimentGrant, now: Interval, expired: bool) -> Decision:
         status = Status.SUSPENDED
     elif expired or choice is None:
         status = Status.EXPIRED
-    elif any(_choice(grant, other) != choice for other in range(first, last + 1)):
+    elif (latest_us > now.high_us and last != block) or any(
+        _choice(grant, other) != choice for other in range(first, last + 1)
+    ):
         status = Status.CLOCK
     else:
         return Decision(Stamp(grant.name, run.version, block, choice.arm, Status.CONFIRMED), choice, control)

@@ -215,7 +215,7 @@ class Spool:
         batch = decode_batch(encode_batch(self.origin.stream, seq, watermark_us, part, lost))
         batch = msgspec.structs.replace(batch, follows=follows, cache=cache)
         data = msgspec.msgpack.encode(batch)
-        dating = progress.fix and dating_of(batch, progress.fix, self.grants)
+        dating = progress.fix and dating_of(batch, progress.fix, self.grants, self.uses or ())
         if dating and self._was_set_back:
             dating = in_doubt(dating.fix)
         return SpooledBatch(seq, batch.count, watermark_us is None, data, follows, floor_us, dating)
