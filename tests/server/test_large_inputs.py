@@ -9,7 +9,9 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.ledger.ledger import Ledger
 from switchback.metadata.transaction import MAX_TRANSACTION_BYTES
-from switchback.schedule import grant_size
+from switchback.node.parent import Board
+from switchback.schedule import grant_size, rules
+from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import BlockPlan
 from switchback.server import worker_link
 from switchback.server.ingest import owned_shards
@@ -18,10 +20,10 @@ from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
 from switchback.server.placement.briefing import Briefing, Report
 from switchback.server.placement.health import HUNG_AFTER_US, HealthMonitor
 from switchback.server.placement.workers import Slot, Workers
-from switchback.wire.limits import MAX_EXPERIMENTS, MAX_FRAME_BYTES
-from switchback.wire.messages import ExperimentGrant, GrantedRun
+from switchback.wire.limits import MAX_EXPERIMENTS, MAX_FRAME_BYTES, MAX_GRANT_BYTES
+from switchback.wire.messages import ExperimentGrant, Grant, GrantedRun
 from tests.ledger import driver
-from tests.server.clients import started
+from tests.server.clients import CLUSTER, RawClient, started
 from tests.server.test_assigner import Servers
 from verification.simulation.checkers import broken_promises
 from verification.simulation.clocks import SimulatedClock, true_us
@@ -156,7 +158,30 @@ def test_a_grant_of_many_edits_is_shortened_and_expires_where_it_ends(read_s):
         assert each.expires_us == (900 if end_s == 20 else end_s) * SECOND_US
 
 
-@pytest.mark.xfail(strict=True, reason="A grant is one frame, so the largest experiments are left out.")
 def test_a_grant_holds_every_experiment_however_large_their_files_are():
     whole = [grant(f"e{number}", 1, 250_000) for number in range(8)]
     assert grant_size.fitted(whole, 0) == tuple(whole)
+
+
+@simulated
+async def test_a_node_is_granted_the_most_and_largest_experiments_and_an_old_node_those_that_fit():
+    world, wide = await started(), "\N{GRINNING FACE}"
+    selector = f'a{{b="{wide * 500}"}}'
+    metrics = {f"{wide * 100}{n}": Metric("lower", series=selector, per=selector) for n in range(16)}
+    labels = {"route": tuple(f"{wide * 60}{n}" for n in range(6))}
+    for number in range(MAX_EXPERIMENTS):
+        name, start_us = f"e{number}", true_us() + 600 * SECOND_US
+        arms = {"control": {name: "c" * 4000}, "treatment": {name: "t" * 4000}}
+        fields = {"metrics": metrics, "primary": min(metrics), "labels": labels, "start_us": start_us}
+        experiment = world.experiment(name, [CLUSTER], block_us=60 * SECOND_US, **fields, **arms)
+        rules.check(experiment)
+        assert await world.users.write("create", experiment)
+    node = world.node(CLUSTER, rate=0)
+    await world.until("it has a grant", lambda: node.grants, 5)
+    granted = node.grants[-1].experiments
+    assert len(granted) == MAX_EXPERIMENTS and all(len(each.runs[0].rules) == 16 for each in granted)
+    assert MAX_FRAME_BYTES < len(msgspec.msgpack.encode(granted)) < MAX_GRANT_BYTES // 4
+    (board := Board()).post(node.stream.grant_state)
+    assert len(board.read().experiments) == MAX_EXPERIMENTS
+    old = await RawClient.connect(world, hello=True)
+    assert 0 < len((await old.next(Grant)).experiments) < MAX_EXPERIMENTS

@@ -19,6 +19,7 @@ from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, Spool
 from switchback.node.stream import Stream
 from switchback.wire.batch import decode_batch
 from switchback.wire.frames import FROM_NODE, FROM_SERVER, FrameReader, encode_frame
+from switchback.wire.limits import MAX_GRANT_BYTES
 from switchback.wire.messages import Ack, Grant, Hello, Send
 from verification.simulation.clocks import SimulatedClock, true_us
 from verification.simulation.evidence import Client, Evidence, Served
@@ -40,7 +41,7 @@ class Witness:
         self._client = node.client
         self._network = node.install.network
         self._written = FrameReader(FROM_NODE)
-        self._read = FrameReader(FROM_SERVER)
+        self._read = FrameReader(FROM_SERVER, MAX_GRANT_BYTES)
         self._said: list[Hello | Send] = []
         self.hears_grants = True
         self._unanswered: list[int] = []

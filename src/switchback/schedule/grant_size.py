@@ -27,10 +27,16 @@ def fitted(grants: Iterable[ExperimentGrant], read_us: int) -> tuple[ExperimentG
     while _size_bytes(kept) > MOST_GRANTS_BYTES and most_runs > 1:
         most_runs = most_runs // 2 if most_runs > 3 else most_runs - 1
         kept = [_shortened(grant, most_runs, read_us) for grant in kept]
+    return tuple(sorted(kept, key=lambda grant: grant.name))
+
+
+def for_old_nodes(grants: Iterable[ExperimentGrant]) -> tuple[ExperimentGrant, ...]:
+    """Those of release 0.4 reject a larger grant, and with it every experiment."""
+    kept = list(grants)
     while _size_bytes(kept) > MOST_GRANTS_BYTES:
         kept.remove(largest := max(kept, key=_size_bytes))
-        log.error("%s runs control, since its cluster's experiments are too large together", largest.name)
-    return tuple(sorted(kept, key=lambda grant: grant.name))
+        log.error("%s runs control on old nodes, which cannot take so large a grant", largest.name)
+    return tuple(kept)
 
 
 def fitted_rounding(rounding: Rounding) -> Rounding:

@@ -17,10 +17,10 @@ node's shard lets it wait, since the door and the owner soon hear of the same as
 
 import msgspec
 
-from switchback.wire.limits import MAX_FRAME_BYTES
+from switchback.wire.limits import MAX_FRAME_BYTES, MAX_GRANT_BYTES
 from switchback.wire.messages import Close, Closed, Hello, Message, Refuse, Renew, Send
 
-MAX_FEED_FRAME_BYTES = 4 * MAX_FRAME_BYTES
+MAX_FEED_FRAME_BYTES = 3 * MAX_FRAME_BYTES + MAX_GRANT_BYTES
 """A Reply may hold a Welcome, an Ack and a Grant."""
 
 

@@ -58,6 +58,8 @@ class Hello(Message, frozen=True, tag=1):
     """Fleet time as the sender last measured it, carried on to now. Servers that have rebooted need it."""
     place: Annotated[str, msgspec.Meta(max_length=16)] = ""
     """Differs between a machine or container and its clone. Empty if the sender does not say."""
+    takes_large_grants: bool = False
+    """Up to `MAX_GRANT_BYTES`."""
 
 
 class Ping(Message, frozen=True, tag=2):

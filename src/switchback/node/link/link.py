@@ -14,6 +14,7 @@ from switchback.node.spool.spool import Spool
 from switchback.wire import messages as wire
 from switchback.wire.calling import Caller, tag_of
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
+from switchback.wire.limits import MAX_GRANT_BYTES
 
 REFUSED_PAUSE_S = 2.0
 
@@ -169,14 +170,24 @@ class Link(LinkState):
 
     async def _talk(self, connection: Connection) -> Ending:
         origin, now_us = self.spool.origin, self._clock.monotonic_us()
-        session, frames = Session(self, now_us), FrameReader(FROM_SERVER)
+        session, frames = Session(self, now_us), FrameReader(FROM_SERVER, MAX_GRANT_BYTES)
         who = wire.PROTOCOL, self._token, self.cluster, origin.stream, origin.node, origin.role
         age_us, courier = max(0, now_us - self.born_us), self.sender is Sender.COURIER
         fleet_us = self.fix and self.fix.at(now_us).middle_us
         # A reboot has shown that the process is dead. A source is in the same place as its agent.
         place = self._place() if self.same_clock and not courier and origin.role != "source" else ""
         seq = self.spool.unanswered_seq
-        hello = wire.Hello(*who, age_us, seq, "", courier, hears_halts=True, fleet_us=fleet_us, place=place)
+        hello = wire.Hello(
+            *who,
+            age_us,
+            seq,
+            "",
+            courier,
+            hears_halts=True,
+            fleet_us=fleet_us,
+            place=place,
+            takes_large_grants=True,
+        )
         self._open, self.introduced = (session, connection), True
         try:
             connection.write(b"".join(map(encode_frame, [hello, *session.to_send(now_us)])))

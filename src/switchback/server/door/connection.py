@@ -31,6 +31,8 @@ from switchback.wire.messages import (
 _MAX_REQUESTS_PER_S = 100
 """Pings and renewals. They are answered outside the commit budget, so they need a limit of their own."""
 _MAX_UNREAD_BYTES = 4 << 20
+_UNREAD_GRANTS = 4
+"""Or this many of its largest grant, if that is more."""
 
 
 @lru_cache(maxsize=64)
@@ -84,6 +86,7 @@ class Connection(asyncio.Protocol):
         """What has followed Hello while the door lacks fleet time. None once the conversation has begun."""
         self._paused = False
         self._next_seq = 0
+        self._unread_limit_bytes = _MAX_UNREAD_BYTES
         self._unanswered_bytes, self._credit_bytes = 0, BASE_BYTES
         self._waiting_us: int | None = None
         """Since when the node has been owed an answer, and has had none."""
@@ -139,6 +142,9 @@ class Connection(asyncio.Protocol):
         pong, self._halts_told = self._pong(), ()
         if reply.ack:
             self._note(reply.ack)
+        if len(reply.frames) > self._unread_limit_bytes // _UNREAD_GRANTS:
+            self._unread_limit_bytes = _UNREAD_GRANTS * len(reply.frames)
+            self._transport.set_write_buffer_limits(self._unread_limit_bytes)
         self._write(pong + reply.frames)
         if isinstance(reply.last, AttachAgain):
             feed = self._feed

@@ -26,6 +26,7 @@ from switchback.log.chain import Draft, LogWriter
 from switchback.log.lanes import UNKNOWN_KEEPS_S, LateLanes, chapter_lane, step_lane
 from switchback.metadata.audit_trail import Act, marking
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.grant_size import for_old_nodes
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import Lane, SegmentKind
 from switchback.server.catalog.catalog import Catalog
@@ -40,7 +41,7 @@ from switchback.server.ingest.siblings import Siblings
 from switchback.server.ingest.splitting import Splitting
 from switchback.server.ingest.step import Answer, StepBuilder
 from switchback.wire.limits import MAX_STREAMS
-from switchback.wire.messages import Grant, Refuse, Send
+from switchback.wire.messages import ExperimentGrant, Grant, Refuse, Send
 from switchback.wire.vouch import CacheQuestion
 
 ROUND_STEPS = 10
@@ -102,6 +103,7 @@ class Shard:
         self._ready_blocks: dict[str, int] = {}
         self._left_us = dict.fromkeys(ledger.state.roster.streams, ledger.state.worked_us)
         """When each stream's last connection ended, in worked time. The last owner's ended with it."""
+        self._old_nodes_grants: tuple[object, tuple[ExperimentGrant, ...]] = None, ()
         self._lane = Lane()
         self._late_lanes = LateLanes()
         self._resumed = True
@@ -126,7 +128,7 @@ class Shard:
             return Grant(
                 hello.stream,
                 0 if self._catalog.is_unused else self._catalog.revision,  # The real one may yet be back.
-                grants,
+                grants if hello.takes_large_grants else self._for_old_nodes(grants),
                 cache,
                 rounding,
                 question if question and state.roster.streams[hello.stream].takes_questions else None,
@@ -135,6 +137,11 @@ class Shard:
                 restored_us=state.caches.restores.latest_us,
             )
         return None
+
+    def _for_old_nodes(self, grants: tuple[ExperimentGrant, ...]) -> tuple[ExperimentGrant, ...]:
+        if self._old_nodes_grants[0] is not grants:
+            self._old_nodes_grants = grants, for_old_nodes(grants)
+        return self._old_nodes_grants[1]
 
     def cache_troubles(self) -> list[CacheTrouble]:
         state = self.ledger.state
