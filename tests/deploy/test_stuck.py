@@ -2,6 +2,7 @@
 
 import signal
 import socket
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -9,11 +10,13 @@ import pytest
 from switchback.deploy import processes
 from switchback.deploy.bundle import AWAIT_RESTORE, FIXED_PORTS
 from switchback.deploy.etcd import recovery
-from switchback.deploy.etcd.wal import _parse
+from switchback.deploy.etcd.stalemate import goes_on_alone
+from switchback.deploy.etcd.start_order import Report
+from switchback.deploy.etcd.wal import Disk, _parse
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
 from tests.waiting import until
-from verification.harness.etcd import BareEtcd, call, member_id, read, signal_role, waiting, write
+from verification.harness.etcd import BareEtcd, call, encoded, member_id, read, signal_role, waiting, write
 
 
 def test_a_member_that_missed_the_first_start_joins_later(install):
@@ -38,9 +41,21 @@ def lose_a_voter_while_s3_has_no_vote(install):
     until(lambda: "leader" not in call(install, "s1", "maintenance/status") and waiting(install, "s3"))
 
 
+def lose_the_only_voter(install):
+    """s2 may have committed writes that no other disk has."""
+    seats = member_id(install, "s1"), member_id(install, "s3")
+    install.kill("s3")
+    until(lambda: call(install, "s2", "cluster/member/remove", ID=seats[1]))
+    signal_role(install, "s1", "launcher", signal.SIGSTOP)
+    until(lambda: call(install, "s2", "cluster/member/remove", ID=seats[0]))
+    install.kill("s1", "s2")
+    install.start("s1", "s3")
+    until(lambda: waiting(install, "s1") and waiting(install, "s3"))
+
+
 def test_recover_claims_only_a_quorum_that_takes_a_write(three_servers, monkeypatch):
-    lose_a_voter_while_s3_has_no_vote(three_servers)
-    monkeypatch.setattr(recovery, "RECOVERY_TIMEOUT_S", 1)
+    lose_the_only_voter(three_servers)
+    monkeypatch.setattr(recovery, "RECOVERY_TIMEOUT_S", 3)
     with pytest.raises(UnavailableError, match=r"formed no quorum(?s:.*)Start the bundle of s2"):
         recovery.recover(three_servers.bundle("s1"))
 
@@ -102,8 +117,77 @@ def test_a_server_that_was_made_for_a_restore_listens_while_etcd_is_down(three_s
     until(lambda: fetch(install.bundle("s1").tls(), url))
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="Only etcd's own quorum can give s3 a vote.")
-def test_recover_forms_a_quorum_with_a_member_that_has_no_vote(three_servers, monkeypatch):
-    lose_a_voter_while_s3_has_no_vote(three_servers)
-    monkeypatch.setattr(recovery, "RECOVERY_TIMEOUT_S", 8)
-    assert recovery.recover(three_servers.bundle("s1")) == ["s2"]
+@pytest.mark.parametrize("restarted", [False, True])
+def test_recover_forms_a_quorum_with_a_member_that_has_no_vote(three_servers, restarted):
+    install = three_servers
+    write(install, "s1", ["acknowledged"])
+    lose_a_voter_while_s3_has_no_vote(install)
+    if restarted:
+        install.kill("s1")
+        install.start("s1")
+        until(lambda: waiting(install, "s1"))
+    assert recovery.recover(install.bundle("s1")) == ["s2"]
+    install.wait_ready(["s1", "s3"])
+    write(install, "s3", ["later"])
+    install.start("s2")
+    install.wait_ready(["s2"])
+    install.kill("s1")
+    assert list(read(install, "s2")) == ["acknowledged", "later"]
+
+
+def test_a_member_that_goes_on_alone_keeps_the_entries_that_it_did_not_know_to_be_committed(three_servers):
+    install, seat = three_servers, member_id(three_servers, "s3")
+    install.kill("s3")
+    until(lambda: call(install, "s1", "cluster/member/remove", ID=seat))
+    write(install, "s1", ["acknowledged"])
+    files = list(install.data("s1").glob("etcd/member/wal/*.wal"))
+
+    def only_s1_has_a_write():
+        signal_role(install, "s2", "etcd", signal.SIGCONT)
+        with suppress(UnavailableError):  # It refuses if s1 leads already.
+            call(install, "s2", "maintenance/transfer-leadership", targetID=member_id(install, "s1"))
+        signal_role(install, "s2", "etcd", signal.SIGSTOP)
+        with suppress(UnavailableError):
+            call(install, "s1", "kv/put", 0.5, key=encoded("test/in doubt"))
+        return any(b"test/in doubt" in file.read_bytes() for file in files)
+
+    until(only_s1_has_a_write)
+    install.kill("s2")
+    install.start("s3")
+    until(lambda: "leader" not in call(install, "s1", "maintenance/status") and waiting(install, "s3"))
+    recovery.recover(install.bundle("s1"))
+    assert list(read(install, "s1")) == ["acknowledged", "in doubt"]
+
+
+@pytest.mark.parametrize(
+    ("logs", "voters", "is_sure", "alone"),
+    [
+        ({"a": 5, "c": 4}, "ab", False, "a"),
+        ({"a": 5, "c": 6}, "ab", True, "a"),
+        ({"a": 5, "c": 6}, "ab", False, ""),
+        ({"a": 5, "c": 5}, "abc", True, ""),
+        ({"a": 5, "c": 5, "e": 1}, "abcd", True, "a"),
+        ({"a": 5, "c": 6, "e": 1}, "abcd", True, "c"),
+        ({"a": 5, "c": 5, "e": 1}, "abd", True, ""),
+        ({"a": 5, "c": 5}, "af", True, ""),
+    ],
+)
+def test_only_the_freshest_voter_goes_on_alone_and_only_if_half_are_excused(logs, voters, is_sure, alone):
+    reports = {name: Report(disk=Disk(1, (2, index))) for name, index in logs.items()}
+    assert "".join(me for me in logs if goes_on_alone(me, reports, voters, "bd", is_sure)) == alone
+
+
+def test_recover_forms_a_quorum_of_five_from_two_voters_and_a_member_that_has_no_vote(three_servers):
+    install = three_servers
+    install.up(5)
+    write(install, "s1", ["acknowledged"])
+    seat = member_id(install, "s5")
+    install.kill("s5")
+    until(lambda: call(install, "s1", "cluster/member/remove", ID=seat))
+    write(install, "s2", ["acknowledged"])
+    install.kill("s3", "s4")
+    install.start("s5")
+    until(lambda: "leader" not in call(install, "s1", "maintenance/status") and waiting(install, "s5"))
+    assert recovery.recover(install.bundle("s1")) == ["s3", "s4"]
+    install.wait_ready(["s1", "s2", "s5"])
+    assert all(list(read(install, name)) == ["acknowledged"] for name in ("s1", "s2", "s5"))

@@ -30,14 +30,16 @@ from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.etcd.admin import EtcdAdmin, Seat
 from switchback.deploy.etcd.maintenance import differs
 from switchback.deploy.etcd.program import TIMER_SLACK_NS, environment, find_etcd
+from switchback.deploy.etcd.stalemate import goes_on_alone
 from switchback.deploy.etcd.start_order import Report, Testimony, is_new, obstacle
-from switchback.deploy.etcd.wal import Disk, read_disk
+from switchback.deploy.etcd.wal import Disk, commit_whole_log, read_disk
 from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 
 POLL_S = 0.1
 EXCUSE_S = 60.0
+STALEMATE_EVERY_S = 1.0
 DAMAGED_S = 30.0
 """How long a member that failed twice stands aside before it tries its disk again, unless room is made."""
 SETTLED_S = 30.0
@@ -55,6 +57,8 @@ class Start(NamedTuple):
     seats: list[Seat] | None = None
     """With these, start from an empty disk. Otherwise from the disk as it is."""
     found: bool = False
+    alone: bool = False
+    """As the only member. See `stalemate`."""
 
 
 class Guard:
@@ -217,11 +221,12 @@ class Guard:
             self._running = False
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1.5) + min(2.0, time.monotonic() - began_s))
 
+    async def _reports(self) -> dict[str, Report]:
+        answers = await asyncio.gather(*map(self._ask, members := self._members))
+        return {member.name: report for member, report in zip(members, answers, strict=True) if report}
+
     async def _survey(self) -> Start | None:
-        answers = await asyncio.gather(*map(self._ask, self._members))
-        reports = {
-            member.name: report for member, report in zip(self._members, answers, strict=True) if report
-        }
+        reports = await self._reports()
         running = [m for m in self._others if (r := reports.get(m.name)) and r.running and r.disk]
         running.sort(key=lambda member: reports[member.name].position, reverse=True)
         seats, voters = None, None
@@ -268,18 +273,45 @@ class Guard:
         if start.seats is not None:
             peers = {self._name(seat): seat.urls for seat in start.seats}
             self._set_data_aside()
+        if start.alone:
+            await asyncio.to_thread(commit_whole_log, self._data_dir)
         make_folder(self._data_dir / "member")
         self._wait("etcd is starting")
         command = self._etcd.command(self._bundle, self._data_dir, self._bind, peers, start.found)
+        command += ["--force-new-cluster"] if start.alone else []
         began_s = time.monotonic()
         async with child(command, grace_s=2.0, env=environment(), timer_slack_ns=TIMER_SLACK_NS) as process:
-            ending = await first(process.wait(), displaced(self._data_dir / "member"), self._watch())
+            ending = await first(
+                process.wait(), displaced(self._data_dir / "member"), self._watch(), self._stalemate()
+            )
+        if isinstance(ending, Start):
+            return await self._run_etcd(ending)
         self._wait(f"etcd ended with status {process.returncode}")
         # A negative status is a signal from outside, which says nothing of the disk.
         crashed = isinstance(ending, int) and ending >= 0 and time.monotonic() < began_s + SETTLED_S
         if crashed or ending == "unfit":
             self._failures += 1
             self._damaged_until_s, self._failed_for_room = time.monotonic() + DAMAGED_S, not self._has_room()
+
+    async def _stalemate(self) -> Start:
+        """Return only if this member should go on alone."""
+        while True:
+            await asyncio.sleep(STALEMATE_EVERY_S)
+            if time.monotonic() < self._excused_until_s:
+                with suppress(UnavailableError):
+                    if await self._goes_on_alone():
+                        log.warning(
+                            "half of etcd's voters are gone, so the others will join this member anew"
+                        )
+                        return Start(alone=True)
+
+    async def _goes_on_alone(self) -> bool:
+        applied = 0 if self.waiting else int((await self._admin.status(self._me))["raftAppliedIndex"])
+        self._meet(seats := await self._admin.seats(self._me))
+        reports, voters = await self._reports(), [self._name(seat) for seat in seats if not seat.learner]
+        disk = reports[self._me.name].disk if self._me.name in reports else None
+        is_sure = disk is not None and 0 < applied >= disk.members_changed_by
+        return goes_on_alone(self._me.name, reports, voters, self._excused, is_sure)
 
     def _set_data_aside(self) -> None:
         """If some is aside already, no member has caught up since, and that is the better copy."""

@@ -5,6 +5,7 @@ whose format is the same from 3.4 to 3.7: frames of a length and a protobuf reco
 A record is counted only if its CRC holds, so a tail torn by a power cut counts as etcd will count it.
 """
 
+import os
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,7 +15,7 @@ import google_crc32c
 import msgspec
 from blake3 import blake3
 
-_METADATA, _ENTRY, _CRC, _SNAPSHOT = 1, 2, 4, 5
+_METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = 1, 2, 3, 4, 5
 _PLAIN_ENTRY = b"\x08\x00", b"\x10"
 """How an entry begins if it does not change the list of members: with the type 0, or from etcd 3.7 on with no
 type, and so with its term."""
@@ -40,6 +41,13 @@ class _Contents(NamedTuple):
     members_changed_by: int
 
 
+class _Frame(NamedTuple):
+    kind: int
+    data: bytes
+    crc: int
+    end: int
+
+
 _last_read: dict[bytes, _Contents] = {}
 """By the file's digest."""
 _reading = threading.Lock()
@@ -55,6 +63,25 @@ def read_disk(data_dir: Path) -> Disk | None:
         if contents.last_entry:
             return Disk(member_id, max(snapshot, contents.last_entry), contents.members_changed_by)
     return Disk(member_id, snapshot, snapshot[1]) if files else None
+
+
+def commit_whole_log(data_dir: Path) -> None:
+    """For a stopped member that will go on alone. etcd would drop what it has not yet heard to be committed,
+    though the leader may have acknowledged that."""
+    disk, file = read_disk(data_dir), max((data_dir / "member" / "wal").glob("*.wal"))
+    assert disk is not None
+    state, crc, end = dict[int, Any](), 0, 0
+    for frame in _frames(file):
+        state, crc, end = _fields(frame.data) if frame.kind == _STATE else state, frame.crc, frame.end
+    data = _encoded({1: state[1], 2: state.get(2, 0), 3: disk.position[1]})  # Term, vote and commit
+    record = _encoded({1: _STATE, 2: google_crc32c.extend(crc, data), 3: data})
+    padding = -len(record) % 8
+    header = len(record) | ((0x80 | padding) << 56 if padding else 0)
+    with file.open("r+b") as stream:
+        stream.seek(end)
+        stream.write(header.to_bytes(8, "little") + record + bytes(padding))
+        stream.flush()
+        os.fsync(stream.fileno())
 
 
 def _contents_of(file: Path) -> _Contents:
@@ -96,6 +123,10 @@ def _parse(file: Path) -> _Contents:
 
 
 def _records(file: Path) -> Iterator[tuple[int, bytes]]:
+    return ((frame.kind, frame.data) for frame in _frames(file))
+
+
+def _frames(file: Path) -> Iterator[_Frame]:
     crc = 0
     with file.open("rb") as stream:
         while header := int.from_bytes(stream.read(8), "little"):
@@ -111,7 +142,7 @@ def _records(file: Path) -> Iterator[tuple[int, bytes]]:
                     return
             except (LookupError, TypeError):
                 return
-            yield kind, data
+            yield _Frame(kind, data, crc, stream.tell())
 
 
 def _fields(message: bytes) -> dict[int, Any]:
@@ -127,6 +158,20 @@ def _fields(message: bytes) -> dict[int, Any]:
         else:
             fields[tag >> 3] = value
     return fields
+
+
+def _encoded(fields: dict[int, int | bytes]) -> bytes:
+    """The reverse of `_fields`."""
+    return b"".join(
+        bytes([number << 3]) + _as_varint(value)
+        if isinstance(value, int)
+        else bytes([number << 3 | 2]) + _as_varint(len(value)) + value
+        for number, value in fields.items()
+    )
+
+
+def _as_varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _as_varint(value >> 7)
 
 
 def _varint(message: bytes, at: int) -> tuple[int, int]:
