@@ -8,8 +8,11 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.metadata import sqlite
+from switchback.server.ingest import limits
+from switchback.server.ingest.budget import Budget
 from switchback.slowness import Timeout
-from tests.server.clients import CLUSTER, seals, started
+from switchback.wire.messages import Ack
+from tests.server.clients import CLUSTER, RawClient, seals, started
 from verification.simulation import meta
 from verification.simulation.checkers import broken_promises
 from verification.simulation.loop import simulated
@@ -109,3 +112,45 @@ async def test_a_busy_writer_keeps_no_other_process_out_of_a_slow_sqlite(tmp_pat
         await asyncio.gather(keep_writing(0), keep_writing(1))
     for store in stores:
         await store.close()
+
+
+async def longest_wait_behind_a_backlog(world, until_s):
+    """Of a quiet neighbour, and how many of the backlog's 80 MB are left."""
+    hogs, neighbour = [await RawClient.join(world) for _ in range(20)], await RawClient.join(world)
+    for hog in hogs:
+        hog.say(*(hog.batch(seq, rows=25_000) for seq in range(20)))
+    loop, waits_s = asyncio.get_running_loop(), []
+    until_s += loop.time()
+    while (began_s := loop.time()) < until_s:
+        neighbour.say(neighbour.batch(len(waits_s)))
+        assert await neighbour.next(Ack)
+        waits_s.append(loop.time() - began_s)
+    progress = world.install.machines["s1"].server.shards[CLUSTER].state.progress
+    return max(waits_s), sum(20 - progress[hog.stream].next_seq for hog in hogs) / 5
+
+
+@simulated
+async def test_answers_keep_coming_while_a_backlog_is_stored_at_a_megabyte_a_second(monkeypatch):
+    world = await started()
+    disk = world.install.machines["s1"].disk
+    write, link = disk.write, asyncio.Lock()
+
+    async def slowly(name, offset, data):
+        async with link:
+            await asyncio.sleep(len(data) / 1e6)
+        return await write(name, offset, data)
+
+    monkeypatch.setattr(disk, "write", slowly)
+    waited_s, left_mb = await longest_wait_behind_a_backlog(world, 100)
+    assert waited_s < 15 and not left_mb
+
+
+def test_the_budget_shrinks_for_a_slow_link_and_not_for_a_slow_disk():
+    def settled_bytes(took_s):
+        budget = Budget()
+        for _ in range(12):
+            budget.note_stored(budget.bytes, int(took_s(budget.bytes) * SECOND_US))
+        return budget.bytes
+
+    assert settled_bytes(lambda _: 0.01) == settled_bytes(lambda _: 9) == limits.BUDGET_BYTES
+    assert 3e6 < settled_bytes(lambda size_bytes: size_bytes / 1e6) < 6e6

@@ -28,6 +28,7 @@ from switchback.metadata.store import MAX_OPERATIONS, Outcome
 from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest import limits
+from switchback.server.ingest.budget import Budget
 from switchback.server.ingest.feeds import Feeds
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.owned_shards import OwnedShards
@@ -99,6 +100,7 @@ class CommitLoop:
         self._period = _Period(0, 0)
         self.tick_us = 0
         """When all shards next step together, on the monotonic clock."""
+        self._budget = Budget()
         self._behind = False
         """The last cycle spent a whole budget."""
         self._full = False
@@ -141,27 +143,28 @@ class CommitLoop:
     async def _cycle(self, shards: list[OwnedShard], worked_us: int) -> None:
         """While the owner is behind, its first steps are on their way to the disks as it takes the next."""
         guard, steps, spent_bytes, sent_bytes = self._catalog.guard, list[_Taken](), 0, 0
+        budget_bytes = self._budget.bytes
         async with asyncio.TaskGroup() as commits:
             async for step in self._steps(shards, worked_us):
                 steps.append(step)
                 spent_bytes += step.ready.cost_bytes
-                if self._behind and spent_bytes - sent_bytes >= limits.BUDGET_BYTES // 2:
+                if self._behind and spent_bytes - sent_bytes >= budget_bytes // 2:
                     commits.create_task(self._commit(steps, guard))
                     steps, sent_bytes = [], spent_bytes
             await self._commit(steps, guard)
-        self._behind = spent_bytes >= limits.BUDGET_BYTES
+        self._behind = spent_bytes >= budget_bytes
 
     async def _commit(self, steps: list[_Taken], guard: dict[str, int]) -> None:
         if writes := [step for step in steps if step.ready.draft]:
             period, began_us = self._period, self._clock.monotonic_us()
             heads = iter(await self._store(writes, period))
+            cost_bytes = sum(step.ready.cost_bytes for step in writes)
+            self._budget.note_stored(cost_bytes, self._clock.monotonic_us() - began_us)
             moves, splits = [], any(step.ready.draft and step.ready.draft.new_shard for step in writes)
             while chunk := dict(islice(heads, (MAX_OPERATIONS - 2) // (3 if splits else 1))):
                 moves.append(self._move_heads(chunk, guard, period))
             await asyncio.gather(*moves)
-            self._pace.committed(
-                large=sum(step.ready.cost_bytes for step in writes) > limits.BUDGET_BYTES // 4
-            )
+            self._pace.committed(large=cost_bytes > limits.BUDGET_BYTES // 4)
             self._meters.committed([s.ready for s in writes if s.held], self._clock.monotonic_us() - began_us)
         self._answer(steps)
 
@@ -182,7 +185,7 @@ class CommitLoop:
         """
         pending = sorted(((owned.senders.pending_bytes + 1, owned) for owned in shards), key=itemgetter(0))
         all_pending_bytes = sum(size for size, _ in pending)
-        budget_bytes = limits.BUDGET_BYTES * (_BUDGETS_WHILE_BEHIND if self._behind else 1)
+        budget_bytes = self._budget.bytes * (_BUDGETS_WHILE_BEHIND if self._behind else 1)
         full = self._full  # A commit of this cycle may set it, but the steps of one commit are of one kind.
         for done, (pending_bytes, owned) in enumerate(pending):
             share = (1 / (len(shards) - done) + pending_bytes / all_pending_bytes) / 2
@@ -191,7 +194,7 @@ class CommitLoop:
             assert now is not None
             if (shard := owned.held) is None:
                 continue
-            share_bytes = min(max(1, int(budget_bytes * share)), limits.BUDGET_BYTES)
+            share_bytes = min(max(1, int(budget_bytes * share)), self._budget.bytes)
             ready, shard.blind_us = None, self._feeds.blind_spots.length_us(shard.cluster)
             with owned.containing_faults():
                 if full:

@@ -16,7 +16,7 @@ from switchback.wire.limits import (
 )
 
 BUDGET_BYTES = 32 << 20
-"""Of work in one cycle, shared fairly among the shards. The rest waits in credit, and so in spools."""
+"""The most work in one cycle, shared fairly among the shards. The rest waits in credit, and so in spools."""
 STEP_OPENS = 128
 STEP_SEALS = 64
 STEP_SEAL_BYTES = 1 << 20
