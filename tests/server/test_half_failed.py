@@ -137,6 +137,18 @@ async def test_the_nodes_of_a_paused_door_hear_of_a_halt():
     assert all(node.stream.link.grant.experiments[0].halted for node in world.nodes)
 
 
+@pytest.mark.parametrize("seed", range(3))
+@simulated
+async def test_the_nodes_of_a_paused_door_hear_of_a_halt_within_a_second(seed):
+    world = await serving(3, nodes=20 + seed, block_us=3600 * SECOND_US)
+    await asyncio.sleep(15 + seed / 3)
+    list(world.install.machines.values())[seed].server.workers[DOOR].process.pause()
+    halting = asyncio.create_task(world.users.halt("alpha"))
+    await asyncio.sleep(1)
+    assert all(node.stream.link.grant.experiments[0].halted for node in world.nodes)
+    await halting
+
+
 @simulated
 async def test_a_starved_door_sends_its_nodes_away_when_its_server_is_cut_off():
     world = await serving(3, nodes=9, block_us=3600 * SECOND_US)

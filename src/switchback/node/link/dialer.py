@@ -38,6 +38,8 @@ MOST_CALLS = 3
 SCATTER_S = 1.5
 """A server that hangs up without a word has done so on all its nodes. They call again within this time,
 or that which the servers have named."""
+QUICK_SCATTER_S = 0.4
+"""The same, if they have named none, since the fleet is small. The node may be owed a halt."""
 
 # After a heal, a node may wait, call a server that is still silent, and then shake hands.
 assert 2 * MAX_BACKOFF_S * SECOND_US < NEWBORN_WAIT_US / 2
@@ -102,12 +104,13 @@ class Dialer:
         """Before the next call. None after a Welcome."""
         self._scattering = self._was_welcomed = False
         self._tries = 0
-        self._redial_s = MAX_BACKOFF_S
+        self._redial_s, self._scatter_s = MAX_BACKOFF_S, QUICK_SCATTER_S
         self._timer: asyncio.Task[None] | None = None
 
     def set_redial(self, redial_s: float) -> None:
         """A node that gets into a hurry calls now."""
         was_s, self._redial_s = self._redial_s, min(max(redial_s, MAX_BACKOFF_S), LONGEST_REDIAL_S)
+        self._scatter_s = max(SCATTER_S, self._redial_s) if redial_s else QUICK_SCATTER_S
         if self._redial_s == MAX_BACKOFF_S < was_s:
             self._pause_s = self._pause_s and min(self._pause_s, MAX_BACKOFF_S)
             if self._timer:
@@ -123,7 +126,7 @@ class Dialer:
         """Return a new connection, however long that takes."""
         now_s = asyncio.get_running_loop().time
         calls: list[_Ringing] = []
-        scatter_s = self._random.uniform(0, max(SCATTER_S, self._redial_s))
+        scatter_s = self._random.uniform(0, self._scatter_s)
         next_call_s = now_s() + (0 if at_once else scatter_s if self._pause_s is None else self._pause_s)
         self._scattering = self._pause_s is None
         try:
