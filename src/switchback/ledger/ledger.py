@@ -81,8 +81,8 @@ class Ledger:
         """For `status`: by experiment, the metrics that had a value in the last block that it closed."""
         self.work_bytes = 0
         """What its open blocks have cost it, in the bytes of batches that take as long. It only grows."""
-        self.greeted: set[str] = set()
-        """The streams that have registered with this object, and sent no batch since."""
+        self.greeted: dict[str, int] = {}
+        """How often each stream has registered with this object since its last batch."""
         self._folding: Fold | None = None
         """What the tallies do not hold yet. Made when it is needed, as its cuts change with each block."""
         self._drained: RunningTotals = {}
@@ -168,7 +168,7 @@ class Ledger:
         self.work_bytes += len(state.tallies) * _TALLY_BYTES
         if not record.courier:
             self._hear(stream)
-            self.greeted.discard(batch.stream)
+            self.greeted.pop(batch.stream, None)
         if batch.seq > progress.next_seq:
             progress.unbroken_from = batch.seq
             until_us = min(max([batch.watermark_us or state.at_us, *(r.last_us for r in runs)]), state.at_us)
@@ -318,7 +318,7 @@ class Ledger:
         state = self.state
         open_us = min(map(attrgetter("plan.start_us"), state.tallies), default=state.at_us)
         state.roster.forget_before(open_us)
-        self.greeted = {stream for stream in self.greeted if stream in state.roster.streams}
+        self.greeted = {key: times for key, times in self.greeted.items() if key in state.roster.streams}
         state.caches.restores.forget_before(open_us, state.roster.streams)
         calls.forget_old(state)
 
@@ -369,7 +369,7 @@ class Ledger:
             sources.claim(state, join.stream)
         else:
             sources.take_back(state, join.stream)
-        self.greeted.add(join.stream)
+        self.greeted[join.stream] = self.greeted.get(join.stream, 0) + 1
         if not join.again:
             self._hear(stream)
 

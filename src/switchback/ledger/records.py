@@ -33,7 +33,7 @@ class Join(_Record, frozen=True, tag=3):
     recalled: DedupeMark | None = None
     """Its mark, if that had moved to the archive."""
     again: bool = False
-    """It has sent no batch since it last registered, so this does not end its silence, or a mark."""
+    """It keeps registering and sends no batch, so this does not end its silence, or a mark."""
 
 
 class Deliver(_Record, frozen=True, tag=4):

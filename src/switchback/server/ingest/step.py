@@ -53,6 +53,8 @@ _COLUMN_COST_BYTES = 4096
 _FREE_GROUPS = 4
 _NOTE_COST_BYTES = 1024
 _EARLIER_LIFE = Refuse("unavailable", EARLIER_LIFE)
+_TRIES = 3
+"""So many Hellos with no batch are signs of life, since a call or an adopter can fail by chance."""
 
 
 class Answer(msgspec.Struct, frozen=True, gc=False):
@@ -255,7 +257,7 @@ class StepBuilder:
             return False
         recalled = None if hello.stream in state.progress or owed.mark == DedupeMark() else owed.mark
         born_us = min(sender.born_us, state.at_us)
-        again = hello.stream in self._ledger.greeted and state.roster.active(hello.stream)
+        again = self._ledger.greeted.get(hello.stream, 0) >= _TRIES and state.roster.active(hello.stream)
         self.apply(Join(hello.stream, hello.node, hello.role, born_us, hello.courier, recalled, again))
         return True
 
