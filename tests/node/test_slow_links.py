@@ -31,6 +31,29 @@ async def test_a_burst_gets_through_an_uplink_far_slower_than_a_megabit(bytes_pe
         assert len(world.heard(wire.Hello)) < 8
 
 
+@simulated
+async def test_a_node_stays_while_its_small_batches_crawl_through_a_crowded_uplink(monkeypatch):
+    loop = asyncio.get_running_loop()
+
+    def write(pipe, data):
+        pipe._written_s = max(getattr(pipe, "_written_s", 0), loop.time()) + len(data) / 1500
+        loop.call_at(pipe._written_s, pipe._carry, pipe._up, data, pipe._session.feed)
+
+    monkeypatch.setattr(Pipe, "write", write)
+    monkeypatch.setattr(Pipe, "is_moving", lambda pipe: loop.time() < pipe._written_s)
+    with World() as world:
+        node = await world.ready_node()
+        world.set("cut", *world.states)
+        for _ in range(40):
+            node.record(1500)
+            await asyncio.sleep(1)
+        hellos = len(world.heard(wire.Hello))
+        world.set("up", *world.states)
+        await asyncio.sleep(600)
+        assert node.stream.stats().acknowledged == 60_000
+        assert len(world.heard(wire.Hello)) - hellos < 3
+
+
 def is_confirmed(stamp):
     return stamp.status is Status.CONFIRMED
 

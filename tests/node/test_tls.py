@@ -68,6 +68,13 @@ def test_what_arrives_while_the_loop_stalls_is_read_before_any_timeout(settings,
         run(call())
 
 
+async def until_window_is_shut(connection):
+    """Bytes that wait for a peer to read are not on their way."""
+    async with asyncio.timeout(10):
+        while connection.is_moving():
+            await asyncio.sleep(0.01)
+
+
 @pytest.mark.parametrize("ending", ["read", "abort"])
 async def test_a_write_waits_for_a_peer_that_does_not_read(settings, ending):
     peers, data = asyncio.Queue(), os.urandom(48 << 20)
@@ -81,6 +88,7 @@ async def test_a_write_waits_for_a_peer_that_does_not_read(settings, ending):
         reading = asyncio.create_task(connection.read())
         await asyncio.sleep(0.1)
         assert connection.has_undelivered()
+        await until_window_is_shut(connection)
         if ending == "read":
             assert await reader.readexactly(len(data)) == data
             writer.write(b"done")

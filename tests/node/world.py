@@ -62,6 +62,9 @@ class Pipe:
         confirming = asyncio.get_running_loop().time() < self._written_s + 2 * self._world.delay_s
         return confirming or self._world.states[self.address] == "cut"
 
+    def is_moving(self) -> bool:
+        return False
+
     def abort(self) -> None:
         self._open = False
         self._inbox.put_nowait(b"")

@@ -243,6 +243,9 @@ class Socket:
     def has_undelivered(self) -> bool:
         return self._up.flying or self._network.blocked(self._server_place, self._client.place)
 
+    def is_moving(self) -> bool:
+        return False
+
     def abort(self) -> None:
         self._client.at_death.pop(self.abort, None)
         self._up.write(b"")

@@ -93,6 +93,9 @@ class Witness:
     def has_undelivered(self) -> bool:
         return self._socket.has_undelivered()
 
+    def is_moving(self) -> bool:
+        return False
+
     def abort(self) -> None:
         self._socket.abort()
 

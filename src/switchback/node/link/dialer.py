@@ -59,6 +59,9 @@ class Connection(Protocol):
     def has_undelivered(self) -> bool:
         """Whether the other machine has yet to confirm some of what was written."""
 
+    def is_moving(self) -> bool:
+        """Whether what was written is still arriving, and more of it has since the last time of asking."""
+
     def abort(self) -> None:
         """End the connection now, and with it a pending `read`."""
 

@@ -119,7 +119,7 @@ class Link(LinkState):
         self._timer, patience, now_us = None, session.patience, self._clock.monotonic_us()
         silent = now_us >= session.silent_us
         if silent or (patience.delivery_due_us and now_us >= patience.delivery_due_us):
-            if connection.has_unread():  # The stall was our own.
+            if connection.has_unread() or connection.is_moving():  # The stall is our own, or the link's.
                 patience.hear(now_us)
             elif patience.delivered or connection.has_undelivered():
                 session.give_up()

@@ -5,7 +5,8 @@ Leaving costs another server a handshake, which is the work of ten batches, so s
 1. An overdue answer draws a Ping. Those are rarer the longer it has been owed, the slower the server is, and
    the larger the fleet, since a whole fleet asks at once when an owner is lost.
 2. A server that answers Pings is never left. If it cannot serve a node, it says so.
-3. A write that the server's machine has not even received means a lost machine or network. The node leaves.
+3. A write that the server's machine has not even received means a lost machine or network. The node leaves,
+   unless its bytes are still arriving. On a crowded link a new call would only make things worse.
 4. If it has the Ping, the process is busy or stopped. The node sits out a stall, unless it is in a hurry.
 
 To leave is to call the others. If the server is heard before one of them has connected, the node stays.

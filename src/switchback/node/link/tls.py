@@ -31,6 +31,10 @@ from switchback.wire.addresses import host_and_port
 from switchback.wire.calling import QUEUED, delay_acknowledgements
 
 TCP_TIMEOUT_S = 1.2
+MOVED_MS = 1000
+"""A server that is lost has been silent for longer than this when its node looks."""
+_TCP_INFO = struct.Struct("24xI28xI60xQ")
+"""Of Linux's `tcp_info`: unacked, last_ack_recv and bytes_acked."""
 HANDSHAKE_TIMEOUT_S = 60.0
 """A busy server's queue can be this long, and a caller who gives up has cost it packets for nothing."""
 QUEUE_PROBE_S = 10
@@ -68,6 +72,7 @@ class TlsConnection:
         self._unsent = bytearray()
         """The link's credit bounds this."""
         self._received: asyncio.Future[bytes] | None = None
+        self._acked_bytes, self._was_moving = 0, False
 
     async def shake_hands(self, on_queued: Callable[[], None]) -> None:
         end_s = time.monotonic() + HANDSHAKE_TIMEOUT_S
@@ -139,6 +144,16 @@ class TlsConnection:
     def has_undelivered(self) -> bool:
         """Only Linux can tell. Elsewhere a stalled server is left as soon as a dead one."""
         return sys.platform != "linux" or bool(self._unsent) or self._queued_bytes(termios.TIOCOUTQ) != 0
+
+    def is_moving(self) -> bool:
+        if sys.platform != "linux" or not self._is_open:
+            return False
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        flying, last_ack_ms, acked_bytes = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+        before_bytes, self._acked_bytes = self._acked_bytes, acked_bytes
+        moving = flying > 0 and acked_bytes > before_bytes and (self._was_moving or last_ack_ms < MOVED_MS)
+        self._was_moving = moving
+        return bool(moving)
 
     def _cork(self, wanted: bool) -> None:
         if wanted != self._corked and self._is_open and sys.platform == "linux":
