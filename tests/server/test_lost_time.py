@@ -85,3 +85,21 @@ async def test_no_node_confirms_a_block_that_has_ended_after_a_short_pause_of_a_
         if len(row.stamps) == 1 and row.stamps[0].status == Status.CONFIRMED
     ]
     assert max(late_us) < 50_000
+
+
+@pytest.mark.parametrize("pause_s", [0.6, 1.8, 9])
+@pytest.mark.parametrize(("servers", "of_keeper"), [(3, False), (3, True), (5, True)])
+@simulated
+async def test_a_node_that_starts_as_a_server_wakes_gets_the_right_time(servers, of_keeper, pause_s):
+    world = await serving(servers)
+    paused = next(m for m in world.install.machines.values() if (m.name == keeper(world)) == of_keeper)
+    await asyncio.sleep(10.1)
+    paused.server.process.pause()
+    await asyncio.sleep(pause_s)
+    paused.clock.hold_back(int(pause_s * SECOND_US))
+    paused.server.process.resume()
+    nodes = [world.node(CLUSTER) for _ in range(15)]
+    for _ in range(200):
+        await asyncio.sleep(0.01)
+        assert all(true_us() - now.high_us < 50_000 for node in nodes if (now := node.stream.now()))
+    assert any(node.stream.ready for node in nodes)

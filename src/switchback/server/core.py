@@ -31,6 +31,7 @@ from switchback.server.placement.membership import Membership
 from switchback.server.placement.workers import Slot, StartWorker, Workers
 
 READER = Slot("reader", 1)
+_BETWEEN_TIME_CHECKS_S = 0.05
 _PASS_ON_EVERY_S = 0.25
 
 log = logging.getLogger(__name__)
@@ -252,6 +253,7 @@ class ServerCore(Core):
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.time.run(self._ask_time))
+            tasks.create_task(self._check_time_for_doors())
             tasks.create_task(self._heartbeats.run(self._after_heartbeat))
             for loop in self.workers.run, self.halts.run, self._follow_catalog, self._brief_when_due:
                 tasks.create_task(loop())
@@ -292,10 +294,20 @@ class ServerCore(Core):
                 self._clusters = clusters
                 self.workers.changed.set()  # The assigner has new clusters to place.
 
-    def _brief(self, read: CatalogRead | None) -> None:
-        halts, assignment = dict(self.halts.uncommitted), self.membership.assignment
+    async def _check_time_for_doors(self) -> None:
+        while await self.workers.want_time_check.wait():
+            self.workers.want_time_check.clear()
+            await self.time.check(self._ask_time)
+            self.workers.brief(self._briefing(None), only="door")
+            await asyncio.sleep(_BETWEEN_TIME_CHECKS_S)
+
+    def _briefing(self, read: CatalogRead | None) -> Briefing:
+        halts, assignment, time = dict(self.halts.uncommitted), self.membership.assignment, self.time
         admissions = admissions_of(self.catalog, self.halts)
-        briefing = Briefing(self.health.contact, self.time.fix, read, halts, assignment, admissions)
+        return Briefing(self.health.contact, time.fix, read, halts, assignment, admissions, time.checked_us)
+
+    def _brief(self, read: CatalogRead | None) -> None:
+        briefing = self._briefing(read)
         self.workers.brief(briefing)
         self.readers.brief(briefing)
         self.readers.replace_paused()

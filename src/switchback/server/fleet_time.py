@@ -33,6 +33,7 @@ from switchback.clock import DRIFT_PPM, SECOND_US, Fix, Interval, ServerClock, d
 from switchback.errors import UnavailableError
 from switchback.metadata.store import MetaStore, Outcome
 from switchback.schedule.experiment import DEFAULT_LEASE_US
+from switchback.segments.store import Peer
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.open_blocks import all_sealed
 from switchback.server.placement.briefing import MOST_WITNESSES
@@ -60,6 +61,7 @@ LONGEST_OUTAGE_US = 24 * 3600 * SECOND_US
 LONGEST_LONE_OUTAGE_US = DEFAULT_LEASE_US
 """If the wall clocks, or a lone one, say that a reboot took longer, experiments resume where they were."""
 _ENOUGH_WITNESSES = 3
+_CHECK_WITHIN_S = 0.3
 _REBOOT_ERROR_US = 25_000
 """How far a good wall clock, or a node's word, may be from the time that was kept before a reboot."""
 _REPORTED_AFTER_US = 3 * BATCH_INTERVAL_US
@@ -81,6 +83,8 @@ class FleetTime:
         catalog: Catalog,
     ) -> None:
         self.fix: Fix | None = None
+        self.checked_us = 0
+        """When the last `check` began."""
         self._kept: Fix | None = None
         """The last that this server made as the keeper."""
         self._heard_keeper = False
@@ -96,6 +100,8 @@ class FleetTime:
         self._warned = False
         self._walls: dict[str, tuple[int, int]] = {}
         """By peer: when we read its wall clock, and how far that was ahead of our monotonic clock."""
+        self._asked_us: dict[str, int] = {}
+        """By peer: when the latest call that it answered was sent."""
         self._reached_us = 0
         """Fleet time at the last heartbeat of any server that knew it."""
         self._recalled: Bookmark | None = None
@@ -171,6 +177,23 @@ class FleetTime:
                         self._keep()
                 await asyncio.sleep((ASK_EVERY_US if self.fix else TURN_US) / SECOND_US)
 
+    async def check(self, ask: AskTime) -> None:
+        """Ask others now. This machine may just have woken from a pause that its clock did not count."""
+        began_us, membership = self._clock.monotonic_us(), self._membership
+        peers = [peer for peer in membership.peers() if peer.live and peer.name != membership.name]
+        keeper = [peer for peer in peers if peer.name == membership.assignment.time_keeper]
+
+        async def call(peer: Peer) -> None:
+            sent_us = self._clock.monotonic_us()
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(_CHECK_WITHIN_S):
+                    self._hear(peer.name, sent_us, await ask(peer))
+
+        await asyncio.gather(*map(call, keeper or peers[:2]))
+        if not keeper and self.fix and self._checks.is_any_ahead(self.fix, self._clock.monotonic_us()):
+            await asyncio.gather(*map(call, peers[2:]))
+        self.checked_us = began_us
+
     async def _watch_seals(self) -> None:
         """Only while this server would jump."""
         while True:
@@ -184,6 +207,9 @@ class FleetTime:
 
     def _hear(self, name: str, sent_us: int, reading: Reading) -> None:
         now_us, keeper = self._clock.monotonic_us(), self._membership.assignment.time_keeper
+        if sent_us < self._asked_us.get(name, sent_us):
+            return  # A check has overtaken this answer, which may be from before a pause.
+        self._asked_us[name] = sent_us
         # Its wall clock is taken to agree with ours if the round trip allows, so a slow one shifts nothing.
         offset_us = max(
             reading.wall_us - now_us, min(self._clock.wall_us() - now_us, reading.wall_us - sent_us)

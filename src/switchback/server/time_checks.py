@@ -40,6 +40,9 @@ class TimeChecks:
         self._holding_since_us = min(self._holding_since_us, now_us)
         return 2 * len(behind) > len(self._fresh(now_us)) + 1 or now_us - self._holding_since_us >= HOLD_US
 
+    def is_any_ahead(self, mine: Fix, now_us: int) -> bool:
+        return any(_ahead(heard.fix, mine, now_us) for heard in self._fresh(now_us).values())
+
     def lost_time(self, mine: Fix, servers: int, now_us: int) -> Fix | None:
         """The others' time, if they show that the keeper's clock has stood still.
 

@@ -73,6 +73,7 @@ class Connection(asyncio.Protocol):
     def __init__(self, door: DoorSide) -> None:
         self.open = True
         self.fell_silent = False
+        self.holds_pongs = False
         self.refusal: Refuse | None = None
         self.heard_us = door.clock.monotonic_us()
         self.called_us = 0
@@ -152,6 +153,10 @@ class Connection(asyncio.Protocol):
             self.use(feed)
         elif reply.last:
             self.finish(reply.last)
+
+    def release_pongs(self) -> None:
+        self.holds_pongs = False
+        self._write(self._pong())
 
     def tell_of_halts(self, names: tuple[str, ...]) -> None:
         """Both its door and its owner do, since either may be busy or cut off."""
@@ -265,7 +270,7 @@ class Connection(asyncio.Protocol):
 
     def _pong(self) -> bytes:
         """For the Ping that is unanswered, if there is one."""
-        if self._ping is None:
+        if self._ping is None or self.holds_pongs:
             return b""
         (sent_us, came_us), self._ping = self._ping, None
         now_us, now = self._door.clock.monotonic_us(), self._door.now()

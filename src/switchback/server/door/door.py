@@ -9,6 +9,7 @@ import asyncio
 import operator
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
+from itertools import takewhile
 from typing import Protocol
 
 from switchback.clock import SECOND_US, Clock, Fix, Interval
@@ -37,6 +38,7 @@ CUT_OFF_AFTER_US = 2 * SECOND_US
 _KEPT_OUT_US = 5 * SECOND_US
 """How long a door goes on saying so. A node that it sends on twice in this time has found no better door."""
 _SWEEP_US = 250_000
+_CHECKED_WITHIN_US = 700_000
 
 
 class Port(Protocol):
@@ -72,6 +74,10 @@ class Door:
         """By token and cluster."""
         self._early: dict[Connection, None] = {}
         """Those that are admitted, and wait for the server to know fleet time."""
+        self._unchecked: dict[Connection, int] = {}
+        """Nodes with no time of their own, and when each came. They could not tell if this machine had just
+        been paused, so they get its time only once the server has checked that with the others."""
+        self._send_report: Callable[[Report], None] = lambda _: None
         self._witnesses: dict[str, int] = {}
         self._feeds: dict[str, tuple[Feed, asyncio.Task[None]]] = {}
         """By address."""
@@ -118,6 +124,7 @@ class Door:
                     for feed, _ in self._feeds.values():
                         feed.tell_of_crowd(tags)
 
+        self._send_report = report
         async with self._tasks:
             sweeping = self._tasks.create_task(sweep())
             report(Report())
@@ -138,6 +145,7 @@ class Door:
             refusals=dict(self._refusals),
             denials=self._access.denials(),
             witnesses=dict(self._witnesses),
+            wants_time_check=bool(self._unchecked),
             kept_out=tuple(self._kept_out_us),
             cannot_call=tuple({feed.server: 0 for feed in feeds if feed.silent_us >= UNREACHABLE_AFTER_US}),
         )
@@ -161,6 +169,7 @@ class Door:
             key = connection.hello.token, connection.hello.cluster
             del self._admitted[key][connection]
             self._early.pop(connection, None)
+            self._unchecked.pop(connection, None)
             if not self._admitted[key]:
                 del self._admitted[key]
         if connection.refusal:
@@ -183,11 +192,23 @@ class Door:
             self._admitted.setdefault((hello.token, hello.cluster), {})[connection] = None
             connection.tell_of_halts(self._admissions.halted_in(hello.cluster))
             if now := self.now():
+                if hello.fleet_us is None and len(self._assignment.servers) > 1:
+                    self._await_time_check(connection)
                 self._begin(connection, now)
             else:
                 self._early[connection] = None
                 if hello.fleet_us is not None and len(self._witnesses) < MOST_WITNESSES:
                     self._witnesses[hello.stream] = hello.fleet_us - self.clock.monotonic_us()
+
+    def _await_time_check(self, connection: Connection) -> None:
+        connection.holds_pongs, self._unchecked[connection] = True, self.clock.monotonic_us()
+        if len(self._unchecked) == 1:
+            self._send_report(self._report())
+
+    def _give_time(self, came_by_us: int) -> None:
+        for connection in list(takewhile(lambda each: self._unchecked[each] <= came_by_us, self._unchecked)):
+            del self._unchecked[connection]
+            connection.release_pongs()
 
     def _begin(self, connection: Connection, now: Interval) -> None:
         connection.begin(now)
@@ -197,6 +218,7 @@ class Door:
     def _follow(self, briefing: Briefing, port: Port) -> None:
         self._health.follow(briefing.contact)
         self._time = briefing.time
+        self._give_time(briefing.time_checked_us)
         if briefing.admissions:
             self._follow_admissions(briefing.admissions, port.urgently)
         if briefing.assignment:
@@ -280,6 +302,7 @@ class Door:
 
     def _sweep(self) -> None:
         now_us = self.clock.monotonic_us()
+        self._give_time(now_us - _CHECKED_WITHIN_US)
         for connection in [c for c in self._strangers if now_us - c.heard_us > HELLO_WITHIN_US]:
             connection.abort()
         if now_us - self._oldest_heard_us > QUIET_AFTER_US:

@@ -43,6 +43,8 @@ class Briefing(msgspec.Struct, frozen=True):
     assignment: Assignment | None
     admissions: Admissions | None
     """Each of these two is None if it has not changed."""
+    time_checked_us: int = 0
+    """When the server last began to check `time` with the others, because a door wanted that."""
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -59,4 +61,6 @@ class Report(msgspec.Struct, frozen=True):
     """While there is no fleet time: how far some nodes put it ahead of the monotonic clock, by stream."""
     kept_out: tuple[int, ...] = ()
     cannot_call: tuple[str, ...] = ()
-    """As in a heartbeat. These six are a door's."""
+    """As in a heartbeat."""
+    wants_time_check: bool = False
+    """These seven are a door's."""

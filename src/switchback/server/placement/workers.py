@@ -103,6 +103,7 @@ class Workers:
         self.slots = slots
         self.changed = asyncio.Event()
         """Set when the server should not wait for its next heartbeat."""
+        self.want_time_check = asyncio.Event()
         self._health = health
         self._clock = clock
         self._start = start
@@ -148,9 +149,9 @@ class Workers:
     def healths(self) -> list[Health]:
         return [self._health_of(each) for each in self._running.values() if each.report]
 
-    def brief(self, briefing: Briefing) -> None:
+    def brief(self, briefing: Briefing, only: Role | None = None) -> None:
         for slot, each in self._running.items():
-            if each.report and not each.patience.expired():
+            if each.report and not each.patience.expired() and only in (None, slot.role):
                 each.worker.send(_news_in(briefing, each.told))
                 each.owes_halt |= slot.role == "door" and bool(
                     _halted(briefing) - _halted(each.told or briefing)
@@ -206,6 +207,8 @@ class Workers:
                     last, was_down = running.report, self._health_of(running) is Health.DOWN
                     if last is None or was_down or report.wants_briefing or report.member != last.member:
                         self.changed.set()
+                    if report.wants_time_check:
+                        self.want_time_check.set()
                     running.report, running.asked_us, running.owes_halt = report, None, False
                     patience.reschedule(None)
                     if report.ready:
