@@ -17,6 +17,8 @@ from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 from switchback.wire.limits import MAX_GRANT_BYTES
 
 REFUSED_PAUSE_S = 2.0
+_WITH_HELLO_BYTES = 4096
+"""A door can read only whole TLS records, and waits for Hello less long than a crowded link takes for one."""
 
 _log = logging.getLogger("switchback")
 
@@ -190,7 +192,9 @@ class Link(LinkState):
         )
         self._open, self.introduced = (session, connection), True
         try:
-            connection.write(b"".join(map(encode_frame, [hello, *session.to_send(now_us)])))
+            greeting, rest = encode_frame(hello), b"".join(map(encode_frame, session.to_send(now_us)))
+            for data in [greeting, rest] if len(rest) > _WITH_HELLO_BYTES else [greeting + rest]:
+                connection.write(data)
             self.poke()
             while data := await connection.read():
                 session.patience.hear(now_us := self._clock.monotonic_us())

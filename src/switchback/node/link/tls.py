@@ -31,8 +31,8 @@ from switchback.wire.addresses import host_and_port
 from switchback.wire.calling import QUEUED, delay_acknowledgements
 
 TCP_TIMEOUT_S = 1.2
-MOVED_MS = 1000
-"""A server that is lost has been silent for longer than this when its node looks."""
+CROWDED_GAP_MS = 20_000
+"""On a link that has twice been found slow, TCP may wait this long before it sends a lost packet again."""
 _TCP_INFO = struct.Struct("24xI28xI60xQ")
 """Of Linux's `tcp_info`: unacked, last_ack_recv and bytes_acked."""
 HANDSHAKE_TIMEOUT_S = 60.0
@@ -72,7 +72,9 @@ class TlsConnection:
         self._unsent = bytearray()
         """The link's credit bounds this."""
         self._received: asyncio.Future[bytes] | None = None
-        self._acked_bytes, self._was_moving = 0, False
+        self._acked_bytes = self._moves = 0
+        """When `is_moving` was last asked, and how often in a row it has found more."""
+        self._written_s, self._is_stuck = 0.0, False
 
     async def shake_hands(self, on_queued: Callable[[], None]) -> None:
         end_s = time.monotonic() + HANDSHAKE_TIMEOUT_S
@@ -105,8 +107,7 @@ class TlsConnection:
 
     def give_up(self) -> None:
         """A reset is one packet, where a goodbye is three."""
-        with contextlib.suppress(OSError):
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self._is_stuck = True
         self.abort()
 
     async def read(self) -> bytes:
@@ -133,6 +134,7 @@ class TlsConnection:
     def write(self, data: bytes) -> None:
         waiting = bool(self._unsent)
         self._unsent += data
+        self._written_s, self._is_stuck = time.monotonic(), False
         if self._is_open and not waiting and not self._send():
             self._loop.add_writer(self._descriptor, self._send_more)
         self._cork(False)
@@ -151,9 +153,12 @@ class TlsConnection:
         info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         flying, last_ack_ms, acked_bytes = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
         before_bytes, self._acked_bytes = self._acked_bytes, acked_bytes
-        moving = flying > 0 and acked_bytes > before_bytes and (self._was_moving or last_ack_ms < MOVED_MS)
-        self._was_moving = moving
-        return bool(moving)
+        lately = self._moves or time.monotonic() - last_ack_ms / 1000 > self._written_s
+        if flying and lately and acked_bytes > before_bytes:
+            self._moves += 1
+        elif not (flying and self._moves > 1 and last_ack_ms < CROWDED_GAP_MS):
+            self._moves, self._is_stuck = 0, flying > 0
+        return self._moves > 0
 
     def _cork(self, wanted: bool) -> None:
         if wanted != self._corked and self._is_open and sys.platform == "linux":
@@ -185,6 +190,9 @@ class TlsConnection:
 
     def abort(self) -> None:
         if self._is_open:
+            if self._is_stuck:  # Or else the kernel would go on sending what the next connection repeats.
+                with contextlib.suppress(OSError):
+                    self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             self._loop.remove_reader(self._descriptor)
             self._loop.remove_writer(self._descriptor)
             self._socket.close()
