@@ -55,7 +55,10 @@ def due(grant_state: GrantState, monotonic_us: int) -> tuple[dict[str, Decision]
             continue
         lease_left_us = grant_state.granted_us + grant.lease_us - drift_us(grant.lease_us) - monotonic_us
         left_us = min(grant.expires_us - latest_us, lease_left_us)
-        decisions[grant.name] = _decide(grant, now, latest_us, expired=left_us <= 0)
+        decision = _decide(grant, now, expired=left_us <= 0)
+        decisions[grant.name] = (
+            _unless_over(grant, decision, latest_us) if grant_state.may_lag_us else decision
+        )
         wait_us = min(
             to_next_edge_us(grant, instant_us) for instant_us in (now.low_us, now.middle_us, latest_us)
         )
@@ -97,10 +100,10 @@ def to_next_edge_us(grant: ExperimentGrant, instant_us: int) -> int:
     return grant.block_us - (instant_us - grant.start_us) % grant.block_us
 
 
-def _decide(grant: ExperimentGrant, now: Interval, latest_us: int, expired: bool) -> Decision:
+def _decide(grant: ExperimentGrant, now: Interval, expired: bool) -> Decision:
     first, block, last = (
         (instant_us - grant.start_us) // grant.block_us
-        for instant_us in (now.low_us, now.middle_us, latest_us)
+        for instant_us in (now.low_us, now.middle_us, now.high_us)
     )
     run = _latest_run(grant, block)
     known_block = block
@@ -118,13 +121,25 @@ def _decide(grant: ExperimentGrant, now: Interval, latest_us: int, expired: bool
         status = Status.SUSPENDED
     elif expired or choice is None:
         status = Status.EXPIRED
-    elif (latest_us > now.high_us and last != block) or any(
-        _choice(grant, other) != choice for other in range(first, last + 1)
-    ):
+    elif any(_choice(grant, other) != choice for other in range(first, last + 1)):
         status = Status.CLOCK
     else:
         return Decision(Stamp(grant.name, run.version, block, choice.arm, Status.CONFIRMED), choice, control)
     return Decision(Stamp(grant.name, run.version, block, Arm.CONTROL, status), control, control)
+
+
+def _unless_over(grant: ExperimentGrant, decision: Decision, latest_us: int) -> Decision:
+    """A block that may have ended already is not confirmed."""
+    stamp, _, control = decision
+    if (
+        stamp
+        and stamp.status is Status.CONFIRMED
+        and latest_us >= grant.start_us + (stamp.block + 1) * grant.block_us
+    ):
+        return Decision(
+            Stamp(grant.name, stamp.version, stamp.block, Arm.CONTROL, Status.CLOCK), control, control
+        )
+    return decision
 
 
 def _latest_run(grant: ExperimentGrant, block: int) -> GrantedRun:
