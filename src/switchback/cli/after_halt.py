@@ -23,6 +23,8 @@ def still_exposed(client: Client, name: str, token: str) -> list[Exposure]:
             found = [Exposure("cluster", "", "", text, pending=not isinstance(error, NotFoundError))]
         if not any(each.pending for each in found) or time.monotonic() > deadline_s:
             return found
+        if any(each.pending and each.kind == "cluster" for each in found):
+            client.turn()  # This server may be the only one that cannot reach the cluster's owner.
         time.sleep(_POLL_S)
 
 

@@ -118,6 +118,10 @@ class Client:
             raise kind(_message(status, answer))
         return decode_answer(answer, type)
 
+    def turn(self) -> None:
+        """Ask another server first from now on."""
+        self._servers = [*self._servers[1:], *self._servers[:1]]
+
     def lines(self, server: str, path: str) -> Generator[bytes, None, None]:
         """The whole lines of one server's answer to a GET, as they arrive. It is asked only once."""
         token = self.config.admin_token or self.config.reader_token
