@@ -114,6 +114,26 @@ async def test_a_busy_writer_keeps_no_other_process_out_of_a_slow_sqlite(tmp_pat
         await store.close()
 
 
+async def test_a_read_and_a_write_outwait_another_process_s_slow_commit(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite, "TIMEOUT_S", 0.1)
+    stores = [sqlite.SqliteMeta(tmp_path / "metadata.sqlite") for _ in range(2)]
+    with sqlite._turn(tmp_path / "metadata.sqlite"):
+        calls = asyncio.gather(stores[0].transact(read=["key"]), stores[1].transact(put={"key": b""}))
+        await asyncio.sleep(0.5)
+    assert all(outcome.succeeded for outcome in await calls)
+    for store in stores:
+        await store.close()
+
+
+async def test_a_worker_that_starts_first_waits_for_its_server_to_make_the_metadata(tmp_path):
+    waiting = asyncio.create_task(sqlite.until_made(path := tmp_path / "metadata.sqlite"))
+    await asyncio.sleep(0.1)
+    assert not waiting.done()
+    await sqlite.SqliteMeta(path).close()
+    await asyncio.wait_for(waiting, 20)
+    await sqlite.SqliteMeta(path, may_create=False).close()
+
+
 async def longest_wait_behind_a_backlog(world, until_s):
     """Of a quiet neighbour, and how many of the backlog's 80 MB are left."""
     hogs, neighbour = [await RawClient.join(world) for _ in range(20)], await RawClient.join(world)

@@ -22,7 +22,7 @@ from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
 from switchback.metadata.store import Entry, Outcome
 from switchback.metadata.transaction import Transaction, checked, covers, end_of
-from switchback.slowness import Timeout
+from switchback.slowness import LONGEST_S
 
 SCHEMA_VERSION = 1
 SCHEMA = f"""
@@ -34,8 +34,9 @@ PRAGMA user_version = {SCHEMA_VERSION};
 COMMIT;
 """
 TIMEOUT_S = 2.0
-"""Longer than etcd's, as there is no other member to turn to when the disk is slow."""
+"""For a lock that some other program holds."""
 MAX_WAITING = 1024
+_MADE_WITHIN_S = 30
 
 
 class _SyncedRevision:
@@ -72,7 +73,6 @@ class SqliteMeta:
         except (OSError, sqlite3.Error) as error:
             raise InputError(f"Cannot use {path} for metadata: {error}") from error
         self._thread = ThreadPoolExecutor(1, "sqlite")
-        self._timeout = Timeout()
         self._room = asyncio.Semaphore(MAX_WAITING)
         self._watches: dict[asyncio.Event, str] = {}
 
@@ -85,11 +85,11 @@ class SqliteMeta:
         read: Sequence[str] = (),
     ) -> Outcome:
         transaction = checked(expect, put, delete, read)
-        timeout_s = self._timeout.seconds(TIMEOUT_S)
         try:
-            outcome = await self._timeout.run(self._submit(transaction), TIMEOUT_S)
+            async with asyncio.timeout(LONGEST_S):  # There is no other member to turn to.
+                outcome = await self._submit(transaction)
         except TimeoutError as error:
-            raise UnavailableError(f"{self._path} did not answer within {timeout_s:.0f} s") from error
+            raise UnavailableError(f"{self._path} did not answer within {LONGEST_S:.0f} s") from error
         except (OSError, sqlite3.Error) as error:
             raise UnavailableError(f"{self._path}: {error}") from error
         for written, key in self._watches.items():
@@ -109,7 +109,6 @@ class SqliteMeta:
             del self._watches[written]
 
     async def close(self) -> None:
-        self._timeout.close()
         await asyncio.to_thread(self._thread.shutdown)
         await asyncio.to_thread(self._database.close)
 
@@ -163,6 +162,14 @@ class SqliteMeta:
         end = end_of(key) if key.endswith("/") else key + "\0"
         query = "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key"
         return {row[0]: Entry(row[1], row[2]) for row in self._database.execute(query, (key, end))}
+
+
+async def until_made(path: Path) -> None:
+    """For a worker, which may start before its server has made the file. It gives up in silence."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_MADE_WITHIN_S):
+            while not (path.exists() and path.stat().st_size):
+                await asyncio.sleep(0.02)
 
 
 @contextlib.contextmanager

@@ -6,6 +6,7 @@ import socket
 
 from msgspec.structs import replace
 
+from switchback.metadata.sqlite import until_made
 from switchback.server.core import OwnerCore
 from switchback.server.halting.growth import TotalsSource
 from switchback.server.halting.sight import Sight
@@ -20,6 +21,8 @@ from switchback.service.sockets import bind
 
 async def own(settings: ServerSettings, number: int) -> None:
     settings = replace(settings, ingest_port=settings.worker_ports[number - 1])
+    if not settings.etcd:
+        await until_made(settings.metadata_file)
     async with contextlib.AsyncExitStack() as cleanup:
         private = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))  # Only its server calls it.
         me = replace(
