@@ -4,7 +4,11 @@ import asyncio
 
 import pytest
 
+from switchback.api.checks import Exposure
+from switchback.cli.after_halt import still_exposed
+from switchback.cli.client import Client
 from switchback.clock import SECOND_US
+from switchback.server.placement import assigner
 from switchback.server.placement.workers import Slot
 from switchback.wire.calling import Caller, caller_in, tag_of
 from switchback.wire.messages import Ack
@@ -216,6 +220,23 @@ async def test_new_nodes_that_pass_a_cut_off_door_excuse_no_dead_node():
     assert {gap.stream for seal in seals(world) for gap in seal.missing} == {dead.stream}
 
 
+@pytest.mark.parametrize("redial_s", [3, 8])
+@simulated
+async def test_a_large_fleet_s_node_whose_only_door_cannot_reach_its_owner_is_not_named(
+    redial_s, monkeypatch
+):
+    monkeypatch.setattr(assigner, "HANDSHAKE_US", 3 * redial_s * SECOND_US)
+    world = await serving(3, nodes=1, missing_after_s=12, blocks=90)
+    await world.until("it is told of the fleet's size", lambda: world.nodes[0].stream.link.redial_us, 70)
+    owner = world.install.owner(CLUSTER).name
+    door, third = (name for name in world.install.machines if name != owner)
+    heals = [world.network.cut((owner,), (door,)), world.network.cut((world.nodes[0].place,), (owner, third))]
+    await asyncio.sleep(150)
+    for heal in heals:
+        heal()
+    await assert_whole(world)
+
+
 @simulated
 async def test_a_node_whose_only_door_cannot_reach_its_owner_is_not_named():
     world = await serving(3, nodes=1, missing_after_s=12, blocks=30)
@@ -228,3 +249,15 @@ async def test_a_node_whose_only_door_cannot_reach_its_owner_is_not_named():
     for heal in heals:
         heal()
     await assert_whole(world)
+
+
+def test_halt_asks_another_server_about_a_cluster_whose_owner_one_cannot_reach():
+    class OneIsCutOff(Client):
+        def __init__(self):
+            self._servers = ["cut off", "sound"]
+
+        def call(self, *_, **__):
+            unanswered = Exposure("cluster", "c", "", "No working owner answered.", pending=True)
+            return [unanswered] if self._servers[0] == "cut off" else []
+
+    assert still_exposed(OneIsCutOff(), "alpha", "token") == []

@@ -37,6 +37,8 @@ CUT_OFF_AFTER_US = 2 * SECOND_US
 """An owner that has not answered for this long learns from the assignment that its nodes are waiting."""
 _KEPT_OUT_US = 5 * SECOND_US
 """How long a door goes on saying so. A node that it sends on twice in this time has found no better door."""
+_KEPT_OUT_REDIALS = 8
+"""That time grows with a large fleet's time between calls. Only some of a node's calls come to this door."""
 _SWEEP_US = 250_000
 _CHECKED_WITHIN_US = 700_000
 
@@ -85,6 +87,8 @@ class Door:
         """By a cluster's tag: when one of its nodes last waited in vain for an owner that is out of reach."""
         self._sent_on_us: dict[str, int] = {}
         """By stream: when it was last refused for that."""
+        self._redial_us = 0
+        """The longest that nodes have been told. One that is kept out hears of no shorter time."""
         self._tasks = asyncio.TaskGroup()
         self._refusals: Counter[str] = Counter()
         self._cut_off = True
@@ -136,7 +140,8 @@ class Door:
                 task.cancel()
 
     def _report(self) -> Report:
-        since_us, feeds = self.clock.monotonic_us() - _KEPT_OUT_US, (feed for feed, _ in self._feeds.values())
+        since_us = self.clock.monotonic_us() - _KEPT_OUT_US - _KEPT_OUT_REDIALS * self._redial_us
+        feeds = (feed for feed, _ in self._feeds.values())
         self._kept_out_us = {tag: us for tag, us in self._kept_out_us.items() if us > since_us}
         self._sent_on_us = {stream: us for stream, us in self._sent_on_us.items() if us > since_us}
         return Report(
@@ -223,6 +228,7 @@ class Door:
             self._follow_admissions(briefing.admissions, port.urgently)
         if briefing.assignment:
             last, self._assignment = self._assignment, briefing.assignment
+            self._redial_us = max(self._redial_us, self._assignment.redial_us)
             for (_, cluster), alike in self._admitted.items():
                 if last.owners_of(cluster) != self._assignment.owners_of(cluster):
                     for connection in alike:
