@@ -11,7 +11,10 @@ arms and five edits each, for as long as their leases.
 **Fix.** `schedule/grant_size.py` leaves out ended experiments first. Then it leaves out the furthest versions, and the grant expires where
 it ends.
 
-**What did not work, and what is left.** If the present versions alone come to over 2.5 MiB, which takes thousands of long selectors, the
-largest experiments run control and the log says so.
+The present versions alone can come to over 2.5 MiB, which takes thousands of long selectors. Nodes now say that they take grants of up to
+32 MiB, and the largest that we could make within the limits of a file is under 8 MiB.
 
-**Tests.** The last two in `tests/server/test_large_inputs.py`.
+**What did not work, and what is left.** On nodes of 0.4.0, the largest of such experiments run control, and the log says so. Leaving out
+only their selectors was rejected, since an agent would then report whole blocks with no measurements.
+
+**Tests.** The last five in `tests/server/test_large_inputs.py`.

@@ -4,14 +4,24 @@
 
 **How it showed.** Five seals named nobody, and lacked about 1,560 rows, in each case.
 
-**Cause.** The servers have never heard of the first node. For the second, a clone's adopter closes the stream that the original still uses.
+**Cause.** The servers have never heard of the first node. For the second, a clone or its adopter went on with the stream that the original
+still used, and the servers took them for one process.
 
-**Fix.** None. Both are open.
+**Fix, for the clone.** Each Hello has a digest of the sender's hardware and network namespace. A door tells the owner whether a connection
+ended with the node hanging up, or only fell silent. If a silent one's stream goes on from another place, seals name the stream as `lost`
+from its last report until that place calls again, or its lease ends (`server/ingest/clones.py`). They do not wait, since a clone that has
+lost its stream gives up what was not acknowledged.
 
-**What did not work, and what is left.** The first has no fix. Until the cut heals, the servers see exactly what they would see with no such
-node, and a seal never changes. The node has no grant, so its rows would be excluded anyway, and the block's late notes name it afterwards.
-The second sends the same bytes as a crash during a cut. The safe side is to go on naming a stream for its lease whenever an adopter closes
-it before its door has seen its connection end. That needs a new message from doors, or else every quick restart would be named too. It was
-designed and not built.
+**What did not work, and what is left.** Silence alone is no evidence: every crash during a cut would be named for a whole lease. Nor are
+addresses, which load balancers hide and change. A container that is killed during a cut, and whose spool another container delivers, is
+named though it lost nothing. A clone goes unnamed if its door or owner restarts before the twin calls, since the evidence is in memory.
+Naming all such streams would name every container that is replaced during a failover. Clones with the same hardware ids and namespace
+cannot be told apart, and nodes of 0.4.0 give no place.
 
-**Tests.** Two that are expected to fail, in `tests/server/test_unknown_nodes.py`.
+**The newborn has no fix.** Take two runs that differ only in a node that starts behind a cut. Until the cut heals, the servers receive the
+same bytes in both, so they act alike in both. In the run without the node, the block must seal within seconds and name nobody, and a seal
+never changes. So it does in the other too. Waiting longer only lengthens the cut that shows it. Only a list of the fleet from outside could
+tell the runs apart, and the product has none. What can be known is shown: such a node has no grant, so it runs control and would be
+excluded, and when it calls, its rows are stored and listed as late under its name.
+
+**Tests.** `tests/server/test_unknown_nodes.py`. Two are expected to fail: the newborn, and the clone whose server restarts.

@@ -11,7 +11,11 @@ it out. An owner on that machine also dated other doors' rows no later than its 
 **Fix.** Once a node's time is put back by over 0.1 s, the rows that it has not cut are in doubt, and no round trip in the next 4 s bears a
 batch out. An owner leaves a batch for up to 5 s if its door had it at a time that the owner has not reached.
 
-**What did not work, and what is left.** Such nodes still serve the last arm for that moment. Their rows are excluded as `clock`.
+For those 4 s the node also confirms no block that has ended by its earlier time. A node that has just started has no earlier time, and
+a second model tester had 496 of 8,975 included rows in the wrong block that way. So a door gives such a node the time only after its
+server has asked the keeper, or other servers if it is the keeper. It waits for that for up to a second.
 
-**Tests.** `test_no_row_is_included_in_the_wrong_block_after_a_short_pause_of_a_door_s_machine` in `tests/server/test_lost_time.py`.
-The test after it shows what is left, and is expected to fail.
+**What did not work, and what is left.** Watching for a jump of the wall clock was rejected, since a pause can stop both clocks. A server
+that wakes and reaches no other still gives new nodes its own time.
+
+**Tests.** The last three in `tests/server/test_lost_time.py`.

@@ -8,7 +8,8 @@ mark.
 **Cause.** The node allowed for a megabit a second, and then called again and began the batch anew. Each Hello counted as being heard.
 
 **Fix.** A node that gives up on a large batch allows four times as long for the next, up to 64 times. A door counts part of a batch as a
-sign of life. A Hello ends a stream's silence, or a mark, only if a batch has come since the last one.
+sign of life. Only three Hellos in a row end a stream's silence, or a mark, with no batch between. With one, seed 5255 of the simulation
+named a stream in the very step that took its adopter's second try.
 
 **Tests.** `test_a_burst_gets_through_an_uplink_far_slower_than_a_megabit` in `tests/node/test_slow_links.py`, and
 `test_a_node_that_registers_again_and_again_and_never_reports_is_named` in `tests/server/test_half_failed.py`.

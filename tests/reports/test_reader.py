@@ -213,6 +213,17 @@ async def test_a_summary_that_cannot_be_reached_fails_the_read_and_is_never_skip
         await check(reader, a, b)
 
 
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="A store cannot tell lost from out of reach.")
+async def test_summaries_whose_every_copy_is_lost_are_made_again_from_the_seals(meta, store, a, b):
+    await a.run(13)
+    await b.run(13)
+    before = set(store.segments)
+    await publish(meta, store)
+    store.hidden = set(store.segments) - before
+    await publish(meta, store)
+    await check(Reader(meta, store), a, b)
+
+
 async def test_reads_go_on_while_nothing_can_be_published(meta, store, reader, a, b, monkeypatch):
     async def full(*_):
         raise UnavailableError("the disks are full")

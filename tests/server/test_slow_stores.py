@@ -125,6 +125,16 @@ async def test_a_read_and_a_write_outwait_another_process_s_slow_commit(tmp_path
         await store.close()
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="SQLite's journal keeps readers out of a commit.")
+async def test_one_server_s_reads_do_not_wait_for_its_slow_commits(tmp_path):
+    store = sqlite.SqliteMeta(tmp_path / "metadata.sqlite")
+    try:
+        with sqlite._turn(tmp_path / "metadata.sqlite"):
+            await asyncio.wait_for(store.transact(read=["key"]), 1)
+    finally:
+        await store.close()
+
+
 async def test_a_worker_that_starts_first_waits_for_its_server_to_make_the_metadata(tmp_path):
     waiting = asyncio.create_task(sqlite.until_made(path := tmp_path / "metadata.sqlite"))
     await asyncio.sleep(0.1)

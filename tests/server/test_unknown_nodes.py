@@ -107,3 +107,28 @@ async def test_a_killed_node_whose_spool_another_container_delivers_at_once_is_n
     node.adopt()
     await world.settle()
     assert named_until_us(world) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A crash during an outage looks the same.")
+@simulated
+async def test_a_cut_off_clone_is_named_though_its_server_restarts_meanwhile():
+    world, node = await running()
+    world.network.cut((node.place,), ("s",))
+    world.install.machines["s1"].server.process.kill()
+    world.install.machines["s1"].start()
+    clone = node.clone()
+    await asyncio.sleep(25)
+    assert seals_that_name_nobody(world, clone.client.born_us + 2 * SECOND_US) == []
+
+
+@simulated
+async def test_the_rows_of_a_node_that_was_born_cut_off_are_shown_as_late_under_its_name():
+    world, _ = await running()
+    newborn = world.node(CLUSTER)
+    heal = world.network.cut((newborn.place,), ("s",))
+    await asyncio.sleep(20)
+    heal()
+    await asyncio.sleep(10)
+    notes = Stored(world.install).logs[CLUSTER].late
+    assert {note.node for note in notes} == {newborn.client.name}
+    assert sum(note.count for note in notes) == newborn.stream.stats().late > 50
