@@ -189,15 +189,18 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [analyze shipped a rollout, and runs without twelve hours on treatment](bug-analyze-shipped-a-rollout.md)
 - [`audit` passed over damaged late rows](bug-audit-misses-damaged-late-rows.md)
 - [A backlog of short blocks got the owner killed for ever](bug-backlog-kills-the-owner.md)
+- [Behind a backlog on slow links between servers, nothing was acknowledged for 50 s](bug-backlog-stalls-answers.md)
 - [One bad file could stop the only server's writes](bug-bad-file-stops-writes.md)
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [Blocks sealed without a source's counts, and named nothing](bug-blocks-sealed-short-unnamed.md)
 - [`clock --accept` ran a finished experiment again](bug-clock-accept-reruns-finished-experiment.md)
 - [Fleet time jumped while blocks still waited for a node that was cut off](bug-clock-jump-excludes-backlog.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
+- [Lost summaries, damage inside etcd, and other corners](bug-corners-of-the-servers.md)
 - [A counter named X_count had the counter X added to it](bug-count-selector-adds-a-counter.md)
 - [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
 - [One cut link between servers kept a dead node from being named](bug-cut-link-excuses-every-silence.md)
+- [With one link between servers cut, `halt` failed though all was on control](bug-cut-link-fails-a-halt.md)
 - [A server that took no calls kept its shards, and healthy nodes were named](bug-deaf-server-keeps-shards.md)
 - [A death went unnamed if a later span had been named first](bug-death-behind-a-later-span.md)
 - [A door that had lost etcd and one peer sent all its nodes away](bug-doors-empty-without-etcd-and-a-peer.md)
@@ -206,6 +209,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A node with a backlog stayed with a dead server for a minute](bug-draining-node-waits-for-a-dead-server.md)
 - [A setting that an edit dropped stayed on treatment](bug-dropped-setting-stays-on-treatment.md)
 - [Early looks spent 10% of error where the manual said 1%](bug-early-looks-spent-ten-percent.md)
+- [A first start could log that the metadata was lost](bug-early-owner-finds-no-metadata.md)
 - [Removing a guardrail or a cluster turned harmful into Ship it](bug-edit-cleared-harm.md)
 - [Nodes ignored the grants of an install that started again empty](bug-emptied-install-cannot-grant.md)
 - [An emptied metadata file started a new install](bug-empty-metadata-starts-afresh.md)
@@ -253,6 +257,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An edit of `keep_raw` hid the blocks that were kept](bug-keep-raw-edit-hides-blocks.md)
 - [Counts that 0.3.0 had exactly were left out as uncertain](bug-known-counts-left-out.md)
 - [Kubernetes refused the Secrets of an install on S3](bug-kubernetes-secrets-too-large.md)
+- [In a large fleet, one cut link between servers got healthy nodes named](bug-large-fleet-named-for-a-cut-link.md)
 - [One large page, or one small OTLP request, stopped the agent's loop](bug-large-page-kills-agent.md)
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
@@ -312,10 +317,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Requests that outlasted their block took their harm to the other arm](bug-slow-requests-charged-to-control.md)
 - [Slow disks or a slow store stopped writes and seals altogether](bug-slow-stores-stop-everything.md)
 - [A node on a slow uplink never delivered its backlog, and held every seal](bug-slow-uplink-holds-every-seal.md)
+- [Many quiet nodes on one crowded uplink never delivered their backlog](bug-small-batches-never-drain.md)
 - [The SDK missed broken responses, and dropped some numbers and labels](bug-small-losses-in-the-sdk.md)
 - [Deltas in a split export were answered with 200 and dropped](bug-split-deltas-dropped.md)
 - [A healthy process with a split export was named dead at every export](bug-split-export-taken-for-deaths.md)
 - [A standby exporter never took over from a dead one](bug-standby-exporter-never-takes-over.md)
+- [Fleet time was steered while blocks waited, and part of a late backlog was excluded](bug-steering-excludes-a-backlog.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
 - [Tests were eased, and the manual dropped promises, without a word](bug-tests-and-manual-were-eased.md)
 - [analyze counted a spreadsheet's total as a cluster](bug-total-counted-as-a-cluster.md)

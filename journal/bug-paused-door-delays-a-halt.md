@@ -10,10 +10,10 @@ nodes for good.
 **Fix.** A paused door that owes its nodes a halt is killed at once, so they call another. A briefing says whether the server is cut off,
 and a door believes it however far behind it is.
 
-Nodes that lose a door spread their calls over 0.4 s, unless the servers have named a longer time.
+A door tells its nodes how widely to spread their calls if they lose it: over 5 ms for each of them, from 0.4 to 1.5 s.
 
-**What did not work, and what is left.** With calls spread over 1.5 s, a halt took up to 1.3 s. They still are in a fleet of over about 700
-streams for each server, whose handshakes take that long anyway.
+**What did not work, and what is left.** With calls always spread over 1.5 s, a halt took up to 1.3 s. It still can at a paused door with over
+about 180 nodes. A spread of 0.4 s for all but large fleets broke the bound on how many call at once.
 
 **Tests.** `test_the_nodes_of_a_paused_door_hear_of_a_halt_within_a_second` and
 `test_a_starved_door_sends_its_nodes_away_when_its_server_is_cut_off` in `tests/server/test_half_failed.py`.

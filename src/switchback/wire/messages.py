@@ -119,6 +119,8 @@ class Pong(Message, frozen=True, tag=17):
     """How long the server's answers are taking now. A node that is told so waits, and pings less often."""
     held_us: Count = 0
     """How long the server had the Ping before it took those bounds."""
+    scatter_us: Count = 0
+    """If the door dies, its nodes may all call again within this time. They may be owed a halt."""
 
 
 class LateAnswer(msgspec.Struct, frozen=True, array_like=True):

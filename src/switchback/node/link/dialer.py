@@ -37,9 +37,7 @@ MOST_CALLS = 3
 """At once. A call that waits in a busy server's queue still takes a place there."""
 SCATTER_S = 1.5
 """A server that hangs up without a word has done so on all its nodes. They call again within this time,
-or that which the servers have named."""
-QUICK_SCATTER_S = 0.4
-"""The same, if they have named none, since the fleet is small. The node may be owed a halt."""
+or that which the servers have named. A door with few nodes names a shorter one."""
 
 # After a heal, a node may wait, call a server that is still silent, and then shake hands.
 assert 2 * MAX_BACKOFF_S * SECOND_US < NEWBORN_WAIT_US / 2
@@ -95,6 +93,7 @@ class Dialer:
     ) -> None:
         self.problem = ""
         """Why the node is not connected, for its user."""
+        self.scatter_s = SCATTER_S
         self._configured = list(addresses)
         random.shuffle(self._configured)
         self._turns = deque(self._configured)
@@ -107,13 +106,12 @@ class Dialer:
         """Before the next call. None after a Welcome."""
         self._scattering = self._was_welcomed = False
         self._tries = 0
-        self._redial_s, self._scatter_s = MAX_BACKOFF_S, QUICK_SCATTER_S
+        self._redial_s = MAX_BACKOFF_S
         self._timer: asyncio.Task[None] | None = None
 
     def set_redial(self, redial_s: float) -> None:
         """A node that gets into a hurry calls now."""
         was_s, self._redial_s = self._redial_s, min(max(redial_s, MAX_BACKOFF_S), LONGEST_REDIAL_S)
-        self._scatter_s = max(SCATTER_S, self._redial_s) if redial_s else QUICK_SCATTER_S
         if self._redial_s == MAX_BACKOFF_S < was_s:
             self._pause_s = self._pause_s and min(self._pause_s, MAX_BACKOFF_S)
             if self._timer:
@@ -129,7 +127,8 @@ class Dialer:
         """Return a new connection, however long that takes."""
         now_s = asyncio.get_running_loop().time
         calls: list[_Ringing] = []
-        scatter_s = self._random.uniform(0, self._scatter_s)
+        most_s = max(SCATTER_S, self._redial_s) if self._in_large_fleet else min(SCATTER_S, self.scatter_s)
+        scatter_s = self._random.uniform(0, most_s)
         next_call_s = now_s() + (0 if at_once else scatter_s if self._pause_s is None else self._pause_s)
         self._scattering = self._pause_s is None
         try:

@@ -204,6 +204,8 @@ class Link(LinkState):
                 for message in frames.feed(data):
                     if isinstance(message, wire.Welcome):
                         self.dialer.welcomed(message.servers)
+                    elif isinstance(message, wire.Pong) and message.scatter_us:
+                        self.dialer.scatter_s = message.scatter_us / SECOND_US
                     if last is None or isinstance(message, wire.Grant | wire.Halted):  # They tell of a halt.
                         last = session.receive(message, now_us) or last
                 if last:

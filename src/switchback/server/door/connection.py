@@ -44,6 +44,7 @@ class DoorSide(Protocol):
     """The door, as a connection sees it."""
 
     clock: Clock
+    scatter_us: int
 
     def now(self) -> Interval | None: ...
 
@@ -276,4 +277,6 @@ class Connection(asyncio.Protocol):
         now_us, now = self._door.clock.monotonic_us(), self._door.now()
         assert now is not None
         behind_us = max(0, now_us - (self._waiting_us or now_us) - COMMIT_TICK_US)
-        return encode_frame(Pong(sent_us, now.low_us, now.high_us, behind_us, now_us - came_us))
+        return encode_frame(
+            Pong(sent_us, now.low_us, now.high_us, behind_us, now_us - came_us, self._door.scatter_us)
+        )

@@ -40,6 +40,7 @@ _KEPT_OUT_US = 5 * SECOND_US
 _KEPT_OUT_REDIALS = 8
 """That time grows with a large fleet's time between calls. Only some of a node's calls come to this door."""
 _SWEEP_US = 250_000
+_LEAST_SCATTER_US, _SCATTER_EACH_US = 400_000, 5_000
 _CHECKED_WITHIN_US = 700_000
 
 
@@ -63,6 +64,7 @@ class Port(Protocol):
 class Door:
     def __init__(self, introduction: Introduce, dial: Dial, clock: Clock, copies_needed: int) -> None:
         self.clock = clock
+        self.scatter_us = 0
         self._introduction = introduction
         self._dial = dial
         self._health = HealthMonitor(clock, copies_needed)
@@ -309,6 +311,7 @@ class Door:
     def _sweep(self) -> None:
         now_us = self.clock.monotonic_us()
         self._give_time(now_us - _CHECKED_WITHIN_US)
+        self.scatter_us = max(_LEAST_SCATTER_US, sum(map(len, self._admitted.values())) * _SCATTER_EACH_US)
         for connection in [c for c in self._strangers if now_us - c.heard_us > HELLO_WITHIN_US]:
             connection.abort()
         if now_us - self._oldest_heard_us > QUIET_AFTER_US:
