@@ -16,6 +16,8 @@ Each file replaced whatever had its name.
 
 The rows of the two files are counted by block. Those of blocks that the new one lacks are carried over, if their seals and the columns are
 the same. An earlier export with any other extra rows, or one that cannot be read, is moved into `earlier/`.
+At first only the counts decided that. A model tester of the fixes then lost an export to a busier run of the same name, so any seal that the new
+files lack now moves it aside too.
 
 We did not refuse the export, since a nightly one would then have stopped saving new rows, which expire too.
 

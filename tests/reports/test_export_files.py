@@ -48,8 +48,14 @@ def test_rows_that_have_expired_stay_and_none_is_there_twice(tmp_path, new, carr
 
 @pytest.mark.parametrize(
     "rows, how",
-    [([1], {"sealed": [1]}), ([1], {"digest": "of another install"}), ([1], {"metric": "y"}), ([0, 1], {})],
-    ids=["one block", "other seals", "other columns", "part of a block"],
+    [
+        ([1], {"sealed": [1]}),
+        ([1], {"digest": "of another install"}),
+        ([1], {"metric": "y"}),
+        ([0, 1], {}),
+        ([0, 0, 0, 1], {"digest": "of a busier run"}),
+    ],
+    ids=["one block", "other seals", "other columns", "part of a block", "other seals with more rows"],
 )
 def test_an_export_with_other_rows_is_moved_aside(tmp_path, rows, how):
     export(tmp_path, [0, 0, 1])

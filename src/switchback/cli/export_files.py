@@ -1,7 +1,7 @@
 """Putting one cluster's two files of an export in place.
 
 An earlier export may be the only copy of rows that have since expired, so none of its rows is destroyed.
-Those of the very same seals are carried over. If it has others that the new one lacks, it is moved aside.
+Those of the very same seals are carried over. If it has other rows or seals, it is moved aside.
 """
 
 import secrets
@@ -59,11 +59,10 @@ def _lacking(old: dict[str, Path], new: dict[str, Path]) -> dict[int, int] | Non
     """The blocks whose rows only the old files have, with their counts. None if those cannot be carried."""
     with suppress(*_UNREADABLE):
         had, has = _rows_by_block(old["raw"]), _rows_by_block(new["raw"])
-        if not (lacking := dict(had - has)):
-            return {}
-        before, now = _digests(old["sealed"]), _digests(new["sealed"])
-        alike = all(before[block] == now[block] and not has[block] for block in lacking)
-        if alike and pq.read_schema(old["raw"]) == pq.read_schema(new["raw"]):
+        before, lacking = _digests(old["sealed"]), dict(had - has)
+        same_seals = had.keys() <= before.keys() and before.items() <= _digests(new["sealed"]).items()
+        same_columns = not lacking or pq.read_schema(old["raw"]) == pq.read_schema(new["raw"])
+        if same_seals and same_columns and not lacking.keys() & has.keys():
             return lacking
     return None
 
