@@ -32,7 +32,9 @@ from switchback.deploy.state import State
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
+from switchback.metadata import sqlite_checksums
 from switchback.segments import pack as packs
+from switchback.server.catalog.catalog import EXPERIMENTS
 from switchback.service.http import json_response
 from switchback.service.sockets import bind
 
@@ -191,7 +193,12 @@ class Launcher:
     def _check_data(self) -> None:
         """The only server has nobody to refill it. For more servers, `turn` has the same rule."""
         note, file = self._bundle.had_data_file, self._settings.metadata_file
-        if self._members or self._has_metadata():
+        if self._members:
+            return
+        if self._has_metadata():
+            # An experiment whose record is damaged runs control, while the others go on.
+            if problem := sqlite_checksums.damage(file, unchecked=EXPERIMENTS):
+                raise InputError(f"{file} is damaged: {problem}. Put a good copy back, or restore a backup.")
             return
         if any(packs.is_name(path.name) for path in self._settings.segments_dir.glob("*")):
             raise InputError(

@@ -20,6 +20,7 @@ from pathlib import Path
 
 from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
+from switchback.metadata import sqlite_checksums
 from switchback.metadata.store import Entry, Outcome
 from switchback.metadata.transaction import Transaction, checked, covers, end_of
 from switchback.slowness import LONGEST_S
@@ -128,6 +129,7 @@ class SqliteMeta:
             if wrote := succeeded and self._write(transaction, revision + 1):
                 revision += 1
                 database.execute("UPDATE store SET revision = ?", (revision,))
+                sqlite_checksums.keep(database, [*transaction.put, *transaction.delete], revision)
             entries: dict[str, Entry] = {}
             for key in transaction.read:
                 entries |= self._read(key)
