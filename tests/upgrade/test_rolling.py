@@ -82,10 +82,11 @@ async def test_no_ledger_moves_on_while_an_old_server_could_be_given_it(releases
     await releases.start()
     await releases.restart(first, killed=killed)
     await releases.restart(last, upgrades=False, away_s=8)
-    assert await releases.serving() == {second, last}
+    await releases.restart(second, upgrades=False, away_s=8)
+    assert await releases.serving() == {second, last} and assignment(releases.world).time_keeper == last
     await releases.restart(second, killed=killed)
     assert await releases.serving() == {last}
-    assert releases.opened_by == {"old"}
+    assert releases.opened_by == {"old"} and assignment(releases.world).time_keeper == last
     await releases.restart(last, killed=killed)
     assert await releases.serving() == {first, second, last}
 

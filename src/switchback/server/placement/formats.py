@@ -1,7 +1,8 @@
 """When an install that is upgraded server by server moves to the latest ledger format. There is no I/O here.
 
 An owner of this release moves each of its shards to that format, which an earlier release cannot read. So an
-upgraded server takes no shard while a server of an earlier release can work. It still takes nodes and copies.
+upgraded server takes no shard while a server of an earlier release can work. It still takes nodes and copies,
+but claims no seniority, so the harm watch and retention stay with the release of the owners.
 Once one has moved on, all upgraded servers follow, one of them assigns, and no earlier release gets a shard.
 """
 
