@@ -190,6 +190,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`audit` passed over damaged late rows](bug-audit-misses-damaged-late-rows.md)
 - [A backlog of short blocks got the owner killed for ever](bug-backlog-kills-the-owner.md)
 - [Behind a backlog on slow links between servers, nothing was acknowledged for 50 s](bug-backlog-stalls-answers.md)
+- [A bad bit in the only server's metadata had published blocks sealed again, empty](bug-bad-bit-in-metadata-seals-again.md)
 - [One bad file could stop the only server's writes](bug-bad-file-stops-writes.md)
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [Blocks sealed without a source's counts, and named nothing](bug-blocks-sealed-short-unnamed.md)

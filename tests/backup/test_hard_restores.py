@@ -20,6 +20,7 @@ from switchback.log.retention import RETENTION, policy_in
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.segments.replicated.folder import FolderDisk
 from tests.backup.test_restore import CLUSTERS, sealed_everywhere, seals, traffic
+from tests.creating import created
 from tests.fleet.test_live import create
 from tests.waiting import until
 
@@ -37,7 +38,7 @@ def sealed(one_server, tmp_path):
         experiment = Experiment(
             name="e",
             weights=dict.fromkeys(CLUSTERS, 1.0),
-            start_us=time.time_ns() // 1000 + 3_000_000,
+            start_us=0,
             block_us=1_000_000,
             washout_us=0,
             blocks=2,
@@ -46,7 +47,7 @@ def sealed(one_server, tmp_path):
             metrics={"hit": Metric("higher")},
             keep_raw_us=3_600_000_000,  # So its end is the end of a chapter.
         )
-        Client().post("/v1/experiments", {"experiment": experiment})
+        experiment = created(experiment, 3_000_000)
         sealed_everywhere("e", 1)
     return seals("e")
 

@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 import pytest
 
 import switchback
+from tests.creating import TOO_LATE
 from tests.waiting import until
 
 FILE = """
@@ -34,9 +35,10 @@ class Scene:
         def try_once():
             start = datetime.fromtimestamp(int(time.time()) + 3, UTC).isoformat()
             (file := self.folder / "e.toml").write_text(FILE.format(name=name, start=start))
-            return self.cli("create", file, check=False).returncode == 0
+            done = self.cli("create", file, check=False)
+            return TOO_LATE not in done.stderr and done
 
-        until(try_once)
+        until(try_once).check_returncode()
 
     def connect(self):
         self.nodes.append(switchback.connect("c", spool_dir=self.folder / "spools"))

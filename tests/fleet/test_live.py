@@ -26,6 +26,7 @@ from switchback.fleet.spec import FleetSpec
 from switchback.fleet.supervisor import Fleet
 from switchback.fleet.tally import LATENCY_UNITS_PER_MS
 from switchback.schedule.experiment import Experiment, Metric
+from tests.creating import created
 from tests.waiting import until
 
 COMMAND = [str(Path(sys.executable).with_name("switchback")), "fleet", "--json"]
@@ -41,7 +42,7 @@ def create(name, control, treatment, block_us=1_000_000, blocks=4, weights=None,
     experiment = Experiment(
         name=name,
         weights=weights or {"cache-01": 2, "cache-02": 1},
-        start_us=time.time_ns() // 1000 + lead_us,
+        start_us=0,
         block_us=block_us,
         washout_us=300_000,
         blocks=blocks,
@@ -52,8 +53,7 @@ def create(name, control, treatment, block_us=1_000_000, blocks=4, weights=None,
         treatment=treatment,
         **more,
     )
-    Client().post("/v1/experiments", {"experiment": experiment})
-    return experiment
+    return created(experiment, lead_us)
 
 
 def run_until_sealed(fleet, *experiments):

@@ -21,6 +21,7 @@ from switchback.cli.client import Client
 from switchback.errors import InputError, NotFoundError
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.experiment import Experiment, Metric
+from tests.creating import created
 from tests.reports.test_export import documented_check
 
 CLUSTERS = ["a", "b", "c"]
@@ -45,7 +46,7 @@ def create():
     experiment = Experiment(
         name="e",
         weights=dict.fromkeys(CLUSTERS, 1.0),
-        start_us=time.time_ns() // 1000 + 4_000_000,
+        start_us=0,
         block_us=1_000_000,
         washout_us=200_000,
         blocks=BLOCKS,
@@ -55,8 +56,7 @@ def create():
         control={"policy": "lru"},
         treatment={"policy": "lfu"},
     )
-    Client().post("/v1/experiments", {"experiment": experiment})
-    return experiment
+    return created(experiment, 4_000_000)
 
 
 @pytest.fixture

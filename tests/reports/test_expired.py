@@ -13,6 +13,7 @@ from switchback.cli.client import Client
 from switchback.errors import InputError
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.files import parse_experiment
+from tests.creating import created
 from tests.reports.test_commands import until
 from tests.reports.test_export import documented_check
 
@@ -37,7 +38,7 @@ def run(name, cluster, blocks, spool):
     experiment = Experiment(
         name=name,
         weights={cluster: 1.0},
-        start_us=time.time_ns() // 1000 + 3_000_000,
+        start_us=0,
         block_us=1_000_000,
         washout_us=0,
         blocks=blocks,
@@ -47,7 +48,7 @@ def run(name, cluster, blocks, spool):
         control={name: "old"},
         treatment={name: "new"},
     )
-    Client().post("/v1/experiments", {"experiment": experiment})
+    experiment = created(experiment, 3_000_000)
     while time.time() < experiment.end_us / 1e6:
         node.begin().record(x=1.5)
         node.flush(5)  # A commit in every cycle brings a checkpoint soon.

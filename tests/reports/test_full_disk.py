@@ -11,10 +11,10 @@ from pathlib import Path
 import pytest
 
 import switchback
-from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.schedule.experiment import Experiment, Metric
+from tests.creating import created
 from tests.reports.test_commands import BLOCKS, CLUSTERS, create, until
 
 
@@ -80,7 +80,7 @@ def fill_and_get_out(folder, servers):
         experiment = Experiment(
             name="e",
             weights={"a": 1.0},
-            start_us=time.time_ns() // 1000 + 3_000_000,
+            start_us=0,
             block_us=2_000_000,
             washout_us=0,
             blocks=300,
@@ -90,7 +90,7 @@ def fill_and_get_out(folder, servers):
             control={"policy": "lru"},
             treatment={"policy": "lfu"},
         )
-        Client().post("/v1/experiments", {"experiment": experiment})
+        experiment = created(experiment, 3_000_000)
         until(lambda: time.time() > experiment.start_us / 1e6 + 0.1)
         while node.flush(10) or full() < servers:
             for _ in range(20_000):

@@ -17,6 +17,7 @@ from switchback.node.link.tls import open_tls
 from switchback.server.ingest.limits import SPLIT_STREAMS
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 from switchback.wire.messages import PROTOCOL, Hello, Welcome
+from tests.creating import TOO_LATE
 from tests.observe.asking import Api, samples
 from tests.waiting import until
 
@@ -35,9 +36,13 @@ metrics.{name} = {{ better = "lower", {limit} }}
 
 
 def create(cli, folder, name, limit="quantiles = []"):
-    start = (datetime.now(UTC) + timedelta(seconds=4)).isoformat()
-    (folder / name).write_text(FILE.format(name=name, start=start, limit=limit))
-    cli("create", folder / name)
+    def answer():
+        start = (datetime.now(UTC) + timedelta(seconds=4)).isoformat()
+        (folder / name).write_text(FILE.format(name=name, start=start, limit=limit))
+        done = cli("create", folder / name, check=False)
+        return TOO_LATE not in done.stderr and done
+
+    until(answer).check_returncode()
 
 
 async def register_a_crowd(config):

@@ -1,5 +1,8 @@
 """Each checker fails when its promise is broken. The bugs are patched in here, and exist nowhere else."""
 
+import asyncio
+import contextlib
+
 import msgspec
 import pytest
 
@@ -13,8 +16,12 @@ from switchback.segments.replicated import repair, writer
 from switchback.server.ingest import commit_loop, joint_sealing, shard, step
 from switchback.wire import rounding
 from switchback.wire.stamp import Status
-from verification.simulation.faults import Faults
+from tests.server.clients import CLUSTER, started
+from verification.simulation import checkers, meta
+from verification.simulation.loop import simulated
+from verification.simulation.rawlog import Stored
 from verification.simulation.scenario import run_seed
+from verification.simulation.world import StuckError
 
 replace = msgspec.structs.replace
 
@@ -100,15 +107,14 @@ def one_sync_is_enough(patch):
 
 
 def a_former_owner_is_not_fenced(patch):
-    move = commit_loop.CommitLoop._move_heads
+    transact = meta.MetaClient.transact
 
-    async def unfenced(self, heads, *guards):
-        outcome = await self._insist(lambda: self._meta.transact(read=[p.shard.log.key for p in heads]))
-        for proposal in heads:
-            proposal.shard.log.revision = outcome.revision_of(proposal.shard.log.key)
-        await move(self, heads, *guards)
+    def unfenced(self, *, expect=None, **rest):
+        if expect and "catalog" in expect:  # A commit, and no claim.
+            expect = {key: revision for key, revision in expect.items() if not key.startswith(chain.HEADS)}
+        return transact(self, expect=expect, **rest)
 
-    patch(commit_loop.CommitLoop, "_move_heads", unfenced)
+    patch(meta.MetaClient, "transact", unfenced)
 
 
 def an_edit_reaches_granted_blocks(patch):
@@ -258,15 +264,31 @@ def test_the_checker_finds(checker, plant, monkeypatch):
     assert run_seed(seed).failures == {}
 
 
-def test_the_checker_finds_a_former_owner_that_is_not_fenced(monkeypatch):
-    """Only an owner that wakes just before its transaction shows it, so each pause also aims there."""
-    trap_at = Faults.trap_at
+@pytest.mark.parametrize("seed", range(1, 6))
+@pytest.mark.parametrize("is_planted", [False, True])
+@simulated
+async def test_the_checker_finds_a_former_owner_that_is_not_fenced(is_planted, seed, monkeypatch):
+    """It takes an owner that wakes just before its transaction, which a storm seldom brings about."""
+    if is_planted:
+        a_former_owner_is_not_fenced(monkeypatch.setattr)
+    world, paused = await started(3, seed), []
+    node = world.node(CLUSTER, rate=50)
+    await world.users.write("create", world.experiment("alpha", [CLUSTER], blocks=10))
+    await asyncio.sleep(4)
 
-    async def also_before_a_transaction(self, step, how):
-        if how == "pause":
-            await trap_at(self, "commit.stored", how)
-        await trap_at(self, step, how)
+    def pause(machine):
+        paused.append(machine)
+        machine.server.process.pause()
 
-    monkeypatch.setattr(Faults, "trap_at", also_before_a_transaction)
-    with pytest.MonkeyPatch.context() as planted:
-        test_the_checker_finds("promise 3", a_former_owner_is_not_fenced, planted)
+    world.install.traps["commit.stored"] = pause
+    await world.until("another owns the shard", lambda: paused and world.install.owner(CLUSTER), 15)
+    node.record()
+    assert await node.stream.flush(10)
+    (heir := world.install.owner(CLUSTER)).server.process.kill()  # Or its next commit would hide the harm.
+    paused[0].server.process.resume()
+    await asyncio.sleep(0.5)
+    heir.start()
+    with contextlib.suppress(StuckError):
+        await world.settle()
+    failures = checkers.broken_promises(world.evidence, Stored(world.install))
+    assert "promise 3" in failures if is_planted else failures == {}

@@ -5,8 +5,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from switchback.cli.client import Client
 from switchback.schedule.experiment import Experiment, Metric
+from tests.creating import created
 
 only_chromium = pytest.mark.parametrize("page", ["chromium"], indirect=True)
 
@@ -20,7 +20,7 @@ def planned(name, clusters, start_in_s, **changes):
     experiment = Experiment(
         name=name,
         weights=dict.fromkeys(clusters, 1.0),
-        start_us=time.time_ns() // 1000 + start_in_s * 1_000_000,
+        start_us=0,
         block_us=600_000,
         washout_us=200_000,
         blocks=1800,
@@ -32,8 +32,7 @@ def planned(name, clusters, start_in_s, **changes):
         auto_halt=False,
     )
     experiment = replace(experiment, **changes)
-    Client().post("/v1/experiments", {"experiment": experiment})
-    return experiment
+    return created(experiment, start_in_s * 1_000_000)
 
 
 def refresh(page):

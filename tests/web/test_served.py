@@ -17,6 +17,7 @@ from playwright.sync_api import expect
 import switchback
 from switchback.cli.client import Client
 from switchback.schedule.experiment import Experiment, Metric
+from tests.creating import created
 from tests.web.served import only_chromium, planned, refresh, sign_in, until_shown
 from tests.web.worlds import PHONE
 
@@ -47,7 +48,7 @@ def run_with_a_dead_node(folder):
     experiment = Experiment(
         name="eviction",
         weights={"a": 1.0, "b": 1.0},
-        start_us=time.time_ns() // 1000 + 4_000_000,
+        start_us=0,
         block_us=600_000,
         washout_us=300_000,
         blocks=BLOCKS,
@@ -57,7 +58,7 @@ def run_with_a_dead_node(folder):
         control={"policy": "lru"},
         treatment={"policy": MARKUP},
     )
-    Client().post("/v1/experiments", {"experiment": experiment})
+    experiment = created(experiment, 4_000_000)
     while time.time() < experiment.end_us / 1e6 + 0.2:
         request = a.begin()
         request.record(latency_ms=8.0 if request.arm("eviction") == "treatment" else 10.0)

@@ -3,7 +3,6 @@
 import contextlib
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import prometheus_client
@@ -12,6 +11,7 @@ from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.errors import SwitchbackError
 from switchback.schedule.experiment import Experiment, Metric
+from tests.creating import created
 from tests.waiting import until
 from verification.harness.wall_clock import WallClock
 
@@ -43,7 +43,7 @@ def test_a_scraped_target_is_counted_afterwards(install, tmp_path, monkeypatch):
             experiment = Experiment(
                 name="e",
                 weights={"c": 1.0},
-                start_us=time.time_ns() // 1000 + 3_000_000,
+                start_us=0,
                 block_us=2_000_000,
                 washout_us=0,
                 blocks=600,
@@ -51,7 +51,7 @@ def test_a_scraped_target_is_counted_afterwards(install, tmp_path, monkeypatch):
                 primary="latency",
                 metrics={"latency": Metric("lower", series="latency")},
             )
-            client.post("/v1/experiments", {"experiment": experiment})
+            experiment = created(experiment, 3_000_000)
 
             def is_counted():
                 latency.observe(0.02)
