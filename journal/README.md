@@ -182,9 +182,11 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 Each says who found the bug, how it showed, its cause, its fix and its test.
 
+- [An address that moved to another server left the first on treatment](bug-address-moved-to-another-server.md)
 - [On a full disk the agent accepted calls that it did not keep, or crashed](bug-agent-202-on-a-full-disk.md)
 - [An agent's restart sealed a block before its clients' 5 s were up](bug-agent-restart-seals-early.md)
 - [Two live agents with one name vouched for each other's caches](bug-agents-of-one-name.md)
+- [An agent's write was taken for a rollback by hand](bug-agents-write-taken-for-a-rollback.md)
 - [A large analysis could kill the reader](bug-analysis-outgrows-memory.md)
 - [analyze shipped a rollout, and runs without twelve hours on treatment](bug-analyze-shipped-a-rollout.md)
 - [`audit` passed over damaged late rows](bug-audit-misses-damaged-late-rows.md)
@@ -270,10 +272,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`mark --gone` shut out a healthy node](bug-mark-gone-shuts-out-a-healthy-node.md)
 - [A restart put an observed counter's whole past into one block](bug-observed-counter-counts-its-past.md)
 - [An ended experiment's control was applied over its successor's treatment](bug-old-control-over-next-treatment.md)
+- [An agent's old folder undid a value that had been shipped](bug-old-folder-beat-the-ledger.md)
 - [A driver's restart left apps' requests included as treatment](bug-on-flip-restart-mislabels-apps.md)
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](bug-one-bad-bit-ends-backups.md)
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
 - [A corrected clock, or one point dated ahead, moved requests under the other arm](bug-otlp-clock-moves-requests.md)
+- [An outage of etcd was taken for hung requests](bug-outage-taken-for-a-hang.md)
 - [The page and `status` said things that were not so](bug-page-false-statements.md)
 - [The page and the first line said untrue things beside a verdict](bug-page-misstated-a-verdict.md)
 - [A partial halt was dated by one server's wall clock](bug-partial-halt-dated-by-wall-clock.md)
@@ -292,7 +296,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
 - [A refused connection was taken for a cache that serves nothing](bug-refusal-taken-for-a-stopped-cache.md)
 - [A release at the hour when holds flip gave verdicts on no effect](bug-releases-at-the-hour-of-a-flip.md)
+- [A new replica served before its Sentinel listed it](bug-replica-served-before-it-was-listed.md)
 - [A leak shipped if a restart cut it short](bug-restart-hid-a-leak.md)
+- [A restarted agent forgot a write that had yet to land](bug-restarted-agent-forgot-a-write.md)
 - [An agent that was restarted with a new `--setting` never excluded anything again](bug-restarted-agent-never-excludes.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [After one bad bit in a checkpoint, a restore dropped all of a cluster's raw rows](bug-restore-drops-rows-behind-a-bad-state.md)
@@ -327,13 +333,15 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
 - [Tests were eased, and the manual dropped promises, without a word](bug-tests-and-manual-were-eased.md)
 - [analyze counted a spreadsheet's total as a cluster](bug-total-counted-as-a-cluster.md)
+- [Two deployments under one name retired each other's servers](bug-two-deployments-one-name.md)
 - [An edit that was undone before it took effect broke results for good](bug-undone-edit-broke-results.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)
 - [The upgrade from 0.3.0 locked stored experiments for good](bug-upgrade-locks-stored-experiments.md)
 - [An upgraded agent counted a local target twice, and named it missing](bug-upgraded-agent-counts-twice.md)
+- [An agent vouched while a dropped setting was still on treatment](bug-vouched-over-a-dropped-setting.md)
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](bug-washout-leaks-into-ratio.md)
-- [A watch that kept restarting lifted no suspension, and found no harm](bug-watch-keeps-restarting.md)
+- [A watch that keeps restarting lifts no suspension, and found no harm](bug-watch-keeps-restarting.md)
 - [A withdrawal over 64 MiB stopped its shard for good](bug-withdrawal-too-large.md)
 - [A server with `--work-dir` forgot that it had had data](bug-work-dir-forgets-data.md)

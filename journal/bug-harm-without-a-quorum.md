@@ -17,7 +17,8 @@ Harm was withdrawn after 24 s, against 20 s with a quorum. A harmless experiment
 - *Each node judges its own measurements.* A node cannot undo a setting that an agent applied, and it would exclude just the rows that show the harm.
 
 **What is left.** A server that has lost two peers as well sends its nodes away, since it cannot tell that from being cut off itself, when they would do better
-elsewhere. Those nodes see the same bytes as ones in a cut-off zone, which are promised their lease.
+elsewhere. Those nodes see the same bytes as ones in a cut-off zone, which are promised their lease. Nor can a node be told anything
+if its owner is lost in the outage, or if it has had to call again, since a grant follows a commit.
 
 **Tests.** `tests/halting/test_harm_in_an_outage.py`, whose `test_harm_is_withdrawn_without_a_quorum` is expected to fail, and the two tests
 without a quorum in `tests/halting/test_sight.py`.

@@ -8,8 +8,9 @@ import pytest
 
 from switchback.errors import UnavailableError
 from switchback.schedule.versions import Suspension, Trip
+from switchback.server.flow_control import MOST_BYTES
 from switchback.server.halting.growth import ShardTotals, TotalsSource, Watching
-from switchback.server.halting.sight import BLIND_AFTER_S, UNSETTLED_AFTER_S, Sight
+from switchback.server.halting.sight import BLIND_AFTER_S, Sight
 from switchback.server.ingest import limits
 from switchback.server.placement.heartbeat import Member
 from switchback.wire.messages import Ack, Grant
@@ -28,7 +29,7 @@ class Watched:
     async def start(cls, servers=1):
         self = cls()
         self.world = world = await started(servers)
-        experiment = world.experiment("alpha", [CLUSTER], block_us=S, blocks=600)
+        experiment = world.experiment("alpha", [CLUSTER], block_us=S, blocks=900)
         await world.users.write("create", msgspec.structs.replace(experiment, auto_halt=True))
         self.node = await RawClient.join(world)
         self.machine = world.install.owner(CLUSTER)
@@ -49,7 +50,7 @@ class Watched:
             await asyncio.sleep(1)
             if watching is not None:
                 for shard in self._process.run(lambda: self.sight.totals(watching)):
-                    seen = shard.totals.get("value", (0,))[0]
+                    seen, self.worked_us = shard.totals.get("value", (0,))[0], shard.worked_us
         return seen
 
     @property
@@ -114,18 +115,43 @@ async def test_treatment_is_withheld_once_a_held_back_node_can_send_no_more(monk
     assert watched.withheld and "cannot be taken in" in watched.core.faults()[0]
 
 
+@pytest.mark.parametrize(("age_s", "withheld_s"), [(10, 180), (60, 480)])
 @simulated
-async def test_treatment_is_withheld_while_the_watch_keeps_starting_afresh_but_not_for_a_takeover():
+async def test_treatment_is_withheld_while_the_watch_keeps_starting_afresh_but_not_for_a_takeover(
+    age_s, withheld_s
+):
     watched = await Watched.start()
-    for _ in range(3):
-        await watched.run(BLIND_AFTER_S - 5, None)
-        await watched.run(50, Watching(is_new=True))
+    await watched.run(BLIND_AFTER_S - 5, None)
+    for second in range(0, 140, 5):
+        await watched.run(5, Watching(age_s=second))
         assert not watched.withheld
-        await watched.run(2, Watching())
-    await watched.run(UNSETTLED_AFTER_S + 2, Watching(is_new=True))
+    await watched.run(withheld_s + 2, Watching(age_s=age_s))
     assert watched.withheld and "afresh" in watched.core.faults()[0]
     await watched.run(3, Watching())
     assert not watched.withheld
+
+
+@pytest.mark.parametrize("other", ["is heard", "has no credit left", "has called again", "has left"])
+@simulated
+async def test_without_a_quorum_traffic_is_judged_only_while_every_node_is_heard(other):
+    watched = await Watched.start(3)
+    node = await RawClient.join(watched.world)
+    await watched.run(5, Watching())
+    watched.world.network.cut(("s",), (meta.PLACE,))
+    await watched.run(10, Watching())
+    if other == "has no credit left":
+        (sender,) = (s for s in watched.core.shards[CLUSTER].senders.by_stream.values() if not s.inbox)
+        node.say(node.batch(0))
+        sender.queued_bytes += MOST_BYTES
+    elif other != "is heard":
+        node.socket.abort()
+    if other == "has called again":
+        (await RawClient.connect(watched.world, watched.machine.address)).hello(stream=node.stream)
+    await watched.run(5, Watching())
+    before_us = watched.worked_us
+    await watched.run(BLIND_AFTER_S - 1, Watching())
+    assert (watched.worked_us > before_us) == (other == "is heard")
+    assert watched.withheld == (other in ("has no credit left", "has called again"))
 
 
 def unstored(*clusters):
@@ -146,7 +172,7 @@ async def test_without_a_quorum_the_watch_still_sees_and_only_harm_withholds_tre
     await watched.run(3, unstored(CLUSTER))
     assert watched.withheld and "cannot be stored" in watched.core.faults()[0]
     heal()
-    await watched.run(10, Watching(is_new=True))
+    await watched.run(10, Watching(age_s=5))
     assert watched.withheld
     await watched.run(3, Watching())
     assert watched.ack.next_seq > taken + 150 and not watched.withheld
@@ -177,10 +203,10 @@ async def test_a_watch_that_cannot_read_says_so_to_the_owners():
     rig.reads_fail = True
     await rig.catalog.create(plan("x", 0, {"x": PLAIN}))
     await rig.run_until(45)
-    assert rig.told == Watching(failing=frozenset("x"))
+    assert rig.told == Watching(failing=frozenset("x"), age_s=rig.told.age_s)
     rig.reads_fail = False
     await rig.run_until(60)
-    assert rig.told == Watching()
+    assert rig.told == Watching(age_s=rig.told.age_s)
 
 
 @pytest.mark.parametrize("hangs", [False, True])

@@ -154,9 +154,7 @@ class Monitor:
             self.traffic.take_over(old.traffic, cells.rows)
 
     def assume_bad(self, row: int, column: int, began_s: float) -> None:
-        """On another's word one calm report is enough to end it, or a run of new watches never would."""
-        share = 1 if self.bad[row, column] else 0.5
-        self.bad[row, column], self._score_s[row, column] = True, share * self._full_s[row, column]
+        self.bad[row, column], self._score_s[row, column] = True, self._full_s[row, column]
         self.began_s[row, column], self.last_bad_s[row, column] = began_s, self._looked_s
 
     def look(self, reading: Floats, now_s: float, treated: Flags, flipped_s: Floats) -> None:

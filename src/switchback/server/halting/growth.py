@@ -57,8 +57,8 @@ class Watching(msgspec.Struct, frozen=True):
     """The experiments that it has long failed to judge."""
     unstored: dict[str, tuple[Suspension, ...]] = {}
     """By experiment, those that it has begun and could not store."""
-    is_new: bool = False
-    """It began too lately to have found any harm."""
+    age_s: float = math.inf
+    """For how long it has been looking."""
 
 
 def not_in(history: History, unstored: Mapping[str, tuple[Suspension, ...]]) -> tuple[Suspension, ...]:

@@ -34,8 +34,6 @@ from switchback.server.results.reader import Reader
 LOOK_EVERY_S = 2.5
 _STALE_US = 60 * SECOND_US
 """A server that has not looked for this long starts afresh."""
-_NEW_US = 45 * SECOND_US
-"""It takes this long to suspend for a metric that is twice as bad."""
 _FAILING_AFTER_US = 30 * SECOND_US
 _NEIGHBOURS_US = 3600 * SECOND_US
 """An experiment that ended this lately may still explain a recovery."""
@@ -94,8 +92,8 @@ class HarmWatch:
             for name, watched in self._watched.items()
             if any(to_us - from_us >= _FAILING_AFTER_US for from_us, to_us in watched.failing_us.values())
         )
-        is_new = now_us - self._began_us < _NEW_US
-        answers = await self._source.of_install(Watching(self._unseen, failing, self._unstored, is_new))
+        age_s = (now_us - self._began_us) / SECOND_US
+        answers = await self._source.of_install(Watching(self._unseen, failing, self._unstored, age_s))
         self._unseen = frozenset(self._core.membership.assignment.owners) - {each.shard for each in answers}
         growth = self._differences.take(answers)
         self._lately.add(growth, self._treated(), now_us)

@@ -27,12 +27,12 @@ from switchback.server.ingest.limits import BUDGET_BYTES
 from switchback.server.ingest.owned_shard import OwnedShard, Withheld
 from switchback.server.ingest.senders import Sender
 from switchback.wire.batch import decode_batch
-from switchback.wire.messages import Send
+from switchback.wire.messages import Hello, Send
 
 BLIND_AFTER_S = 45
 """Another server takes the watch over in less."""
-UNSETTLED_AFTER_S = 180
-"""With no watch but new ones. Two takeovers in a row take less."""
+UNSETTLED_AFTER_S = {45: 180, 130: 480}
+"""A watch must be so old to find quick harm, or slow harm. There may be none of that age for so long."""
 _PEEK_AFTER_S = 2
 _NOT_ASKED = "the harm watch cannot reach its owner"
 _NOT_HEARD = "its nodes' measurements cannot be taken in"
@@ -58,11 +58,14 @@ class _Waiting:
 @dataclass
 class _Seen:
     unasked_s: int = 0
-    unsettled_s: int = 0
+    unsettled_s: dict[int, int] = field(default_factory=dict)
+    """By a watch's age: since one so old last asked."""
+    streams: int = 0
+    """How many were connected when there was last a quorum."""
     waiting: dict[Sender, _Waiting] = field(default_factory=dict)
     worked_us: int = 0
     frozen_us: int = 0
-    """In which the ledger's time stood still, though its nodes were heard."""
+    """In which the ledger's time stood still, though all its nodes were heard."""
 
 
 class Sight:
@@ -80,13 +83,14 @@ class Sight:
     def totals(self, watching: Watching) -> list[ShardTotals]:
         self._failing, found = watching.failing, []
         # A new watch does not know of those that the last has yet to hand over.
-        self._unstored = (self._unstored if watching.is_new else {}) | watching.unstored
+        self._unstored = (self._unstored if watching.age_s < BLIND_AFTER_S else {}) | watching.unstored
         for name, shard in self._core.shards.items():
             seen = self._seen[shard]
             if name not in watching.unseen:
                 seen.unasked_s = 0
-                if not watching.is_new:
-                    seen.unsettled_s = 0
+                seen.unsettled_s = {
+                    age_s: s for age_s, s in seen.unsettled_s.items() if age_s > watching.age_s
+                }
             if held := shard.held:
                 totals, heard = dict(held.ledger.running_totals()), 0
                 for sender, waiting in seen.waiting.items():
@@ -95,6 +99,7 @@ class Sight:
                         for metric, total in waiting.totals.items():
                             add_total(totals, metric, *total)
                 is_behind = len(shard.senders.waiting()) - heard > len(shard.senders.by_stream) / 2
+                is_behind |= any(each.peeked and each.unheard_s for each in seen.waiting.values())
                 worked_us, openings = held.ledger.state.worked_us + seen.frozen_us, held.ledger.openings()
                 found.append(
                     ShardTotals(
@@ -114,7 +119,9 @@ class Sight:
             with shard.containing_faults():
                 names = [one.name for one in watched if _covers(one, shard, now.low_us)]
                 seen.unasked_s = seen.unasked_s + 1 if names else 0
-                seen.unsettled_s = seen.unsettled_s + 1 if names else 0
+                seen.unsettled_s = {
+                    age_s: seen.unsettled_s.get(age_s, 0) + 1 for age_s in UNSETTLED_AFTER_S if names
+                }
                 self._listen(shard, seen, now.high_us, peeks=bool(names))
                 withheld = self._withheld(cluster_of(shard.name), seen, frozenset(names))
                 if withheld and withheld != shard.withheld:
@@ -124,7 +131,7 @@ class Sight:
     def _withheld(self, cluster: str, seen: _Seen, names: frozenset[str]) -> Withheld | None:
         if seen.unasked_s >= BLIND_AFTER_S:
             return Withheld(names, _NOT_ASKED)
-        if seen.unsettled_s >= UNSETTLED_AFTER_S:
+        if any(s >= UNSETTLED_AFTER_S[age_s] for age_s, s in seen.unsettled_s.items()):
             return Withheld(names, _NOT_SETTLED)
         if names and any(each.unheard_s >= BLIND_AFTER_S for each in seen.waiting.values()):
             return Withheld(names, _NOT_HEARD)
@@ -141,7 +148,7 @@ class Sight:
     def _listen(self, shard: OwnedShard, seen: _Seen, now_us: int, peeks: bool) -> None:
         senders, before, seen.waiting = shard.senders, seen.waiting, {}
         for sender in senders.waiting():
-            if not (sender.inbox and isinstance(sender.inbox[0], Send)) or sender.hello.courier:
+            if sender.hello.courier or not (sender.inbox and self._may_hide_harm(shard, sender)):
                 continue
             waiting = before.get(sender)
             if waiting is None or waiting.first is not sender.inbox[0]:
@@ -155,11 +162,22 @@ class Sight:
                 if shard.give_credit(sender, min(BUDGET_BYTES // len(senders.by_stream), MOST_BYTES)):
                     waiting.unheard_s = 0
         if shard.held:
-            if seen.worked_us == shard.state.worked_us and any(
-                not w.unheard_s for w in seen.waiting.values()
-            ):
+            seen.streams = len(senders.by_stream) if self._core.healthy else seen.streams
+            unheard_s = [each.unheard_s for each in seen.waiting.values()]
+            all_heard = (
+                0 in unheard_s and max(unheard_s) < _PEEK_AFTER_S and len(senders.by_stream) >= seen.streams
+            )
+            if all_heard and seen.worked_us == shard.state.worked_us:
                 seen.frozen_us += SECOND_US
             seen.worked_us = shard.state.worked_us
+
+    def _may_hide_harm(self, shard: OwnedShard, sender: Sender) -> bool:
+        """A node that calls again in an outage has its lease, and can send nothing until that is over."""
+        if isinstance(sender.inbox[0], Hello):
+            return not self._core.healthy and bool(
+                shard.held and shard.state.roster.active(sender.hello.stream)
+            )
+        return isinstance(sender.inbox[0], Send)
 
 
 def _covers(history: History, shard: OwnedShard, now_us: int) -> bool:
