@@ -12,6 +12,6 @@ has cases on one cluster. The promise check no longer restarts a suspension's ti
 tests bear out are back in the manual, and the claim is gone.
 
 **What is left.** The promise check still runs with the default harm rule off for its `id` metric, and the agents' rig still pins the `mixed` coin for all but one test.
-The planted bug of an unfenced owner is still found by luck. Nobody has shown whether nodes agreed with each other while the whole machine stood still.
+The planted bug of an unfenced owner is still found by luck.
 
 **Tests.** The cases marked `missed`, and `tests/halting/test_slow_harm.py`.

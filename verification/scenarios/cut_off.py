@@ -5,11 +5,11 @@ from itertools import pairwise
 
 from switchback.api.blocks import Story
 from switchback.clock import SECOND_US
-from switchback.fleet.witness import wall_us
 from switchback.timing import BATCH_INTERVAL_US, NEWBORN_WAIT_US
 from switchback.wire.stamp import Status
 from verification.harness import network
 from verification.harness.network import FAR, SERVERS
+from verification.scenarios.clock import steady_us
 from verification.scenarios.findings import BUSIEST, Finding, none_of, seconds
 from verification.scenarios.load import Load
 from verification.scenarios.reader import Key
@@ -38,7 +38,7 @@ def late_metrics(stage: Stage) -> None:
     last = stage.experiment.block_at(healed_us) - 1
     stage.wait_sealed(last)
     stage.settle()
-    caught_up_us = wall_us()
+    caught_up_us = steady_us()
     detail = _story(stage, last).detail
     rostered = {each.node for each in detail.roster} if detail else set()
     stage.finish()
@@ -102,7 +102,7 @@ def long_cut(stage: Stage) -> None:
     with network.dropping(_CUT):
         cut_us = stage.phase(f"{BUSIEST} is cut off for longer than its lease", measure=False)
         stage.sleep(lease_us / SECOND_US + 1.6 * block_s)
-        spans_us.append((cut_us, wall_us()))
+        spans_us.append((cut_us, steady_us()))
     stage.settle()
     stage.wait_sealed(first + 3)
     unconfirmed = stage.reader.seals[BUSIEST, first + 3]
@@ -112,7 +112,7 @@ def long_cut(stage: Stage) -> None:
         cut_us = stage.phase(f"{BUSIEST} is cut off for longer than `missing_after`", measure=False)
         stage.wait_sealed(second + 1)
         streams = {each["stream"] for each in stage.client.get(f"/v1/clusters/{BUSIEST}/nodes")}
-        spans_us.append((cut_us, wall_us()))
+        spans_us.append((cut_us, steady_us()))
     stage.phase("the cut heals", measure=False)
     stage.settle()
     whole = stage.reach(0.5) + 1

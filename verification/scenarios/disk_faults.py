@@ -6,9 +6,9 @@ import shutil
 from pathlib import Path
 
 from switchback.clock import SECOND_US
-from switchback.fleet.witness import wall_us
 from verification.harness import disks as harm
 from verification.harness.network import SERVERS, others
+from verification.scenarios.clock import steady_us
 from verification.scenarios.findings import Finding, none_of, seconds
 from verification.scenarios.server_faults import RESUME_S, endure, recover, start, victim
 from verification.scenarios.stage import Stage
@@ -29,7 +29,7 @@ def disks(stage: Stage) -> None:
     scars = _corrupt(servers.data(name))
     endure(stage)
     servers.start(name)
-    started_us = wall_us()
+    started_us = steady_us()
     recover(stage, "the corruption")
     stage.wait(
         "the damaged bytes are restored",
@@ -37,7 +37,7 @@ def disks(stage: Stage) -> None:
     )
     stage.findings += [
         Finding("damaged places in packs, all restored", len(scars), at_least=1),
-        seconds("after the corruption: every byte restored", (wall_us() - started_us) / SECOND_US),
+        seconds("after the corruption: every byte restored", (steady_us() - started_us) / SECOND_US),
     ]
 
     stage.phase("a server stops, and its disk is rolled back", limit_s=RESUME_S)
@@ -83,8 +83,8 @@ def stale_etcd(stage: Stage) -> None:
         servers.kill(a, b)
         harm.replace(servers.data(b), backup)
         servers.start(b, c)
-        until_us = wall_us() + stage.size.pick(ci=8, full=15) * SECOND_US
-        while wall_us() < until_us:
+        until_us = steady_us() + stage.size.pick(ci=8, full=15) * SECOND_US
+        while steady_us() < until_us:
             served += [f"{name}, after B was {fate}" for name in (b, c) if servers.ready(name)]
             stage.sleep(0.5)
         servers.start(a)
@@ -115,7 +115,7 @@ def full_disk(stage: Stage) -> None:
         while (step_bytes := min(shutil.disk_usage(second).free - ROOM_FOR_ETCD_BYTES, 16 << 20)) > 0:
             os.posix_fallocate(file.fileno(), filled_bytes, step_bytes)
             filled_bytes += step_bytes
-    full_us = wall_us()
+    full_us = steady_us()
     _keep_full(stage, fillers)
     stage.wait("etcd still has a quorum", servers.etcd_answers)
     stage.phase("two disks are full", measure=False)
@@ -135,8 +135,8 @@ def full_disk(stage: Stage) -> None:
 
 def _keep_full(stage: Stage, fillers: list[Path]) -> None:
     """A failing etcd may free its preallocated log, which is room enough."""
-    until_us = wall_us() + stage.size.pick(ci=8, full=20) * SECOND_US
-    while wall_us() < until_us:
+    until_us = steady_us() + stage.size.pick(ci=8, full=20) * SECOND_US
+    while steady_us() < until_us:
         stage.sleep(0.05)
         for filler in fillers:
             harm.fill(filler.parent)

@@ -13,10 +13,11 @@ import numpy as np
 from switchback.clock import SECOND_US
 from switchback.fleet.reconcile import category
 from switchback.fleet.report import rows
-from switchback.fleet.witness import Diary, wall_us
+from switchback.fleet.witness import Diary
 from switchback.wire.stamp import Status
 from verification.harness import network
 from verification.harness.network import FAR, NODES, SERVERS
+from verification.scenarios.clock import steady_us
 from verification.scenarios.findings import Finding, none_of, seconds
 from verification.scenarios.stage import NAME, Stage
 from verification.scenarios.waits import Span, Waits
@@ -116,9 +117,9 @@ def stampede(stage: Stage) -> None:
     time.sleep(max(0, join_s - time.monotonic() - 0.1))
     spools = _move_spools(stale_dir, stage.folder / "spools")
     time.sleep(max(0, join_s - time.monotonic()))
-    joined_us = wall_us() - SECOND_US
+    joined_us = steady_us() - SECOND_US
     stage.say(f"{joiners} nodes join, and all reconnect")
-    reset_us = wall_us()
+    reset_us = steady_us()
     reset = network.reset_connections(NODES)
     stage.settle()
     stage.wait_sealed(stage.reach(0.5))
@@ -138,7 +139,7 @@ def stampede(stage: Stage) -> None:
         Finding("joiners that were confirmed", len(waits_us), at_least=joiners),
         seconds("slowest joiner, from `connect` to confirmed", max(waits_us) / SECOND_US, 2),
         seconds("the same with no reset", max(_waits_to_confirm_us(alone.fleet.diaries)) / SECOND_US, 2),
-        Waits(everyone).longest("after the reset", Span(reset_us, wall_us())),
+        Waits(everyone).longest("after the reset", Span(reset_us, steady_us())),
         Finding(
             "peak rate of packets from nodes, at a boundary over mid-block", spike, "x", None, 1.25, True
         ),
@@ -152,7 +153,7 @@ def halt(stage: Stage) -> None:
     stage.warm_up()
     stage.reach(0.5)
     stage.say("halting")
-    sent_us = wall_us()
+    sent_us = steady_us()
     stage.client.post(f"/v1/experiments/{NAME}/halt")
     stage.wait_sealed(stage.reach(0.5))
     stage.finish()

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from switchback.api.blocks import SealedBlock
 from switchback.config import ClientConfig
-from switchback.fleet.witness import wall_us
 from switchback.schedule.experiment import Experiment
 from verification.harness.api import Api
+from verification.scenarios.clock import steady_us
 
 ANSWER_S = 30
 RECENT_BLOCKS = 3
@@ -57,7 +57,7 @@ class Reader:
     def _take(self, shown: Sequence[SealedBlock]) -> None:
         for seal in shown:
             key = seal.cluster, seal.block
-            self.seen_us.setdefault(key, wall_us())
+            self.seen_us.setdefault(key, steady_us())
             self.late[key] = max(self.late.get(key, 0), seal.late)
             if self.seals.setdefault(key, fixed := replace(seal, late=0)) != fixed:
                 self.problems.append(f"{key} changed from {self.seals[key]} to {fixed}")

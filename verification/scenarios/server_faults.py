@@ -7,9 +7,9 @@ answers have resumed and a block has sealed everywhere in spite of it.
 from collections.abc import Callable
 
 from switchback.clock import SECOND_US
-from switchback.fleet.witness import wall_us
 from verification.harness import network
 from verification.harness.network import NODES, SERVERS, others
+from verification.scenarios.clock import steady_us
 from verification.scenarios.findings import Finding, seconds
 from verification.scenarios.stage import Stage
 
@@ -46,7 +46,7 @@ def victim(stage: Stage) -> str:
 
 
 def endure(stage: Stage) -> None:
-    block = stage.experiment.block_at(wall_us())
+    block = stage.experiment.block_at(steady_us())
     stage.settle()
     stage.wait_sealed(block)
 
@@ -57,7 +57,7 @@ def recover(stage: Stage, fault: str, limit_s: float | None = RESUME_S, since_us
     healed_us = since_us or healed_us
     stage.settle()
     stage.wait("every pack has three copies, and every etcd member votes", stage.servers.redundant, 0.5)
-    stage.findings.append(seconds(f"after {fault}: full redundancy", (wall_us() - healed_us) / SECOND_US))
+    stage.findings.append(seconds(f"after {fault}: full redundancy", (steady_us() - healed_us) / SECOND_US))
     stage.settle()
 
 
@@ -85,7 +85,7 @@ def crashes(stage: Stage) -> None:
         servers.set_clock(name, offset_s)
         endure(stage)
         reading = stage.wait("it tells its time", lambda: servers.clocks(name))  # noqa: B023
-        steps_s.append(abs(reading.wall_us - wall_us()) / SECOND_US)
+        steps_s.append(abs(reading.wall_us - steady_us()) / SECOND_US)
         servers.set_clock(name, 0)
         stage.sleep(3)  # Or the keeper could hold two wrong readings at once.
     stage.findings.append(Finding("smallest step that a server saw", min(steps_s), "s", STEP_S - 60))

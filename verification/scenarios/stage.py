@@ -23,10 +23,10 @@ from switchback.errors import SwitchbackError, UnavailableError
 from switchback.fleet import layout
 from switchback.fleet.report import rows
 from switchback.fleet.spec import FleetSpec
-from switchback.fleet.witness import wall_us
 from switchback.schedule.experiment import Experiment, Metric
 from verification.harness import network
 from verification.scenarios import judge
+from verification.scenarios.clock import OFFSET_US, steady_us
 from verification.scenarios.findings import Finding, Size, none_of
 from verification.scenarios.load import Load
 from verification.scenarios.reader import Reader
@@ -67,10 +67,11 @@ class Stage:
             flush_s=300,
             steady=True,
             witness=True,
+            true_offset_us=OFFSET_US,
             spool_dir=str(folder / "spools"),
         )
         self._phases: list[_Phase] = []
-        self._began_us = wall_us()
+        self._began_us = steady_us()
         self._load_averages: list[float] = []
 
     def begin(self, block_s: int, **settings: Any) -> None:
@@ -81,7 +82,7 @@ class Stage:
         self.experiment = Experiment(
             name=NAME,
             weights={cluster.name: cluster.rate for cluster in layout.clusters(self.spec)},
-            start_us=(wall_us() // SECOND_US + self.size.pick(ci=5, full=3)) * SECOND_US,
+            start_us=(steady_us() // SECOND_US + self.size.pick(ci=5, full=3)) * SECOND_US,
             block_us=block_s * SECOND_US,
             washout_us=block_s * SECOND_US // 4,
             blocks=BLOCKS,
@@ -108,13 +109,13 @@ class Stage:
         self.settle()
 
     def say(self, text: str) -> None:
-        print(f"{(wall_us() - self._began_us) / SECOND_US:7.1f} s  {text}", file=sys.stderr, flush=True)
+        print(f"{(steady_us() - self._began_us) / SECOND_US:7.1f} s  {text}", file=sys.stderr, flush=True)
 
     def phase(self, text: str, *, measure: bool = True, limit_s: float | None = None) -> int:
         """Note that a fault begins or ends now. Each phase's longest wait for an answer is reported."""
         self.say(text)
-        self._phases.append(_Phase(wall_us(), text if measure else None, limit_s))
-        return wall_us()
+        self._phases.append(_Phase(steady_us(), text if measure else None, limit_s))
+        return steady_us()
 
     def wait(self, what: str, condition: Callable[[], T | None], poll_s: float = 0.1) -> T:
         deadline_s = time.monotonic() + self.size.pick(ci=120, full=400)
@@ -127,23 +128,23 @@ class Stage:
         raise StuckError(f"It never happened that {what}.")
 
     def sleep_until(self, instant_us: int) -> None:
-        while (left_us := instant_us - wall_us()) > 0:
+        while (left_us := instant_us - steady_us()) > 0:
             self._check_loads()
             time.sleep(min(1, left_us / SECOND_US))
 
     def sleep(self, span_s: float) -> None:
-        self.sleep_until(wall_us() + round(span_s * SECOND_US))
+        self.sleep_until(steady_us() + round(span_s * SECOND_US))
 
     def reach(self, share: float) -> int:
         """Sleep until the next time that a block has run for this share of its length, and return it."""
         offset_us = round(share * self.experiment.block_us)
-        block = self.experiment.block_at(wall_us() - offset_us) + 1
+        block = self.experiment.block_at(steady_us() - offset_us) + 1
         self.sleep_until(self.experiment.start_of(block) + offset_us)
         return block
 
     def settle(self, *loads: Load) -> None:
         """Wait until all that these loads, or all, have recorded so far is answered."""
-        now_us = wall_us()
+        now_us = steady_us()
         running = [load.fleet for load in loads or self.loads if not load.report.done()]
         self.wait("every measurement is answered", lambda: all(f.settled_us >= now_us for f in running))
 
