@@ -101,7 +101,7 @@ class Workers(Stage):
                 self.harm(role, pause_s)
             for node in self.watchers:
                 node.close()
-            self.nodes.wait()
+            self.wait_until(self.seconds)  # A lone server's faults can be over minutes before its nodes are.
 
     def shards(self) -> dict[str, str]:
         """The large cluster's, with their servers."""
