@@ -311,6 +311,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a credential's rotation, mixed requests were included](bug-rotation-breaks-baggage.md)
 - [After a token was rotated, agents refused each other's stamps](bug-rotation-splits-agents-stamps.md)
 - [Rotating the certificates stranded every spool](bug-rotation-strands-spools.md)
+- [A scenario blamed its nodes for a jump of the wall clock](bug-scenarios-judged-by-the-wall-clock.md)
 - [Seals lack a node that was born in a cut, or a cut-off clone, and name nobody](bug-seals-lack-unknown-nodes.md)
 - [After fleet time went back a second time, sealed blocks could not be audited or exported](bug-second-jump-back-hides-blocks.md)
 - [A server that could not reach S3 was given shards, and kept them](bug-server-without-s3-keeps-shards.md)
@@ -335,6 +336,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [analyze counted a spreadsheet's total as a cluster](bug-total-counted-as-a-cluster.md)
 - [Two deployments under one name retired each other's servers](bug-two-deployments-one-name.md)
 - [An edit that was undone before it took effect broke results for good](bug-undone-edit-broke-results.md)
+- [Two caches' drivers with no names counted as one](bug-unnamed-drivers-count-as-one.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](bug-upgrade-changes-plans.md)
 - [The upgrade from 0.3.0 locked stored experiments for good](bug-upgrade-locks-stored-experiments.md)

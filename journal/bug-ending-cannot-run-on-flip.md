@@ -19,7 +19,10 @@ has shut down.
 The main thread waits half a second for the callback, and otherwise runs on until control is back. It never stops inside `logging`. At an
 ordinary exit, control is restored ahead of the pools' hook, unless another thread keeps the program going.
 
-A callback that needs the app's own event loop still fails once that has closed. Such an app must call `close` first, or `halt` names it.
+A callback that hands its work to the app's event loop is seen to do so by a profiling hook on its own thread. That loop gets an asynchronous
+generator, which `asyncio.run` closes while the loop still runs, and which restores control. The program may go on, so the arm returns 2 s later.
+Hooking every loop in which `connect` was called was rejected, as it would cost programs whose callback needs none. A task would hang an app
+that waits for all its tasks. A loop that is closed by hand runs no hook, so that app must still call `close` first, or `halt` names it.
 
 ## Test
 

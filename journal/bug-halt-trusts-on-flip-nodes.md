@@ -22,6 +22,9 @@ same thing. `halt` waits for every debt, and names those that remain.
 At first a debt could not be paid once the experiment had left the grants, as a model tester of the fix found. Grants now carry such
 controls, `status` shows the debt, and `mark --gone` forgives it.
 
+A peer's call also paid a dead shared driver's debt if it followed that one's last report, though the driver may have lived on, cut off, and
+applied treatment since. Now it must follow the stream's end, and the peer makes one for a halted experiment too.
+
 A node of 0.4.0 reports no debt, so it is still named only while it is disconnected.
 
 ## Test

@@ -33,7 +33,17 @@ A model tester of the fix, and our own promise check, found five faults in it.
   steps in both arms, and look for a neighbour's restore ten times a second. A restart still costs about half a second, so
   one every 4 s in blocks of 5 s leaves too little for a verdict.
 
-The ledger still cannot tell whether two drivers with no names drive one thing or two. It takes them for one, as the manual says.
+Another model tester found that merely living in a block made a driver's experiment "driven" to its end. So a helper, a pause over a start, an
+idle cache or an edit that dropped the setting voided an experiment with no fault. Now only a vouch or a failed call does that, only for shared
+drivers, and not for a version that its driver ignores. A named cache that ended before an experiment is missed in it too.
+
+## What restarts still cost
+
+An exit now excludes about 0.2 s: a driver's reports stop as it begins to leave, and its neighbours vouch through the notice that it gives. A start
+still excludes about 0.3 s, and a verdict is withheld once 1.25% of the time is excluded.
+
+Two ways to do better were given up. If only the last driver restored control, those of different things would leave treatment for good.
+Excusing a newcomer's first call was built, and removed: a slow one, for a setting of its own process, would have mislabelled its callers' rows.
 
 ## Test
 

@@ -256,3 +256,27 @@ def test_an_exit_on_one_machine_makes_the_others_apply_either_arm_again(rig):
             before = len(calls)
             connect(lambda *_: None).close()
             assert until(lambda: calls[before:])[0] == ("treatment" if cluster == treated else "control")  # noqa: B023
+
+
+def test_the_driver_of_another_cache_does_not_answer_for_one_with_no_name(rig, files, app):
+    def attention():
+        return " ".join(each["text"] for each in rig.json("status")["attention"])
+
+    driver = files.driver("")
+    with switchback.connect("a", role="cache", on_flip=lambda *_: None) as other:
+        assert other.wait_ready(60)
+        rig.create(block="1s", arms=SECOND, metrics=("pool",), clusters=("a",), more=QUIET)
+        until(lambda: rig.json("blocks", "e"))
+        driver.terminate()
+        driver.wait()
+        rig.sealed_past("e", "a", time.time() + 4)
+        assert "drove a cache with on_flip, and has ended" in attention()
+        driver = files.driver("")
+        back_us = time.time() * 1e6
+        rig.sealed_past("e", "a", time.time() + 4)
+        assert "has ended" not in attention()
+    blocks = [block for block in rig.json("blocks", "e") if block["counts"]["included"]]
+    assert {block["arm"] for block in blocks if block["start_us"] > back_us} == {"control", "treatment"}
+    for block in blocks:
+        pool = block["metrics"]["pool"]
+        assert pool["sum"] == pool["count"] * (16 if block["arm"] == "treatment" else 4)

@@ -173,6 +173,9 @@ def test_a_later_call_on_the_same_thing_pays_a_dead_node_s_debt(
     ]
     for step in reversed(steps) if adopted_first else steps:
         step()
+    if shared and not adopted_first:  # It may have lived, cut off, until after that call.
+        assert cluster.debtors() == ["killed"]
+        cluster.report("next", (80, 90), machine=machine, owed=False, called=called + 10)
     assert cluster.debtors() == debtors
 
 
@@ -189,3 +192,118 @@ def test_debts_are_bounded_and_none_is_forgotten():
         cluster.report(f"n{number}", (50, 70), shared=False, machine=number)
         cluster.apply(Leave(f"n{number}", None))
     assert len(cluster.debtors()) <= 257 and "(other nodes)" in cluster.debtors()
+
+
+def test_a_driver_whose_process_outlives_its_last_call_leaves_no_doubt():
+    (cluster := Cluster()).report("ending", (50, 70), (60, 70), owed=False, finished=True, role="app")
+    cluster.report("staying", (50, 125), (60, 125), role="app")
+    assert (cluster.doubts(), list(cluster.state.caches.restores.nodes)) == ([], ["staying"])
+
+
+def test_a_named_cache_that_ended_before_the_experiment_is_missed_once_another_drives_it():
+    (cluster := Cluster()).report("a", (40, 50), at=60, name="cache-a", owed=False, finished=True)
+    cluster.apply(Leave("a", None))
+    assert cluster.doubts() == []
+    cluster.report("b", (50, 90), (60, 90), name="cache-b")
+    cluster.apply(Mark("cache-a", True, "operator"))
+    cluster.report("b", (90, 125), (60, 125), name="cache-b")
+    assert cluster.doubts() == [(60, 90)]
+
+
+def test_a_named_cache_that_drove_an_earlier_experiment_is_missed_in_the_next():
+    (cluster := Cluster()).report("a", (50, 70), (60, 70), name="cache-a", owed=False, finished=True)
+    later = msgspec.structs.replace(plan(2), experiment="next")
+    assert list(cluster.state.caches.drivers.doubts(later)) == [(later.start_us, later.end_us)]
+
+
+def test_a_cache_that_stamps_no_reply_in_its_short_life_is_not_missed_among_those_that_do():
+    (cluster := Cluster()).report("busy", (50, 65), shared=False, serves_others=False)
+    cluster.report("idle", (70, 80), (71, 80), shared=False, stands_alone=True, owed=False, finished=True)
+    assert cluster.doubts() == [(70, 71)]
+
+
+@pytest.mark.parametrize(("failure", "doubts"), [("", [(65, 70)]), ("refused", [(60, 120)])])
+def test_only_a_call_shows_that_a_driver_is_meant_for_an_experiment(failure, doubts):
+    (cluster := Cluster()).report("a", (65, 70), role="app", failure=failure, finished=True)
+    assert cluster.doubts() == doubts
+
+
+def test_a_driver_that_died_before_an_experiment_is_not_taken_to_drive_it():
+    (cluster := Cluster()).report("a", (40, 58), at=60, stands_alone=True)
+    cluster.at(70).apply(Mark("a", True, None))
+    assert cluster.doubts() == [(60, 70)]
+
+
+@pytest.mark.parametrize("drove_it", [True, False])
+def test_a_version_needs_no_vouch_if_an_edit_has_dropped_the_setting_of_its_driver(drove_it):
+    (cluster := Cluster()).report("a", (50, 119), (60, 119), role="app")
+    edited, drivers = msgspec.structs.replace(plan(2), version=2), cluster.state.caches.drivers
+    if not drove_it:
+        drivers.end("a", [], us(119), True)
+    report = DriverReport(1, True, True, us(119), us(130), ignores=("e",))
+    drivers.take("a" if drove_it else "unrelated", "node", False, report, [plan(1), edited], bool)
+    assert list(drivers.doubts(edited)) == ([] if drove_it else [(us(120), us(180))])
+
+
+class Caches(Cluster):
+    """Two caches, whose drivers `a` and `b` have no names, and were there before the experiment."""
+
+    def __init__(self, shared=True):
+        super().__init__()
+        self.said = {"shared": shared, "stands_alone": True, "named": False}
+        for lived in (50, 60), (60, 65):
+            for machine, stream in enumerate("ab"):
+                self.report(stream, lived, (60, 65), name=f"host:{stream}", machine=machine, **self.said)
+
+    def drive(self, stream, from_s, to_s, **said):
+        self.report(stream, (from_s, to_s), (from_s, to_s), **self.said | said)
+
+    def end(self, stream, from_s, to_s, **said):
+        self.drive(stream, from_s, to_s, owed=False, finished=True, **said)
+        self.apply(Leave(stream, None))
+
+
+@pytest.mark.parametrize("shared", [True, False])
+@pytest.mark.parametrize("remedy", ["successor", "mark"])
+def test_a_cache_s_driver_with_no_name_is_missed_until_another_takes_its_place(shared, remedy):
+    (cluster := Caches(shared)).end("a", 65, 70)
+    cluster.drive("b", 65, 80)
+    assert cluster.doubts() == [(70, 120)]
+    if remedy == "mark":
+        cluster.apply(Mark("host:a", True, "operator"))
+    else:
+        cluster.drive("c", 80, 125, machine=3)
+    cluster.drive("b", 80, 125)
+    assert cluster.doubts() == [(70, 80)]
+
+
+@pytest.mark.parametrize(("start_s", "doubts"), [(66, []), (75, [(70, 75)])])
+def test_a_successor_may_be_heard_of_first_but_takes_only_one_place(start_s, doubts):
+    (cluster := Caches()).drive("c", start_s, 80)
+    cluster.end("a", 65, 70, at=80)
+    cluster.end("b", 65, 100)
+    cluster.drive("c", 80, 125)
+    assert cluster.doubts() == [*doubts, (100, 120)]
+
+
+def test_a_driver_that_only_visits_leaves_no_place_free():
+    (cluster := Caches()).end("visitor", 70, 80)
+    for stream in "ab":
+        cluster.drive(stream, 65, 125)
+    assert cluster.doubts() == []
+
+
+def test_only_a_successor_pays_the_debt_of_a_cache_s_driver_with_no_name():
+    (cluster := Caches()).apply(Leave("a", None))
+    cluster.drive("b", 65, 80, owed=False, called=75)
+    assert (cluster.debtors(), cluster.state.debts.heirs()) == (["host:a"], [])
+    cluster.drive("c", 80, 90, owed=False, called=85)
+    assert cluster.debtors() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reports just what a visitor does")
+def test_a_cache_that_has_just_been_added_is_missed_when_its_driver_with_no_name_ends():
+    (cluster := Caches()).end("the new cache's driver", 70, 80)
+    for stream in "ab":
+        cluster.drive(stream, 65, 125)
+    assert cluster.doubts() == [(80, 120)]

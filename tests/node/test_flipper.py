@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from switchback.clock import SECOND_US as S
 from switchback.node.driver import Reach
@@ -189,3 +190,33 @@ async def test_a_driver_vouches_only_while_its_arm_is_applied_and_across_an_edit
             (2, 1): pytest.approx((0.1, 20), abs=0.05),
             (2, 0): (pytest.approx(25.6, abs=0.5), pytest.approx(30, abs=0.05)),
         }
+
+
+@simulated
+async def test_a_halted_experiment_s_control_is_applied_again_for_a_peer_that_died_owing_it():
+    with World() as world:
+        grant(world, ("e", 0, (run(1, 0, [1] * 9, {"pool": 4}, {"pool": 16}),), True))
+        node = await world.ready_node(apply=(settings := Settings()), reach=Reach(1, shared=True))
+        await asyncio.sleep(1)
+        settings.now["pool"], granted, ended_us = 16, world.platform.grant, world.platform.now_us()
+        debt = wire.OwedControl("e", {"pool": 4}, "peer")
+        world.platform.grant = lambda stream: replace(granted(stream), owed=(debt,), restored_us=ended_us)
+        world.platform.announce()
+        await asyncio.sleep(1)
+        assert settings.now == {"pool": 4} and reports(node)[-1].duties[0].called_us > ended_us
+
+
+@simulated
+async def test_the_other_machines_hear_of_a_last_call_that_succeeds_after_its_time():
+    with World() as world:
+        world.platform.pattern = b"\1"
+        world.long_blocks()
+        node = await world.ready_node(apply=(settings := Settings()), reach=Reach(1, shared=True))
+        settings.fails = lambda *call: True
+        await node.stream.restore_control(1)
+        restores, settings.fails = node.stream.flipper.restores, lambda *call: False
+        await asyncio.sleep(2)
+        assert await node.stream.close(1)
+        caches = [decode_batch(batch).cache for batch in node.received.batches.values()]
+        (last,) = [cache for cache in caches if cache and cache.driver and cache.driver.finished]
+        assert last.node.flips.restores > restores

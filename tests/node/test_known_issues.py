@@ -5,6 +5,7 @@ import itertools
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -63,15 +64,76 @@ def test_the_orderly_exit_of_one_of_two_shared_drivers_excludes_nothing(platform
     assert breaks_in_vouching(platform, f"subprocess.run({python(DRIVER)!r}, check=True)") == []
 
 
-@known_issue("a forked child becomes a driver, and restores control at its exit")
-def test_a_forked_helper_that_never_uses_the_node_excludes_nothing(platform):
-    event = """
+@pytest.mark.parametrize("ending", ["None", "os.kill(os.getpid(), 9)"])
+def test_a_forked_helper_that_never_uses_the_node_excludes_nothing(platform, ending):
+    event = f"""
+switchback.node.parent_calls.TRUSTED_US *= 100  # A busy machine may hold the parent up.
+time.sleep(1.1)
 called.clear()
-helper = multiprocessing.get_context("fork").Process(target=called.wait, args=(60,))
+helper = multiprocessing.get_context("fork").Process(target=lambda: (called.wait(1.5), {ending}))
 helper.start()
 helper.join()
 """
-    assert breaks_in_vouching(platform, event) == []
+    assert (breaks_in_vouching(platform, event), len(platform.streams)) == ([], 1)
+
+
+FOLLOWER = """
+import switchback.node.parent_calls
+switchback.node.parent_calls.TRUSTED_US = {trusted_s} * 10**6
+parent, setting = os.getpid(), {{}}
+def on_flip(experiment, arm, settings):
+    setting["arm"] = arm
+    if os.getpid() != parent:
+        print(arm, flush=True)
+node = switchback.connect("cache-01", on_flip=on_flip)
+assert node.wait_ready(90)
+if not os.fork():
+    print("born on", setting["arm"], flush=True)
+    input()
+    os._exit(0)
+os.wait()
+print("ended", flush=True)
+time.sleep(900)
+"""
+
+
+@contextlib.contextmanager
+def parent_of_a_helper(trusted_s):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    program = python(FOLLOWER.format(trusted_s=trusted_s))
+    with subprocess.Popen(program, start_new_session=True, text=True, **pipes) as parent:
+        try:
+            yield parent
+        finally:
+            os.killpg(parent.pid, signal.SIGKILL)
+
+
+def test_a_helper_follows_a_flip_and_then_leaves_the_setting_to_its_parent(platform):
+    platform.pattern = b"\0"
+    with parent_of_a_helper(900) as parent:
+        assert parent.stdout.readline() == "born on control\n"
+        (first,) = platform.streams
+        platform.pattern = b"\1"
+        platform.announce()
+        assert parent.stdout.readline() == "treatment\n"
+        (helper,) = (stream for key, stream in platform.streams.items() if key != first)
+        until(lambda: vouched(helper))
+        print(file=parent.stdin, flush=True)
+        assert parent.stdout.readline() == "ended\n"
+    last = decode_batch(list(helper.batches.values())[-1]).cache
+    assert last.driver.finished and not any(duty.owed for duty in last.driver.duties)
+    assert last.node.flips.restores == 0 and vouched(helper)[-1][1] >= last.driver.to_us
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_helper_drives_and_restores_control_once_its_parent_does_not(platform, number):
+    with parent_of_a_helper(2) as parent:
+        assert parent.stdout.readline() == "born on treatment\n"
+        parent.send_signal(number)
+        assert parent.stdout.readline() == "treatment\n"
+        time.sleep(2)  # It may have started sooner, on a busy machine.
+        print(file=parent.stdin, flush=True)
+        assert parent.stdout.readline() == "control\n"
 
 
 def test_a_job_that_is_queued_in_a_pool_when_the_main_thread_ends_keeps_its_arm(platform):

@@ -5,6 +5,7 @@ import os
 import signal
 import stat
 import subprocess
+import textwrap
 
 import pytest
 
@@ -197,7 +198,6 @@ atexit.register(later_handler)
     assert not list(spools.glob("*/*/*"))
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells the SDK that the app's loop is about to close")
 def test_an_on_flip_that_needs_the_app_s_own_loop_restores_control_at_an_ordinary_exit(platform):
     program = """
 import asyncio, switchback.node.process
@@ -210,6 +210,44 @@ async def main():
 asyncio.run(main())
 """
     assert run(program).stdout == "treatment control "
+
+
+ON_THE_LOOP = """
+import asyncio
+async def write(arm): os.write(1, f"{arm} ".encode())
+def on_flip(_, arm, __): asyncio.run_coroutine_threadsafe(write(arm), loop).result()
+async def main():
+    global loop, node
+    loop = asyncio.get_running_loop()
+    node = node or switchback.connect("cache-01", on_flip=on_flip)
+    while not node.begin().arm("eviction") == "treatment":
+        await asyncio.sleep(0.01)
+    await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+node = None
+"""
+
+
+def test_a_program_that_goes_on_in_another_loop_gets_its_arm_back(platform):
+    result = run(ON_THE_LOOP + "asyncio.run(main())\nasyncio.run(main())")
+    assert (result.stdout, result.stderr, closes(platform)) == ("treatment control " * 2, "", [Close()])
+
+
+def test_the_end_of_a_loop_that_on_flip_does_not_use_changes_nothing(platform):
+    program = "async def main():\n" + textwrap.indent(CONNECT, " ") + " return node\n"
+    program += "import asyncio\napply(asyncio.run(main()).begin().arm('eviction'))"
+    assert run(PRINT + program).stdout == "treatment treatment control "
+
+
+@pytest.mark.xfail(strict=True, reason="a loop that is closed by hand runs no hook")
+def test_an_on_flip_that_needs_a_loop_which_the_app_closes_by_hand_restores_control(platform):
+    program = """
+import switchback.node.process
+switchback.node.process.EXIT_TIMEOUT_S = 1
+loop = asyncio.new_event_loop()
+loop.run_until_complete(main())
+loop.close()
+"""
+    assert run(ON_THE_LOOP + program).stdout == "treatment control "
 
 
 CHILD = """

@@ -13,10 +13,16 @@ def take_driver(state: State, stream_id: str, report: DriverReport, record: Deli
     stream = state.roster.streams[stream_id]
     to_us = min(report.to_us, state.at_us, record.watermark_at_most_us or state.at_us)
     report = replace(report, to_us=to_us, vouches=() if record.clock_in_doubt else report.vouches)
-    state.debts.take(stream_id, stream.node, is_cache := stream.role == "cache", report)
-    state.caches.drivers.take(stream_id, stream.node, is_cache, report, _plans(state))
-    if stream.ended_us is not None:  # It came from a copy of a spool, so no Close will follow.
+    state.debts.take(stream_id, stream.node, is_cache := stream.role == "cache", report, stream.born_us)
+
+    def has_other_caches() -> bool:
+        return any(each.is_cache for key, each in state.debts.live.items() if key != stream_id)
+
+    state.caches.drivers.take(stream_id, stream.node, is_cache, report, _plans(state), has_other_caches)
+    if report.finished or stream.ended_us is not None:  # If it came from a copy of a spool, no Close follows.
         end_driver(state, stream_id)
+    if report.finished:  # Its process may live on for long, in its exit handlers.
+        state.caches.restores.leave(stream_id)
 
 
 def end_driver(state: State, stream_id: str, mark: Mark | None = None) -> None:

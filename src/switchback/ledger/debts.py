@@ -27,12 +27,18 @@ class Debtor(msgspec.Struct, array_like=True):
     ended_us: int = 0
     is_cache: bool = False
     named: bool = False
+    born_us: int = 0
+    alone_until_us: int | None = None
+    """Set if it may have had a cache to itself. Its successor must have begun after this report."""
 
     @property
     def owed(self) -> list[Duty]:
         return [duty for duty in self.duties if duty.owed]
 
     def drives_the_same(self, other: "Debtor") -> bool:
+        """Whether `other` can pay for this one."""
+        if self.alone_until_us is not None and other.born_us < self.alone_until_us:
+            return False
         if (self.is_cache and self.named) or (other.is_cache and other.named):
             return self.node == other.node
         return (self.shared and other.shared) or self.machine == other.machine or self.node == other.node
@@ -59,23 +65,27 @@ class Debts(msgspec.Struct, array_like=True):
     changes: int = 0
     """Goes up whenever a live node may have a dead one's debt to pay."""
 
-    def take(self, stream: str, node: str, is_cache: bool, report: DriverReport) -> None:
+    def take(self, stream: str, node: str, is_cache: bool, report: DriverReport, born_us: int) -> None:
         self.ended.pop(stream, None)
         self.changes += bool(self.ended) and stream not in self.live
         debtor = self.live[stream] = Debtor(
             node, report.machine, report.shared, report.duties, report.failure, report.finished, report.to_us
         )
-        debtor.is_cache, debtor.named = is_cache, report.named
+        debtor.is_cache, debtor.named, debtor.born_us = is_cache, report.named, born_us
+        debtor.alone_until_us = report.to_us if report.stands_alone else None
         for each in self.ended.values():
             each.be_paid_by(debtor)
         self.ended = {key: each for key, each in self.ended.items() if each.duties}
 
     def end(self, stream: str, at_us: int, *, is_dead: bool) -> None:
-        """One that is only silent may have made calls until now."""
+        """One that is only silent may have made calls until now.
+
+        So may a dead one, until it died. That matters if it is shared, as others were calling meanwhile.
+        """
         if (debtor := self.live.pop(stream, None)) is None:
             return
         debtor.duties, debtor.ended_us = tuple(debtor.owed), at_us
-        debtor.heard_us = debtor.heard_us if is_dead else at_us
+        debtor.heard_us = debtor.heard_us if is_dead and not debtor.shared else at_us
         for other in self.live.values() if debtor.duties else ():
             debtor.be_paid_by(other)
         if debtor.duties:
@@ -90,7 +100,7 @@ class Debts(msgspec.Struct, array_like=True):
     def heirs(self) -> list[str]:
         """The live streams that can pay for one that has ended."""
         ended = self.ended.values()
-        return [key for key, each in self.live.items() if any(map(each.drives_the_same, ended))]
+        return [key for key, each in self.live.items() if any(dead.drives_the_same(each) for dead in ended)]
 
     def narrow(self, holds: Callable[[str], bool]) -> None:
         self.live = {key: each for key, each in self.live.items() if holds(key)}

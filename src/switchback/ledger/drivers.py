@@ -3,24 +3,29 @@
 Those nodes stamp an arm that they cannot see. So, as with an agent's cache, doubt is the default:
 
 1. A driver that lives must vouch. One that is silent may have restored control, so its silence is in doubt.
-2. Once an experiment has had shared drivers, one of them must vouch. The same goes for those that are not.
+2. Once an experiment has had shared drivers, one of them must vouch, unless an edit drops their setting.
 3. A cache's driver that was given a name stands for that cache, until it returns or is marked as gone.
+4. One with no name may stand for a cache too. So it is missed until another takes its place, or it is marked.
 
 A cache that is not shared needs none of this if it stamps its replies, but that shows only at its first. So
 what is held against such a driver stays with it, and is dropped if it turns out to.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
+from switchback.clock import SECOND_US
 from switchback.schedule.plan import BlockPlan
 from switchback.spans import Span, Spans, minus, union
+from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.vouch import DriverReport
 
 _MAX_SPANS = 1024
 """Of each kind, in one block. Past this, the rest of the block is in doubt."""
 _MAX_ABSENT = 1024
+OVERLAP_US = 120 * SECOND_US
+"""A deploy may start a driver this long before it stops the one that it replaces."""
 
 
 class _Record(msgspec.Struct, array_like=True):
@@ -29,16 +34,11 @@ class _Record(msgspec.Struct, array_like=True):
     failed: dict[str, Spans] = {}
     """By open block, when a driver lived and did not vouch."""
 
-    def add(self, plan: BlockPlan, shared: bool, lived: Span, sure: Spans = ()) -> bool:
-        """False if it lived outside the block."""
-        if not (spans := union([_within(lived, plan)])):
-            return False
-        if (plan.experiment, shared) not in self.driven:
-            self.driven.append((plan.experiment, shared))
-        if failed := union(self.failed.get(_key(plan), ()), minus(spans, sure)):
+    def add(self, plan: BlockPlan, lived: Span, sure: Spans = ()) -> None:
+        if unsure := minus(union([_within(lived, plan)]), sure):
+            failed = union(self.failed.get(_key(plan), ()), unsure)
             rest = ((failed[_MAX_SPANS][0], plan.end_us),) if len(failed) > _MAX_SPANS else ()
             self.failed[_key(plan)] = failed[:_MAX_SPANS] + rest
-        return True
 
 
 class _Driver(msgspec.Struct, array_like=True):
@@ -54,6 +54,10 @@ class _Driver(msgspec.Struct, array_like=True):
     """If it is not shared."""
     lease_end_us: int | None = None
     """Set once it is marked as gone. If it is only cut off, it may go on making calls until then."""
+    machine: int = 0
+    stands_alone: bool = False
+    spare_from_us: int | None = None
+    """If it came while no place was free, and has taken none since."""
 
 
 class Drivers(msgspec.Struct, array_like=True):
@@ -63,19 +67,37 @@ class Drivers(msgspec.Struct, array_like=True):
     vouched: dict[str, tuple[Spans, Spans]] = {}
     """By open block: by some driver that is not shared, and by some that is."""
     absent: dict[str, _Driver] = {}
-    """By name, those that were given one and have ended. One that returns answers for the time between."""
+    """By name, those that have ended and may be missed. Its successor answers for the time between."""
+    undriven: dict[str, tuple[int, ...]] = {}
+    """By experiment, the versions that a driver of its earlier ones has found itself not meant for."""
 
     def take(
-        self, stream: str, node: str, is_cache: bool, report: DriverReport, plans: Sequence[BlockPlan]
+        self,
+        stream: str,
+        node: str,
+        is_cache: bool,
+        report: DriverReport,
+        plans: Sequence[BlockPlan],
+        has_other_caches: Callable[[], bool],
     ) -> None:
-        driver, before = self.live.pop(stream, None), self.absent.pop(node, None)
+        driver, before = self.live.pop(stream, None), self.absent.get(node)
+        if before and before.named:
+            del self.absent[node]
+        else:
+            before = None
         if not report.serves_others:
             return
         if driver is None:
             own = None if report.shared else _Record()
             driver = _Driver(node, report.shared, report.named, is_cache, report.from_us, own=own)
+        if report.stands_alone and not driver.stands_alone:
+            before = self._take_place(report.machine, plans)
+            if not before and any(plan.start_us < driver.until_us for plan in plans) and has_other_caches():
+                driver.spare_from_us = driver.until_us
+        driver.machine, driver.stands_alone = report.machine, report.stands_alone
         if before:
             driver.until_us, driver.drove = min(driver.until_us, before.until_us), before.drove
+        failing = {duty.experiment for duty in report.duties if report.failure}
         for plan in plans:
             arm = plan.experiment, plan.version, plan.arm
             sure = union(
@@ -88,7 +110,13 @@ class Drivers(msgspec.Struct, array_like=True):
                 both[driver.shared] = union(both[driver.shared], sure)[:_MAX_SPANS]
                 self.vouched[_key(plan)] = both[0], both[1]
             if plan.experiment not in report.ignores:
-                self._note(driver, plan, report.to_us, sure)
+                (driver.own or self.record).add(plan, (driver.until_us, report.to_us), sure)
+                if sure or plan.experiment in failing:
+                    self._note_driven(driver, plan.experiment)
+            elif plan.start_us <= report.to_us < plan.end_us:
+                versions = self.undriven.get(plan.experiment, ())
+                if plan.version not in versions and (versions or plan.experiment in driver.drove):
+                    self.undriven[plan.experiment] = (*versions, plan.version)
         driver.until_us, driver.ignores, driver.lease_end_us = report.to_us, report.ignores, None
         self.live[stream] = driver
 
@@ -100,9 +128,8 @@ class Drivers(msgspec.Struct, array_like=True):
             return
         for plan in plans:
             if not (in_order or plan.experiment in driver.ignores):
-                self._note(driver, plan, at_us)
+                (driver.own or self.record).add(plan, (driver.until_us, at_us))
         if own := driver.own:
-            self.record.driven += [each for each in own.driven if each not in self.record.driven]
             for key, spans in own.failed.items():
                 self.record.failed[key] = union(self.record.failed.get(key, ()), spans)
             driver.own = _Record()
@@ -110,6 +137,8 @@ class Drivers(msgspec.Struct, array_like=True):
             self.live[stream] = msgspec.structs.replace(driver, lease_end_us=lease_end_us)
         if driver.named and not any(each.node == driver.node for each in self._on_roster()):
             self.absent[driver.node] = driver
+        elif driver.stands_alone and driver.drove:
+            self._leave_place(driver, plans)
         if len(self.absent) > _MAX_ABSENT:
             del self.absent[min(self.absent, key=lambda name: self.absent[name].is_cache)]
 
@@ -117,21 +146,21 @@ class Drivers(msgspec.Struct, array_like=True):
         """What it drove serves nothing from now on, or else another name drives that."""
         if driver := self.absent.pop(node, None):
             for plan in plans:
-                if driver.is_cache and plan.experiment in driver.drove:
-                    self.record.add(plan, driver.shared, (driver.until_us, at_us))
+                if self._is_missed(driver, plan.experiment):
+                    self.record.add(plan, (driver.until_us, at_us))
 
     def missed(self, experiment: str) -> list[_Driver]:
         """The caches' drivers whose absence excludes the experiment."""
-        return [each for each in self.absent.values() if each.is_cache and experiment in each.drove]
+        return [each for each in self.absent.values() if self._is_missed(each, experiment)]
 
     def lacks_any(self, experiment: str) -> bool:
-        """Whether it has had drivers of a kind of which none is left."""
-        kinds = {shared for name, shared in self.record.driven if name == experiment}
-        return bool(kinds - {each.shared for each in self._on_roster()})
+        """Whether it has had shared drivers, of which none is left."""
+        needs_one = (experiment, True) in self.record.driven and experiment not in self.undriven
+        return needs_one and not any(each.shared for each in self._on_roster())
 
     def doubts(self, plan: BlockPlan) -> Iterator[Span]:
         """The guard window is there because no node can be sure of its arm in it, so it needs no doubt."""
-        if not (self.live or self.record.driven):
+        if not (self.live or self.absent or self.record.driven or self.record.failed):
             return
         live = [each for each in self.live.values() if plan.experiment not in each.ignores]
         records = [self.record, *(each.own for each in live if each.own)]
@@ -139,7 +168,8 @@ class Drivers(msgspec.Struct, array_like=True):
         spans += [(each.until_us, each.lease_end_us or plan.end_us) for each in live]
         spans += [(each.until_us, plan.end_us) for each in self.missed(plan.experiment)]
         for shared, vouched in zip((False, True), self.vouched.get(_key(plan), ((), ())), strict=True):
-            if any((plan.experiment, shared) in record.driven for record in records):
+            is_dropped = plan.version in self.undriven.get(plan.experiment, ()) and not vouched
+            if not is_dropped and any((plan.experiment, shared) in record.driven for record in records):
                 spans += minus(((plan.start_us, plan.end_us),), vouched)
         for span in union(_within(span, plan) for span in spans):
             if span[0] < plan.end_us - plan.guard_us:
@@ -155,13 +185,45 @@ class Drivers(msgspec.Struct, array_like=True):
             key: each for key, each in self.live.items() if (each.lease_end_us or time_us) >= time_us
         }
 
+    def _is_missed(self, driver: _Driver, experiment: str) -> bool:
+        """A named one may have ended before the experiment, and so never have said that it ignores it."""
+        if not driver.is_cache or experiment in driver.ignores:
+            return False
+        if not driver.named:
+            return experiment in driver.drove
+        records = self.record, *(each.own for each in self.live.values() if each.own)
+        return bool(driver.drove) or any((experiment, driver.shared) in each.driven for each in records)
+
+    def _take_place(self, machine: int, plans: Sequence[BlockPlan]) -> _Driver | None:
+        running = {plan.experiment for plan in plans}
+        free = [each for each in self.absent.values() if each.stands_alone and running & {*each.drove}]
+        return self.absent.pop(min(free, key=lambda each: each.machine != machine).node) if free else None
+
+    def _leave_place(self, driver: _Driver, plans: Sequence[BlockPlan]) -> None:
+        lately_us = driver.until_us - OVERLAP_US
+        if (driver.spare_from_us or 0) > lately_us:
+            return
+        spares = [
+            each for each in self._on_roster() if each.stands_alone and (each.spare_from_us or 0) > lately_us
+        ]
+        if not spares:
+            self.absent[driver.node] = driver
+            return
+        heir = min(spares, key=lambda each: each.machine != driver.machine)
+        for plan in plans:
+            if self._is_missed(driver, plan.experiment):
+                self.record.add(plan, (driver.until_us, heir.spare_from_us or 0))
+        heir.spare_from_us = None
+
     def _on_roster(self) -> Iterator[_Driver]:
         return (each for each in self.live.values() if each.lease_end_us is None)
 
-    def _note(self, driver: _Driver, plan: BlockPlan, to_us: int, sure: Spans = ()) -> None:
-        lived = (driver.own or self.record).add(plan, driver.shared, (driver.until_us, to_us), sure)
-        if lived and driver.named and plan.experiment not in driver.drove:
-            driver.drove = [*driver.drove, plan.experiment]
+    def _note_driven(self, driver: _Driver, experiment: str) -> None:
+        """Only a call shows that. A driver that has yet to hear of an experiment may not be meant for it."""
+        if (experiment, driver.shared) not in (driven := (driver.own or self.record).driven):
+            driven.append((experiment, driver.shared))
+        if experiment not in driver.drove:
+            driver.drove = [*driver.drove[-MAX_GROUPS:], experiment]
 
 
 def _within(span: Span, plan: BlockPlan) -> Span:

@@ -25,6 +25,9 @@ class Driver:
     def __init__(self, flipper: Flipper, reach: Reach) -> None:
         self._flipper = flipper
         self._reach = reach
+        self.is_over = False
+        """A batch has said that its last call is over, which ends it as a driver."""
+        self.asked: tuple[str, ...] | None = None
         self._granted_us: int | None = None
         """When its first grant came, on the monotonic clock."""
         self._reported_us: int | None = None
@@ -45,19 +48,18 @@ class Driver:
         unapplied = flipper.ignored.keys() | {name for name, ever in flipper.treated.items() if not ever}
         asks.names = {*asks.names, *granted} - unapplied
         asked = asks.so_far(granted, now_us)
-        node = NodeReport(
-            asked if unapplied else None,
-            flips=flipper.report(machine, fix, interval_us) if shared else None,
-        )
+        self.asked = asked if unapplied else None
+        node = NodeReport(self.asked, flips=flipper.report(machine, fix, interval_us) if shared else None)
         serves_others = shared or (is_cache and not gives_tokens)
         if self._granted_us is None:
             return CacheReport(node=node)
         flipper.review(now_us)
+        has_parent = bool(flipper.parent and flipper.parent.is_driving) or flipper.handed_over
         driver = DriverReport(
             machine,
             shared,
             serves_others,
-            from_us=self._reported_us or fix.at(self._granted_us).low_us,
+            from_us=self._reported_us or fix.at(flipper.idle_until_us or self._granted_us).low_us,
             to_us=fix.at(max(flipper.sure_us, self._granted_us)).low_us,
             vouches=flipper.vouching.vouches(fix) if serves_others else (),
             duties=flipper.duties(fix),
@@ -65,11 +67,12 @@ class Driver:
             finished=flipper.finished,
             named=named,
             ignores=tuple(flipper.ignored),
+            stands_alone=is_cache and not (named or gives_tokens or has_parent),
         )
         return CacheReport(node=node, driver=driver)
 
     def on_cut(self, report: DriverReport, next_seq: int) -> None:
-        self._reported_us = report.to_us
+        self._reported_us, self.is_over = report.to_us, report.finished
         self._flipper.note_reported()
         owed = frozenset(duty.experiment for duty in report.duties if duty.owed)
         if self._declaring and self._declaring[-1][0] >= next_seq:  # The stream has begun again.

@@ -14,6 +14,7 @@ import logging
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 from switchback.clock import SECOND_US, Clock, Fix, drift_us
+from switchback.node.parent_calls import ParentCalls, digest
 from switchback.node.restores import LOCK_RETRY_US, NOTICE_US, RestoreNotices
 from switchback.node.stamper import Choice, Decision, GrantState, Settings, due
 from switchback.node.vouching import Vouching
@@ -78,16 +79,32 @@ class Flipper:
         self.failure = ""
         """Why a call failed that has not succeeded since."""
         self.finished = False
+        self.rests = 0
+        """While it has any, it has left every experiment by itself, and will come back."""
         self.ignored: dict[str, set[str]] = {}
         """The experiments that the callback is not meant for, with the settings by which that showed."""
         self.treated: dict[str, bool] = {}
         """For each experiment whose treatment it has tried, whether that has ever succeeded."""
         self.sure_us = 0
         """Until then, it knew of every running experiment whether the callback is meant for it."""
+        self.parent: ParentCalls | None = None
+        """In a forked child."""
+        self.for_children: ParentCalls | None = None
+        self.handed_over = False
+        """It is ending, and leaves the settings to its parent."""
+        self.idle_until_us: int | None = None
+        """A child that had no need to start until then answers for the time since."""
+        self._has_called = False
+        self._has_left = False
+        """Its reports stop here. Its last calls break the vouches of those that stay, and so are in doubt."""
+        self._begun: dict[str, Choice] = {}
+        """The last call for each experiment, whatever became of it."""
+        self._last_restore_us: int | None = None
         self._tried: set[str] = set()
         self._held_back = False
         """Its last report stopped short at `sure_us`, so a block may be waiting for the rest."""
         self._reviewed_us = 0
+        self._offered: list[tuple[OwedControl, bool]] = []
         self._taken_over: set[tuple[str, str]] = set()
         self._notice_us = self._seen_notice_us = 0
         self._notices = notices
@@ -100,8 +117,8 @@ class Flipper:
         self._applied: dict[str, Choice | Status] = {}
         self._controls: dict[str, Choice] = {}
         """What to go back to, for each experiment that the node has entered and not yet left."""
-        self._called: dict[str, tuple[Settings, int]] = {}
-        """The last call that succeeded, and when it began."""
+        self._called: dict[str, tuple[Settings, int, int]] = {}
+        """The last call that succeeded, when it began, and the last notice that it had heard by then."""
         self._owed: set[str] = set()
         self._inherited: set[str] = set()
         self._waits_until_us = 0
@@ -118,15 +135,48 @@ class Flipper:
         self._controls, self._applied = dict(debts), dict.fromkeys(debts, Status.APPLYING)
         self._inherited, self._waits_until_us = set(debts), self._clock.monotonic_us() + INHERITED_WAIT_US
 
+    def steady_calls(self) -> int | None:
+        """A digest of the calls that are in force. None while one is under way, or has failed."""
+        calls = self._calls()
+        return digest(calls) if all(self._applied.get(name) == calls[name] for name in calls) else None
+
+    def expect_children(self) -> None:
+        with contextlib.suppress(OSError):  # Then each child drives for itself.
+            self.for_children = self.for_children or ParentCalls(self._clock)
+        self._post()
+
+    def hand_over(self) -> None:
+        """For a process that is ending, whose own copy of the settings ends with it."""
+        parent = None if self._ending else self.parent
+        if parent and (parent.agrees_with(self.steady_calls()) if self._has_called else parent.is_driving):
+            self.review(self._clock.monotonic_us())
+            self.handed_over = self._has_left = True
+            self._controls, self._applied, self._running, self._offered = {}, {}, {}, []
+            self.end(None)
+
+    def _calls(self) -> dict[str, Choice]:
+        return {name: call for name, call in self._begun.items() if name not in self.ignored}
+
+    def _post(self) -> None:
+        if self.for_children and not self._ending:
+            self.for_children.post(digest(self._calls()))
+
     def take_over(self, owed: Iterable[OwedControl], own_stream: str) -> None:
         """The servers may know of debts, or of a halt's control, that no granted experiment shows."""
-        for each in owed:
+        self._offered += [(each, each.stream == own_stream) for each in owed]
+
+    def _take_over_offered(self) -> None:
+        """Between calls, since one that began before it heard of a debt pays none."""
+        offered, self._offered = self._offered, []
+        for each, is_ours in offered:
             name, debt = each.experiment, (each.experiment, each.stream)
-            is_ours = each.stream == own_stream
-            if debt not in self._taken_over and is_ours == (name in self._controls):
-                self._taken_over.add(debt)
+            if debt in self._taken_over or (is_ours and name not in self._controls):
+                continue
+            self._taken_over.add(debt)
+            if is_ours or name not in self._controls:
                 self._controls[name] = Choice(Arm.CONTROL, each.control)
-                self._applied.setdefault(name, Status.APPLYING)
+            if not is_ours or name not in self._applied:
+                self._applied[name] = Status.APPLYING
 
     def poke(self) -> None:
         self._changed.set()
@@ -156,9 +206,9 @@ class Flipper:
         """For a batch."""
         owed, duties = self._owed_controls(), []
         for name in sorted(owed.keys() | self._called.keys())[:MAX_GROUPS]:
-            called, began_us = self._called.get(name, ({}, None))
+            called, began_us, notice_us = self._called.get(name, ({}, None, 0))
             settings = sorted(key[:MAX_LABEL_CHARACTERS] for key in owed.get(name, called) if key)
-            called_us = 0 if began_us is None else fix.at(began_us).low_us
+            called_us = 0 if began_us is None else max(fix.at(began_us).low_us, notice_us + 1)
             duties.append(Duty(name, tuple(settings[:MAX_GROUPS]), name in owed, called_us))
         return tuple(duties)
 
@@ -179,17 +229,24 @@ class Flipper:
         }
         stamps = (stamp for stamp, _, _ in decisions.values() if stamp and not stamp.status.is_stopped)
         self._reviewed_us = now_us
-        if all(stamp.experiment in self._tried for stamp in stamps):
+        if not self._has_left and all(stamp.experiment in self._tried for stamp in stamps):
             self.sure_us = now_us
         if self._notices and self._notices.mark != self.mark:
-            self.vouching.interrupt()
+            self.vouching.interrupt(now_us, NOTICE_US)
             self.poke()
         else:
             self.vouching.review(held, now_us)
 
-    def end(self) -> None:
-        """Make `run` return once every experiment has been left."""
-        self._ending, self.granted = True, ()
+    def end(self, restores_from_us: int | None) -> None:
+        """Make `run` return once every experiment has been left.
+
+        Other machines are told before control is back, in case of a kill, and after.
+        """
+        self._ending, self.granted, self._last_restore_us = True, (), restores_from_us
+        if restores_from_us:
+            self.note_restore(restores_from_us)
+        if self.for_children:
+            self.for_children.withdraw()
         self._owes_notice = self._shared and bool(self._running) and not self.debts()
         self.poke()
 
@@ -202,12 +259,17 @@ class Flipper:
             if self._seen_notice_us != self._notice_us:
                 self._seen_notice_us = self._notice_us
                 self._doubt_all()
-            wanted, wake_us = self._wanted(now_us)
+            self._take_over_offered()
+            wanted, wake_us = ({}, now_us) if self.handed_over else self._wanted(now_us)
             self.review(now_us)
+            self._post()
+            self._has_left = self._ending
             if self._ending and not wanted:
                 if self._notices and self._owes_notice:
                     async with self._notices.announce():
                         self._owes_notice = False
+                if self._last_restore_us:
+                    self.note_restore(self._last_restore_us)
                 self.finished = True
                 return
             if self.obeyed[0] != self._seen_notice_us and not wanted:
@@ -263,6 +325,7 @@ class Flipper:
     def _see_mark(self, mark: bytes) -> None:
         if mark != self.mark:
             self.mark = mark
+            self.vouching.interrupt(self._clock.monotonic_us(), NOTICE_US)
             self._doubt_all()
 
     def _is_on_due_control(self, name: str) -> bool:
@@ -323,6 +386,7 @@ class Flipper:
                 endings[name] = control
             elif not decision:
                 del self._controls[name]
+                self._begun.pop(name, None)
                 self._applied.pop(name, None)
                 self._publish(dict(self._applied))
         return endings
@@ -350,8 +414,9 @@ class Flipper:
         alone = self._status(name) is Status.EXPIRED or (
             name in self._inherited and name not in self._running
         )
-        notices = self._notices if self._ending or alone else None
-        began_us = self._clock.monotonic_us()
+        notices = self._notices if self._ending or alone or self.rests else None
+        began_us, self._begun[name], self._has_called = self._clock.monotonic_us(), choice, True
+        self._post()
         try:
             async with notices.announce() if notices else contextlib.nullcontext():
                 await self._apply(name, choice.arm.label, choice.settings)
@@ -375,7 +440,7 @@ class Flipper:
         else:
             self._retries.pop(name, None)
             self._inherited.discard(name)
-            self._called[name] = choice.settings, began_us
+            self._called[name] = choice.settings, began_us, self._seen_notice_us
             self.failure = self.failure if self._retries else ""
             self._set(name, choice)
         if choice.arm is Arm.TREATMENT:
@@ -384,7 +449,7 @@ class Flipper:
         if name not in self._tried:
             self._tried.add(name)
             self.has_news |= self._held_back
-        if stopped:  # A machine that is cut off may not have heard of it.
+        if stopped or self.rests:  # A machine that is cut off may not have heard of it.
             self.note_restore(began_us)
             self.has_news |= name not in self._retries
 

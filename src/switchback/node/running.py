@@ -14,7 +14,9 @@ from typing import Any, Literal, NamedTuple
 
 from switchback.clock import Clock
 from switchback.config import ClientConfig
+from switchback.node.app_loops import AppLoops
 from switchback.node.driver import Reach
+from switchback.node.exits import EXIT_TIMEOUT_S
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Call, Connection
 from switchback.node.process import process
@@ -26,7 +28,7 @@ from switchback.node.spool.orphans import boot_id, cluster_spools_path, finish_o
 from switchback.node.spool.proof import place
 from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
-from switchback.node.stream import Stream
+from switchback.node.stream import GOODBYE_SHARE, Stream
 from switchback.wire.limits import new_stream_id
 
 _log = logging.getLogger("switchback")
@@ -75,7 +77,7 @@ class RunningStream:
             cluster, config.node_token, config.ingest, opener, clock, Random(), options.read_token, place
         )
         spool = Spool(new_folder(self._spools, stream), origin, spool_bytes)
-        self._callbacks = CallbackThread(on_flip) if on_flip else None
+        self._callbacks = CallbackThread(on_flip, AppLoops(self._before_app_loop_ends)) if on_flip else None
         apply = self._callbacks.apply if self._callbacks else None
         notices = RestoreNotices(self._spools) if on_flip and isinstance(spool.folder, DiskFolder) else None
         reach = (
@@ -101,6 +103,10 @@ class RunningStream:
     @property
     def is_in_callback(self) -> bool:
         return bool(self._callbacks and self._callbacks.is_calling)
+
+    async def _before_app_loop_ends(self) -> None:
+        if self.runtime and self.stream.is_restoring:
+            await self.runtime.run_async(self.stream.rest(EXIT_TIMEOUT_S * (1 - GOODBYE_SHARE)))
 
     def _start_on_loop(self, runtime: Runtime) -> None:
         self.runtime = runtime

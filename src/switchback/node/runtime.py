@@ -21,6 +21,7 @@ from typing import Any, TypeVar
 
 from switchback.config import ClientConfig
 from switchback.node import _forks, _process, unpatched
+from switchback.node.app_loops import AppLoops
 from switchback.node.flipper import OtherSettingError
 from switchback.node.green_log import GreenLog
 from switchback.node.halt_file import POLL_S, HaltFile
@@ -182,8 +183,9 @@ class CallbackThread:
     The callback is the app's code, so it gets the app's kind of thread. Under gevent that is a greenlet.
     """
 
-    def __init__(self, on_flip: OnFlip) -> None:
+    def __init__(self, on_flip: OnFlip, app_loops: AppLoops) -> None:
         self._on_flip = on_flip
+        self._app_loops = app_loops
         self._calls: unpatched.SimpleQueue[tuple[asyncio.Future[None], str, str, Settings] | None]
         self._calls = unpatched.SimpleQueue()
         self._thread: threading.Thread | None = None
@@ -221,7 +223,8 @@ class CallbackThread:
         failure, watched = None, _Watched(copy.deepcopy(settings))
         try:
             try:
-                self._on_flip(experiment, arm, settings)
+                with self._app_loops.watching():
+                    self._on_flip(experiment, arm, settings)
             except KeyError:  # Only a second call can tell whose, as the app is owed a plain dict at first.
                 self._on_flip(experiment, arm, watched)
         except BaseException as error:

@@ -19,6 +19,7 @@ from switchback.errors import InputError
 from switchback.node._request import StampSetBase
 from switchback.node.child import Child
 from switchback.node.exits import EXIT_TIMEOUT_S
+from switchback.node.parent_calls import ParentCalls
 from switchback.node.process import is_forked_worker, process
 from switchback.node.request import RequestSource, StampSet
 from switchback.node.running import NodeOptions, RunningStream
@@ -27,7 +28,7 @@ from switchback.node.spool.orphans import spool_root
 from switchback.node.spool.recorder import RowSink
 from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES
 from switchback.node.stamper import Choice
-from switchback.node.stream import Stats
+from switchback.node.stream import Stats, Stream
 from switchback.wire.labels import check_labels
 from switchback.wire.limits import check_cluster_name, check_label
 
@@ -36,6 +37,7 @@ RETRY_START_US = SECOND_US
 FIRST_GRANT_WAIT_S = 1.0
 BRIEF_CHILD_S = 0.4
 """A forked child that ends sooner, and never uses its node, leaves `on_flip` to its parent."""
+PARENT_POLL_S = 0.05
 
 _log = logging.getLogger("switchback")
 
@@ -108,7 +110,10 @@ class Node(RequestSource):
         """In a forked child, its way to the stream of its parent."""
         self._debts: Mapping[str, Choice] = {}
         """In a forked child with no stream yet, the controls that it owes."""
-        self._forked_by_callback = False
+        self._parent: ParentCalls | None = None
+        self._inherited_calls: int | None = None
+        self._idle_until_us: int | None = None
+        self._started_itself = self._forked_by_callback = False
         self._successor: Node | None = None
         """It stores what is recorded after the process's exit has closed this node. It hands out no arm."""
         self._here()
@@ -122,6 +127,7 @@ class Node(RequestSource):
                     self._running = RunningStream(self._options, self)
                     if flipper := self._running.stream.flipper:
                         flipper.inherit(self._debts)
+                        flipper.parent, flipper.idle_until_us = self._parent, self._idle_until_us
                     self._follow(self._first_pin)
                     process.nodes.add(self)
                 if not self._running.runtime:
@@ -149,8 +155,10 @@ class Node(RequestSource):
             process.nodes.add(self)
         self._follow(self._first_pin)
         if self._options.on_flip:
-            if running and running.stream.flipper:
-                self._debts = running.stream.flipper.debts()
+            if running and (flipper := running.stream.flipper):
+                self._debts, self._parent = flipper.debts(), flipper.for_children
+                self._inherited_calls = flipper.steady_calls()
+            self._started_itself, self._idle_until_us = False, None
             process.nodes.add(self)
             if not self._forked_by_callback:  # Or else each child's callback would fork another.
                 with contextlib.suppress(RuntimeError):  # With no thread, it starts at its first use.
@@ -159,6 +167,14 @@ class Node(RequestSource):
     def _start_if_alive(self) -> None:
         """A child has its own copy of a process's settings, which must flip even if it begins no request."""
         time.sleep(BRIEF_CHILD_S)
+        may_exclude_others = self._options.shared or self._options.role == "cache"
+        while may_exclude_others and self._parent and not self._running and self in process.nodes:
+            now_us = self._options.clock.monotonic_us()
+            if not self._parent.agrees_with(self._inherited_calls):
+                break
+            self._idle_until_us = now_us
+            time.sleep(PARENT_POLL_S)
+        self._started_itself = not self._running
         while self in process.nodes and not process.is_ending and not self._here().runtime:
             time.sleep(RETRY_START_US / SECOND_US)
 
@@ -167,12 +183,17 @@ class Node(RequestSource):
 
     async def _restore_control(self, timeout_s: float) -> None:
         if self._running and self._is_restoring():
+            self._hand_over(self._running.stream)
             await self._running.stream.restore_control(timeout_s)
+
+    def _hand_over(self, stream: Stream) -> None:
+        if stream.flipper and self._started_itself and not stream.stats().recorded:
+            stream.flipper.hand_over()
 
     def _start_afresh(self) -> None:
         if self._running and not self._running.open:
             self._running.stream.recorder.heir = self._row_sink
-            self._running, self._debts = None, {}
+            self._running, self._debts, self._parent = None, {}, None
             self._follow(self._first_pin)
 
     def _own_recorder(self) -> RowSink:
@@ -325,6 +346,8 @@ class Node(RequestSource):
         running, child = self._running, self._child
         if not (running and running.runtime):
             return False
+        if at_exit:
+            self._hand_over(running.stream)
         if process.is_ending:
             running.stream.recorder.successor = self._successor_sink
         closing = [running.close(timeout_s, at_exit=at_exit)]

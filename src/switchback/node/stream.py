@@ -41,6 +41,8 @@ NEXT_PAGE_BYTES = 512 << 10
 SHORTEST_SAMPLE_US = 50_000
 GOODBYE_SHARE = 0.3
 """Of the time that closing may take, this much is kept from a callback that fails or hangs."""
+REST_S = 2.0
+"""A program whose event loop has ended is taken to go on, if it has not ended this much later."""
 
 _log = logging.getLogger("switchback")
 
@@ -106,7 +108,9 @@ class Stream(GrantHolder):
 
     def expect_children(self) -> None:
         """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
-        if self.children or self.flipper or self._closing:
+        if self.flipper:
+            return self.flipper.expect_children()
+        if self.children or self._closing:
             return
         with contextlib.suppress(OSError):  # Then each child starts a stream of its own.
             children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry))
@@ -148,7 +152,7 @@ class Stream(GrantHolder):
         super().on_grant(grant)
 
     def _learn_grant(self) -> None:
-        if not (self._closing or self._leaving):
+        if not (self._closing or self._leaving or (self.flipper and self.flipper.rests)):
             if self._driver and self.link.grant:
                 self._driver.on_grant(self.link.grant, self.link.granted_us)
             super()._learn_grant()
@@ -194,12 +198,14 @@ class Stream(GrantHolder):
         self._asks.names.update(self._pin.asked.copy().keys() & self._pin.settings.keys())
 
     def _report(self, now_us: int) -> CacheReport | None:
-        if self._driver:
+        if self._driver and not self._driver.is_over:
             fix, gives_tokens = (
                 self.grant_state.fix,
                 self._source.gives_tokens and not self._source.has_middleware,
             )
             return fix and self._driver.report(fix, now_us, self.link.interval_us, gives_tokens, self._asks)
+        if self._driver:
+            return CacheReport(node=NodeReport(self._driver.asked))
         if self.children and self.children.board.asked:
             return None
         self._note_asked()
@@ -320,6 +326,20 @@ class Stream(GrantHolder):
         """Whether closing may yet need the callback. For any thread."""
         return bool(self.flipper and not self.flipper.finished and not self.spool.progress.ended)
 
+    async def rest(self, timeout_s: float) -> None:
+        """Go back to control for a while, since the callback may be about to lose the means."""
+        flipper = self.flipper
+        assert flipper
+
+        def go_on() -> None:
+            flipper.rests -= 1
+            self._learn_grant()
+
+        flipper.rests += 1
+        self._learn(self.grant_state._replace(experiments=()))
+        await self._until(lambda: not flipper.debts(), timeout_s)
+        asyncio.get_running_loop().call_later(REST_S, go_on)
+
     async def restore_control(self, timeout_s: float | None) -> float:
         """The first part of closing, which `timeout_s` is for the whole of. Returns how long it took."""
         self._leaving = self._leaving or asyncio.create_task(self._restore_control(timeout_s))
@@ -327,16 +347,13 @@ class Stream(GrantHolder):
 
     async def _restore_control(self, timeout_s: float | None) -> float:
         began_us, flipper = self._clock.monotonic_us(), self.flipper
-        was_running = bool(flipper and (self.grant_state.applied or flipper.debts()))
+        was_running = flipper and not flipper.handed_over and (self.grant_state.applied or flipper.debts())
         self._learn(self.grant_state._replace(experiments=()))
         if flipper:
-            flipper.end()
-            if was_running:  # Other machines are told before control is back, in case of a kill, and after.
-                flipper.note_restore(began_us)
+            flipper.end(began_us if was_running else None)
+            if was_running:
                 self.cut(heartbeat=self.grant_state.fix is not None, hurry=True)
             await asyncio.wait(self._tasks[1:], timeout=timeout_s and timeout_s * (1 - GOODBYE_SHARE))
-            if was_running:
-                flipper.note_restore(began_us)
         return (self._clock.monotonic_us() - began_us) / SECOND_US
 
     async def _close(self, timeout_s: float | None) -> bool:

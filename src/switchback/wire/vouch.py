@@ -108,6 +108,8 @@ class DriverReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The app chose its name, which may thus outlive the process."""
     ignores: Names = ()
     """Experiments that its callback is not meant for."""
+    stands_alone: bool = False
+    """It has no name, and may be the only driver of a cache that serves on without it."""
 
 
 class CallId(msgspec.Struct, frozen=True, array_like=True, gc=False):
