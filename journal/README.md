@@ -224,6 +224,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`export` failed for long names](bug-export-fails-on-long-names.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
 - [An `on_flip` that always failed got a verdict](bug-failing-on-flip-gets-a-verdict.md)
+- [Seven cases in existing metrics have the same bytes as their opposites](bug-faults-that-look-healthy.md)
 - [Too few events gave intervals of almost no width](bug-few-events-had-no-error.md)
 - [A first start could strand an etcd member for good](bug-first-start-strands-a-member.md)
 - [Errors that flickered were never halted, and could be left to run](bug-flickering-harm.md)

@@ -26,6 +26,12 @@ differ, the standby's time is named `uncertain` and `status` says why. Pages wit
 The host's name alone was rejected, since clones share one. The price of the boot is that after a reboot the old name
 stays missing for the rest of its lease.
 
+A model tester of the fixes left two leads, which were shown only in unit tests. An agent whose container restarts gets a
+new namespace, so a link-local target on its host became a new source, as in an upgrade. Such a target now goes by the
+boot alone, unless the address is the namespace's own. And a machine's alias that resolves to 127.0.1.1 was a second
+source beside the one that other machines read. That address now stands for a machine's own name.
+In both, two different processes that now share a name are told apart only by their start times.
+
 ## Test
 
 `tests/agent/series/test_machines.py`, and `test_a_local_address_is_one_source_for_each_network` in

@@ -1,6 +1,7 @@
 """What an agent's sources are called, and what becomes of them when it stops."""
 
 import base64
+import errno
 import shlex
 import socket
 import subprocess
@@ -9,6 +10,7 @@ import time
 
 import pytest
 
+from switchback.agent.series import machine
 from switchback.agent.series.machine import here, is_local
 from switchback.wire.limits import MAX_LABEL_CHARACTERS
 from switchback.wire.source_names import identity_of, name_of, on_machine, without_secrets
@@ -91,3 +93,23 @@ def test_a_standby_that_reaches_another_process_than_the_owner_is_named(rig, ser
     assert {gap["reason"] for gap in rig.sealed_past("e", "a", time.time() + 2)[-1]["missing"]} == {
         "uncertain"
     }
+
+
+def test_a_name_that_is_this_machine_s_own_by_debian_s_convention_is_the_same_source_elsewhere():
+    assert not is_local("an-alias", ["127.0.1.1"])
+
+
+@pytest.mark.parametrize(("address", "is_same"), [("169.254.77.7", True), ("127.0.0.1", False)])
+def test_a_container_that_restarts_has_a_new_loopback_but_the_same_link(monkeypatch, address, is_same):
+    def bind(_, place):
+        if place[0] != "127.0.0.1":
+            raise OSError(errno.EADDRNOTAVAIL, "It is the host's.")
+
+    names = set()
+    for namespace in "net:[1]", "net:[2]":
+        with monkeypatch.context() as patch:
+            patch.setattr(socket.socket, "bind", bind)
+            patch.setattr(machine.os, "readlink", lambda _, namespace=namespace: namespace)
+            patch.setattr(machine, "_network", machine._network.__wrapped__)
+            names.add(here("t", [address]))
+    assert (len(names) == 1) == is_same

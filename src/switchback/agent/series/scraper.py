@@ -130,8 +130,8 @@ class Scraper:
     async def _read(self, session: aiohttp.ClientSession, followed: _Followed, listed_us: int) -> None:
         url, loop = followed.url, asyncio.get_running_loop()
         places, name = await _places(url), name_of(url)
-        if is_local(urlsplit(url).hostname or "", (address for address, *_ in places)):
-            name = here(name)
+        if is_local(urlsplit(url).hostname or "", addresses := [address for address, *_ in places]):
+            name = here(name, addresses)
         async with self._sources.opened(name) as source:
             source.listed_us, source.listings = listed_us, followed.target.listings
             followed.share = Share(url, source, self._twins)
