@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -11,7 +12,7 @@ from switchback.metadata import sqlite
 from switchback.server.ingest import limits
 from switchback.server.ingest.budget import Budget
 from switchback.slowness import Timeout
-from switchback.wire.messages import Ack
+from switchback.wire.messages import Ack, Ping
 from tests.server.clients import CLUSTER, RawClient, seals, started
 from verification.simulation import meta
 from verification.simulation.checkers import broken_promises
@@ -144,24 +145,40 @@ async def test_a_worker_that_starts_first_waits_for_its_server_to_make_the_metad
     await sqlite.SqliteMeta(path, may_create=False).close()
 
 
-async def longest_wait_behind_a_backlog(world, until_s):
-    """Of a quiet neighbour, and how many of the backlog's 80 MB are left."""
-    hogs, neighbour = [await RawClient.join(world) for _ in range(20)], await RawClient.join(world)
-    for hog in hogs:
-        hog.say(*(hog.batch(seq, rows=25_000) for seq in range(20)))
+async def deliver_three_large_batches(hog):
+    for seq in range(3):
+        hog.say(hog.batch(seq, rows=25_000))
+        while not await answered(hog, seq):
+            hog.say(Ping(0))
+
+
+async def answered(hog, seq):
+    with suppress(TimeoutError):
+        return (await hog.next(Ack, within_s=10)).next_seq > seq
+    return False
+
+
+async def longest_wait_behind_a_backlog(world):
+    """Of another cluster's node, until all of about 80 MB is acknowledged."""
+    hogs = await asyncio.gather(*(RawClient.join(world) for _ in range(130)))
+    neighbour = await RawClient.join(world, cluster="cache-02")
     loop, waits_s = asyncio.get_running_loop(), []
-    until_s += loop.time()
-    while (began_s := loop.time()) < until_s:
-        neighbour.say(neighbour.batch(len(waits_s)))
-        assert await neighbour.next(Ack)
-        waits_s.append(loop.time() - began_s)
-    progress = world.install.machines["s1"].server.shards[CLUSTER].state.progress
-    return max(waits_s), sum(20 - progress[hog.stream].next_seq for hog in hogs) / 5
+    backlog = asyncio.gather(*map(deliver_three_large_batches, hogs))
+    async with asyncio.timeout(200):
+        while not backlog.done():
+            began_s = loop.time()
+            neighbour.say(neighbour.batch(len(waits_s)))
+            assert await neighbour.next(Ack)
+            waits_s.append(loop.time() - began_s)
+    await backlog
+    return max(waits_s)
 
 
 @simulated
 async def test_answers_keep_coming_while_a_backlog_is_stored_at_a_megabyte_a_second(monkeypatch):
     world = await started()
+    assert await world.users.write("create", world.experiment("alpha", [CLUSTER], block_us=600 * SECOND_US))
+    await asyncio.sleep(3)
     disk = world.install.machines["s1"].disk
     write, link = disk.write, asyncio.Lock()
 
@@ -171,8 +188,7 @@ async def test_answers_keep_coming_while_a_backlog_is_stored_at_a_megabyte_a_sec
         return await write(name, offset, data)
 
     monkeypatch.setattr(disk, "write", slowly)
-    waited_s, left_mb = await longest_wait_behind_a_backlog(world, 100)
-    assert waited_s < 15 and not left_mb
+    assert await longest_wait_behind_a_backlog(world) < 15
 
 
 def test_the_budget_shrinks_for_a_slow_link_and_not_for_a_slow_disk():
