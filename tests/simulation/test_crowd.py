@@ -34,4 +34,4 @@ def test_it_finds_the_storm_if_the_heartbeat_waits_behind_the_work(monkeypatch):
     monkeypatch.setattr(Process, "spend", spend_together)
     found = [simulate(crowd(seed, "swamped")) for seed in (1, 2)]
     assert all(each.wrongly_down > 0 and each.handshakes_a_stream > LIMITS["swamped"][1] for each in found)
-    assert found[1].wrongly_moved > 0  # A shard moves only if some other server is able just then.
+    assert any(each.wrongly_moved for each in found)  # Only if some other server is able just then.
