@@ -28,6 +28,13 @@ def test_harm_that_creeps_or_heals_slowly_runs_for_at_most_an_hour(harm):
     assert all(each.halted and each.harm_minutes <= 60 for each in outcomes)
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_a_creeping_slowdown_is_caught_sooner_when_it_comes_back(seed):
+    fleet = replace(Fleet(4, (60, 30)), harm=Harm("slow", 3, THREE_HOURS, shared=True, ramp_s=HOUR_S))
+    outcome = run(fleet, [], np.random.default_rng(seed))
+    assert outcome.halted and outcome.harm_minutes <= 90
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_harm_that_heals_slowly_is_halted_among_daily_incidents(seed):
     harm = Harm(after_s=(2 * HOUR_S, 5 * HOUR_S), shared=True, heals_s=FIVE_MINUTES)

@@ -42,6 +42,8 @@ class Bars:
         self._factor = np.full(shape, float(FACTOR))
         self.is_share = np.broadcast_to(~self.traffic, shape).copy()
         self._signed, self._by_peers = np.zeros(shape, bool), np.zeros(shape, bool)
+        self.wary = np.zeros(len(signals), bool)
+        """By signal: its bar stands half as far out, since harm may creep back. A limit stays."""
         self._only_treated = np.ones(clusters, bool)
         """All that has been learned of these clusters may be harm."""
 
@@ -79,6 +81,7 @@ class Bars:
         lenient = np.where(self.traffic, usual, usual + self.sign * 2 * over(noise, divisor))
         self._factor = np.minimum(FACTOR * np.exp(SLACK_PER_SPELL * spells.clip(0, 100)), GRAVE_FACTOR)
         self._factor[:, self.traffic] = traffic.factor[:, None]
+        self._factor[:, self.wary] **= 0.5
         usual, bar = self._against_peers(usual, self._times_as_bad(lenient.clip(0), self._factor))
         bar[self._signed] = np.nan
         too_near = self.sign * (lenient - self.limit) + LIMIT_CLEARANCE * np.abs(lenient)

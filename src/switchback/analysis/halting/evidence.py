@@ -93,16 +93,22 @@ def are_alike(one: Suspension, other: Suspension, block_us: int) -> bool:
 
 
 def after_recovery(
-    one: Suspension, earlier: Sequence[Suspension], returned: float, spells: float, block_us: int
+    one: Suspension,
+    earlier: Sequence[Suspension],
+    returned: float,
+    spells: float,
+    block_us: int,
+    crept_us: int = 0,
 ) -> float:
     """`earlier` are those for the same harm to its witness, and `returned` is from `of_return`.
 
     It counts for less where there have lately been `spells` of such harm that treatment did not cause.
+    It had been growing for `crept_us` before it reached the bar.
     """
     spells += sum(
         not are_alike(one, each, block_us) and each.from_us > one.from_us - LATELY_US for each in earlier
     )
-    own = math.log(1 + lasted_us(one) / max(lag_us(one), BLUR_US)) - math.log(1 + spells)
+    own = math.log(1 + (crept_us + lasted_us(one)) / max(lag_us(one), BLUR_US)) - math.log(1 + spells)
     other = next((each for each in reversed(earlier[-LOOK_BACK:]) if are_alike(one, each, block_us)), None)
     if other is None:
         return max(own, 0)

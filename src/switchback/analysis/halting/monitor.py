@@ -71,6 +71,8 @@ class Monitor:
         self._clockwork, self._any_treated_s = Clockwork(), -np.inf
         self.tally, self._age_s = Tally(), np.full(shape, np.nan)
         """The spells that have ended, and the time on treatment before the present one."""
+        self.left_usual_s = np.full(shape, now_s)
+        """When it was last near what is usual, before its latest spell."""
         self.on_time = np.zeros(shape, bool)
         """So far, its bad spell is just like a scheduled job's, which says nothing about treatment."""
 
@@ -111,6 +113,11 @@ class Monitor:
     def mended(self) -> Flags:
         """Not just within the bar, but near what is usual."""
         return np.asarray(~(self._beyond(self.bars.usual) > self.bars.gap / 4))
+
+    @property
+    def fell_back(self) -> Flags:
+        """Most of the way from the bar to what is usual."""
+        return np.asarray(~(self._beyond(self.bars.usual) > self.bars.gap / 2))
 
     @property
     def habit_s(self) -> Floats:
@@ -186,6 +193,7 @@ class Monitor:
         self.worst = np.where(calm, 0, np.fmax(self.worst, self._beyond(self.bars.usual)))
         self._note_spells(was_bad, treated[:, None], flipped_s[:, None], passed_s)
         self.began_s[calm] = now_s
+        self.left_usual_s[calm & ~was_bad & self.mended] = now_s
         self.bars.learn(reading, treated, calm, self.bad, passed_s)
         self.traffic.learn(requests, worked_s, passed_s, *self._of_traffic(np.array([calm, self.bad])) > 0)
 

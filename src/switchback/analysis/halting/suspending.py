@@ -87,6 +87,8 @@ class Suspender:
             if one.from_us > self._latest_us and one.recovered_us is None and (cell := self._cell(one)):
                 self._latest_us = one.from_us
                 self.monitor.assume_bad(*cell, one.harmed_us / SECOND_US)
+        crept = {one.trip for one in history.suspensions if _may_creep_back(one)}
+        self.monitor.bars.wary[:] = [signal.trip in crept for signal in self.signals]
         self.monitor.look(reading, now_us / SECOND_US, exposure.treated, exposure.flipped_us / SECOND_US)
         suspensions = list(history.suspensions)
         for index, one in enumerate(suspensions):
@@ -152,7 +154,9 @@ class Suspender:
             one = replace(one, recovered_us=max(one.from_us, int(monitor.last_bad_s[cell] * SECOND_US)))
             confounded = is_confounded(one, self._neighbours, now_us) is not False
             returned = self._returned(earlier, one.witness, one.harmed_us)
-            total = evidence.after_recovery(one, earlier, returned, monitor.spells[cell], block_us)
+            left_us = max(int(monitor.left_usual_s[cell] * SECOND_US), one.treated_us)
+            crept_us = max(one.harmed_us - left_us, 0) * bool(monitor.fell_back[cell])
+            total = evidence.after_recovery(one, earlier, returned, monitor.spells[cell], block_us, crept_us)
             suspect = evidence.is_suspect(total, share, sum(not each.suspect for each in before))
             if confounded:
                 total = min(total, earlier[-1].evidence if earlier else 0)
@@ -333,6 +337,11 @@ class Suspender:
             if monitor.fading[cell] or not (monitor.grave[cell] or (not warms_up and (lasts or came_late))):
                 return math.inf
         return 0 if monitor.flickers[cell] else max(wait_us, habit_us, least_us)
+
+
+def _may_creep_back(one: Suspension) -> bool:
+    suspicious = one.suspect and one.evidence >= evidence.SUSPICIOUS
+    return bool(one.until_us and suspicious and evidence.age_us(one) > LONG_S * SECOND_US)
 
 
 def _outlasted(one: Suspension, washout_us: int) -> bool:
