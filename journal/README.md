@@ -241,6 +241,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Three servers that grew to five had no quorum after a stop of all](bug-grown-install-never-restarts.md)
 - [A harmed or doubted guardrail did not stand in the way](bug-guardrail-skipped.md)
 - [`halt` exited with 0 over a cache on treatment](bug-halt-over-a-cache-on-treatment.md)
+- [`halt` passed over a setting that no agent had handed to a successor](bug-halt-trusted-a-successor.md)
 - [`halt` exited with 0 while an `on_flip` setting stayed on treatment](bug-halt-trusts-on-flip-nodes.md)
 - [The harm watch learned harm as the usual level](bug-harm-learned-as-usual.md)
 - [A cut link, a low disk or a dead node blinded the harm watch](bug-harm-watch-blind.md)

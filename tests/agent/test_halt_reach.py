@@ -77,6 +77,21 @@ def test_an_experiment_that_once_had_the_cluster_has_not_taken_its_setting_over(
     assert [each["name"] for each in json.loads(halted.stdout)["exposures"]] == ["pool"]
 
 
+def test_a_successor_has_taken_a_setting_over_only_while_an_agent_works(rig):
+    rig.create(block="2s", arms=POOLS, lease="1s", more="auto_halt = false")
+    agent = pool_agent(rig, "a")
+    until(lambda: pool_size(rig) == 16)
+    kill_with_its_watchdog(agent)
+    (file := rig.folder / "e.toml").write_text(file.read_text().replace('["a", "b"]', '["b"]'))
+    effective_us = rig.json("edit", file)["effective_us"]
+    until(lambda: time.time() * 1e6 > effective_us)
+    rig.create("next", block="2s", arms=POOLS, clusters=("a",), more="auto_halt = false")
+    until(lambda: {each["state"] for each in rig.json("list")} == {"running"})
+    assert rig.cli("halt", "e", check=False).returncode == 1
+    agent.start()
+    until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
+
+
 def test_a_rollback_by_hand_stays_through_blocks_and_agents_until_it_is_taken_back(rig, cache):
     def rolled_back():
         return any("put it back on control" in each["text"] for each in rig.json("status")["attention"])

@@ -138,11 +138,12 @@ async def test_without_a_quorum_traffic_is_judged_only_while_every_node_is_heard
     node = await RawClient.join(watched.world)
     await watched.run(5, Watching())
     watched.world.network.cut(("s",), (meta.PLACE,))
+    node.say(node.batch(0, rows=300))  # A step takes it, and is never committed.
     await watched.run(10, Watching())
     if other == "has no credit left":
-        (sender,) = (s for s in watched.core.shards[CLUSTER].senders.by_stream.values() if not s.inbox)
-        node.say(node.batch(0))
-        sender.queued_bytes += MOST_BYTES
+        node.say(node.batch(1))
+        sender = watched.core.shards[CLUSTER].senders.by_stream[node.stream]
+        sender.queued_bytes += MOST_BYTES - 500
     elif other != "is heard":
         node.socket.abort()
     if other == "has called again":

@@ -293,6 +293,7 @@ class OwnedShard:
             if line := self._lines.get(sender):
                 ack, last = answer.ack, answer.last
                 sender.welcomed |= answer.welcome
+                sender.taken_bytes = 0
                 grant = self._grant(sender) if answer.welcome or sender.wants_grant else None
                 sender.wants_grant, sender.last_ack = False, ack or sender.last_ack
                 summary = AckSummary(answer.batches, ack.next_seq, ack.credit_bytes) if ack else None
@@ -320,7 +321,7 @@ class OwnedShard:
         if (ack := sender.last_ack) and ack.credit_bytes < credit_bytes:
             ack = sender.last_ack = replace(ack, credit_bytes=credit_bytes, late=())
             self._lines[sender].reply(ack, ack=AckSummary(0, ack.next_seq, credit_bytes))
-        return ack is not None and sender.queued_bytes < ack.credit_bytes
+        return ack is not None and sender.queued_bytes + sender.taken_bytes < ack.credit_bytes
 
     async def mark(self, stream: str, gone: bool, by: str) -> None:
         """Return once the mark is committed. The stream may close first, or leave in a split."""

@@ -20,7 +20,8 @@ class Sender:
         self.inbox: deque[Hello | Send | Close] = deque([hello])
         self._parked_us: list[int] = []
         """When each of the first messages in the inbox was first passed over, in worked time."""
-        self.queued_bytes = 0
+        self.queued_bytes = self.taken_bytes = 0
+        """In its inbox, and in steps that have not been answered."""
         self.welcomed = False
         self.wants_grant = False
         """With its next answer."""
@@ -46,7 +47,9 @@ class Sender:
 
     def take(self) -> None:
         del self._parked_us[:1]
-        self.queued_bytes -= weight_bytes(self.inbox.popleft())
+        taken_bytes = weight_bytes(self.inbox.popleft())
+        self.queued_bytes -= taken_bytes
+        self.taken_bytes += taken_bytes
 
     def note_batch(self, groups: tuple[Group, ...]) -> None:
         self.groups = groups

@@ -139,8 +139,11 @@ def exposures(
         if (cluster := reach.cluster) not in clusters:
             continue
         taken = _settings(each for each in running if cluster in each.weights)
-        ours = _settings(version.experiment for version in history.versions) - taken
-        yield from (_of_cache(cluster, each) for each in reach.owing if ours.intersection(each.settings))
+        ours = _settings(version.experiment for version in history.versions)
+        for owing in reach.owing:
+            handed_over = taken if owing.has_agent and not owing.failure else set()
+            if (ours - handed_over).intersection(owing.settings):
+                yield _of_cache(cluster, owing)
         for each in [
             *reach.unconfirmed,
             *(Unconfirmed(n, history.name, 0, False, "") for n in reach.flippers),
