@@ -122,3 +122,14 @@ async def test_a_second_try_does_not_learn_the_first_ones_harm_as_usual():
     await rig.catalog.create(plan("second", 341, {"ms": PLAIN}))
     await rig.run_until(400)
     assert rig.suspended_s("second")[0] <= 386
+
+
+@pytest.mark.parametrize("second", [0, 5, 20, 55])
+@pytest.mark.parametrize("age_s", [60, 90, 600])
+def test_nodes_that_are_a_minute_old_show_what_traffic_is_usual(second, age_s):
+    signals, start_s = signals_of(experiment(metrics={"x": PLAIN}, primary="x")), 6000 + second
+    before = Before(1, signals, start_s * S, start_s * S)
+    for at_s in range(start_s - age_s, start_s):
+        before.add(0, at_s // 60, {"x": (100, 550.0)})
+    requests, seconds, _ = before.typical()[:, 0, -1]
+    assert 90 <= requests / seconds <= 100

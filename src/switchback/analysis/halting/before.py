@@ -3,13 +3,15 @@
 import numpy as np
 
 from switchback.analysis.halting.bars import FACTOR, MOST_EVENTS
-from switchback.analysis.halting.signals import Flags, Floats, Signal, Totals, over
+from switchback.analysis.halting.signals import REQUESTS, Flags, Floats, Signal, Totals, over
 from switchback.analysis.halting.traffic import BIN_S, KEPT_BINS
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
 
 LATEST_MINUTES = 10
 _MINUTES_A_BIN = BIN_S // 60
+_LEAST_S, _LEAST_REQUESTS = 10, 100
+"""To know a rate from."""
 
 
 class Before:
@@ -40,8 +42,7 @@ class Before:
         found = (self._latest * ~self._blips()).sum(axis=3)
         for column, signal in enumerate(self._signals):
             if signal.is_traffic:
-                found[0, :, column] = self._latest[0, :, column, :2].sum(axis=1)
-                found[1:, :, column] = self._last_two_s
+                found[0, :, column], found[1:, :, column] = self._traffic(column)
             found[:, :, column] *= self._reporting() & (signal.limit is None)
         return np.asarray(found)
 
@@ -56,6 +57,14 @@ class Before:
         heard = (self._requests > 0) & self._reporting()[:, None]
         minutes = np.where(heard & np.roll(heard, -1, axis=1), self._requests / 60, np.nan)
         return np.asarray(minutes.reshape(len(minutes), KEPT_BINS, _MINUTES_A_BIN).mean(axis=2))
+
+    def _traffic(self, column: int) -> tuple[Floats, Floats]:
+        """Requests and seconds. Nodes that began in the minute before the start's had only part of it."""
+        own, last, earlier = self._latest[0, :, column, :3].T
+        own_s = self._last_two_s - 60
+        enough = (own >= _LEAST_REQUESTS) & (own_s >= _LEAST_S) & (REQUESTS in self._signals[column].counted)
+        young = enough & (earlier == 0) & (own * 60 > last * own_s)
+        return np.where(young, own, own + last), np.where(young, own_s, self._last_two_s)
 
     def _blips(self) -> Flags:
         """The minutes that are far above the level of the lowest third of the measurements.
