@@ -22,6 +22,9 @@ that it does not know and that has had answers, and any batch with a stamp. Thos
 experiment is the operator's word that it is meant to be empty. This needs nothing new of a node, so it covers those of earlier releases, and
 a Kubernetes install whose volumes were all deleted.
 
+A model tester of the fixes showed that nodes which were born meanwhile still lost their rows. So a shard that has met one node of the earlier
+life now refuses all. One that has met none cannot tell this from a first start, and that is still open. Such rows are in no experiment.
+
 Until then its grants have the revision 0. With their usual one, which comes from the clock, a node that was born meanwhile would ignore
 every grant of the real install when that came back.
 

@@ -13,7 +13,7 @@ from tests.waiting import until
 
 FILE = """
 name = "{name}"
-clusters = ["c"]
+clusters = ["c", "quiet"]
 start = {start}
 block = "2s"
 washout = "0s"
@@ -40,8 +40,8 @@ class Scene:
 
         until(try_once).check_returncode()
 
-    def connect(self):
-        self.nodes.append(switchback.connect("c", spool_dir=self.folder / "spools"))
+    def connect(self, cluster="c"):
+        self.nodes.append(switchback.connect(cluster, spool_dir=self.folder / "spools"))
         return self.nodes[-1]
 
     def start_without_disk(self):
@@ -80,21 +80,33 @@ def test_spools_are_kept_until_the_disk_is_back(scene):
     scene.start_without_disk()
     until(lambda: "This install has started empty" in scene.status() or live.stats().acknowledged > 1)
     assert live.stats().acknowledged == 1 and not live.flush(1)
-    newborn = scene.connect()
-    assert newborn.wait_ready(30)
+    newborn, elsewhere = scene.connect(), scene.connect("quiet")
+    assert elsewhere.wait_ready(30)
+    newborn.begin().record(x=1)
+    until(lambda: "must keep its spool" in newborn.stats().problem or newborn.stats().acknowledged)
+    assert not newborn.stats().acknowledged
 
     scene.install.down()
     shutil.rmtree(scene.data)
     (scene.folder / "disk").rename(scene.data)
     scene.install.up()
-    assert live.flush(30)
-    until(lambda: confirmed(newborn))
+    assert live.flush(30) and newborn.flush(30)
+    until(lambda: confirmed(elsewhere))
 
     def sealed():
         seals = json.loads(scene.cli("blocks", "e", "--json").stdout)
         return sum(sum(seal["counts"].values()) for seal in seals)
 
-    until(lambda: sealed() == 202)
+    until(lambda: sealed() == 203)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing there tells it from a first start.")
+def test_a_node_that_is_born_meanwhile_in_a_quiet_cluster_keeps_its_rows(scene):
+    scene.install.down()
+    scene.start_without_disk()
+    (node := scene.connect()).begin().record(x=1)
+    until(lambda: "must keep its spool" in node.stats().problem or node.stats().acknowledged)
+    assert not node.stats().acknowledged
 
 
 def test_an_install_that_is_meant_to_be_empty_takes_its_nodes_back_at_its_first_experiment(scene):

@@ -13,7 +13,7 @@ from switchback.wire.frames import decode
 
 RESTORE = "restore"
 UNFINISHED = "This install is waiting for `switchback restore` to finish."
-EARLIER_LIFE = "this install has started empty, and the stream is from before that, so it must keep its spool"
+EARLIER_LIFE = "this install has started empty, but has nodes from before that, so each must keep its spool"
 
 
 class Restoration(msgspec.Struct, frozen=True, kw_only=True):

@@ -106,6 +106,7 @@ class Shard:
         self._old_nodes_grants: tuple[object, tuple[ExperimentGrant, ...]] = None, ()
         self._lane = Lane()
         self._late_lanes = LateLanes()
+        self._has_met_earlier_life = False
         self._resumed = True
         self._owner_worked_us = 0
         self._upkeep_worked_us = 0
@@ -190,6 +191,7 @@ class Shard:
         step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
         step.keeps_late_rows, step.keeps_every_row = self._keeps_late_rows, self._catalog.lacks_experiment
         step.refuses_earlier_life = self._catalog.is_unused
+        step.has_met_earlier_life = self._has_met_earlier_life
         if state.format < LATEST_FORMAT:
             step.apply(Upgrade(LATEST_FORMAT))
         if is_set_back or rewind.is_due(state, at_us):
@@ -209,6 +211,7 @@ class Shard:
                 step.apply(cut_off)
         share_bytes = budget_bytes // max(1, self._senders.pending)
         cost_bytes = self._take_messages(step, budget_bytes)
+        self._has_met_earlier_life = step.has_met_earlier_life
         step.add_totals()
         self._splitting.note(step.values)
         (marked, acts), must_log = self._take_marks(step, marks), False

@@ -95,6 +95,8 @@ class StepBuilder:
         """Also those that are outside every block that is known."""
         self.refuses_earlier_life = False
         """Streams that had answers, or an experiment, from this install before it started empty."""
+        self.has_met_earlier_life = False
+        """Then it takes no rows of any stream, since they would be gone when the real data is back."""
         self._outside: Outside | None = None
         self._ledger = ledger
         self._archiver = archiver
@@ -224,8 +226,8 @@ class StepBuilder:
     def _greet(self, sender: Sender, hello: Hello, owed: _PendingAnswer) -> bool:
         """A closed stream stays off the roster, unless it turns out to have more to say."""
         is_known = owed.mark != DedupeMark() or hello.stream in self._ledger.state.roster.streams
-        if self.refuses_earlier_life and hello.unanswered_seq and not is_known:
-            owed.last = _EARLIER_LIFE
+        if self.refuses_earlier_life and (hello.unanswered_seq or self.has_met_earlier_life) and not is_known:
+            owed.last, self.has_met_earlier_life = _EARLIER_LIFE, True
             return True
         if not self._owe_answers(sender, owed, hello.unanswered_seq):
             return False
@@ -275,8 +277,8 @@ class StepBuilder:
         except FormatError as error:
             owed.last = Refuse("bad_batch", str(error), seq)
             return len(send.batch)
-        if self.refuses_earlier_life and any(group.stamps for group in batch.groups):
-            owed.last = _EARLIER_LIFE
+        if self.refuses_earlier_life and any(g.stamps or self.has_met_earlier_life for g in batch.groups):
+            owed.last, self.has_met_earlier_life = _EARLIER_LIFE, True
             return len(send.batch)
         if refusal := _out_of_line(hello, send, seq, mark):
             owed.last = refusal

@@ -25,8 +25,8 @@ def of_denials(denials: Sequence[Denial], catalog: Catalog) -> Iterator[Concern]
     by_credential, now = attrgetter("credential"), catalog.now()
     if catalog.is_unused and (earlier := {each.node for each in denials if each.of_earlier_life}):
         text = (
-            f"This install has started empty, but it had data when it last served {listed(earlier)}. "
-            "Such nodes are refused, and keep their spools. Stop the servers, and mount their disks or "
+            "This install has started empty, but some of its nodes are from before that. So it refuses "
+            f"{listed(earlier)}, and their spools are kept. Stop the servers, and mount their disks or "
             "restore a backup. If it is meant to be empty, create an experiment: the nodes then join, and "
             "their rows of earlier experiments are discarded."
         )
