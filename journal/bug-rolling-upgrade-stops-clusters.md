@@ -18,6 +18,9 @@ An upgraded owner moved each of its ledgers to format 4 at once, and old servers
 A heartbeat says which format its server reads and writes. An upgraded server takes nodes and copies, but no shard, while an old server can
 work. When none can, the upgraded ones move on for good. One of them then takes over the assigning, and gives a late old server no shard.
 
+A model tester of the fixes then stopped all three in turn, with one upgraded. That one moved on alone, and its death stopped the install. It now
+waits until a second server has been upgraded.
+
 The last old server thus owns every shard until it stops. One that comes back after that cannot read the new seals, so `results`, `audit` and
 `export` can fail through it until it is upgraded.
 

@@ -112,3 +112,19 @@ async def test_an_old_server_that_cannot_work_is_not_waited_for(releases):
     releases.unable.add("s3")
     await asyncio.sleep(UNABLE_FOR_US / 1e6 + 5)
     assert await releases.serving() <= {"s1", "s2"}
+
+
+@simulated
+async def test_one_server_never_moves_on_alone(releases):
+    await releases.start()
+    await releases.restart("s1")
+    await releases.restart("s3", "s2", "s1", upgrades=False, away_s=3)
+    assert await releases.serving() == {"s2", "s3"} and releases.opened_by == {"old"}
+
+
+@pytest.mark.parametrize("killed", [False, True])
+@simulated
+async def test_servers_that_are_upgraded_together_move_on(releases, killed):
+    await releases.start()
+    await releases.restart("s1", "s2", "s3", killed=killed)
+    assert await releases.serving() == {"s1", "s2", "s3"}

@@ -3,6 +3,7 @@
 An owner of this release moves each of its shards to that format, which an earlier release cannot read. So an
 upgraded server takes no shard while a server of an earlier release can work. It still takes nodes and copies,
 but claims no seniority, so the harm watch and retention stay with the release of the owners.
+It never moves on alone, since no other could then take over.
 Once one has moved on, all upgraded servers follow, one of them assigns, and no earlier release gets a shard.
 """
 
@@ -46,7 +47,10 @@ class FormatGate:
         ]
         if self._needed_us is None or any(heartbeat.able for heartbeat in earlier):
             self._needed_us = now_us
-        self.is_open |= have_moved_on(heartbeats) or not earlier or now_us >= self._needed_us + UNABLE_FOR_US
+        others = [heartbeat for heartbeat in heartbeats if heartbeat.name != self._server]
+        has_heir = not others or any(heartbeat.reads_format >= LATEST_FORMAT for heartbeat in others)
+        is_needed = bool(earlier) and now_us < self._needed_us + UNABLE_FOR_US
+        self.is_open |= have_moved_on(heartbeats) or (has_heir and not is_needed)
 
     def to_obey(self, assignment: Assignment) -> Assignment:
         """It may still name the owners that this server had before its upgrade."""
