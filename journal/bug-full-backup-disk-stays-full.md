@@ -18,6 +18,8 @@ A run that finds the disk full first deletes what unfinished runs have added. It
 install's present retention, deletes what that covers, and tries once more. The packs that a restore replays stay, expired or not, so the
 folder is whole at every moment. A server that was rolled back frees nothing.
 
+A model tester of the fixes let another program take the last of the space, so that even the new manifest had no room. A spare file now holds that.
+
 ## Test
 
 `test_a_full_disk_is_freed_of_what_has_expired`, and the two tests after it, in `tests/backup/test_save.py`.

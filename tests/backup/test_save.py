@@ -287,6 +287,26 @@ def test_a_disk_that_stays_too_full_keeps_a_backup_that_can_be_restored(moments,
         assert sum(left.packs.values()) < before_bytes and asyncio.run(checkpoints(left)) == states
 
 
+def test_the_folder_holds_room_for_the_manifest_that_frees_it(moments, tmp_path, monkeypatch):
+    folder, (_, old, new, _), write = BackupFolder(tmp_path), moments, folders.write_secret
+    before = back_up(folder, old.fetch, old.snapshot).backup
+
+    def used_bytes():
+        return sum(file.stat().st_size for file in tmp_path.rglob("*") if file.is_file())
+
+    def limited(path, content):
+        if used_bytes() + len(content) > room_bytes:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(path, content)
+
+    room_bytes = used_bytes()
+    fill_at(monkeypatch, 0)
+    monkeypatch.setattr(folders, "write_secret", limited)
+    with pytest.raises(InputError, match="No space"):
+        back_up(folder, new.fetch, new.snapshot)
+    assert check(folder).packs.keys() < before.packs.keys()
+
+
 def test_a_server_that_was_rolled_back_frees_nothing_on_a_full_disk(moments, tmp_path, monkeypatch):
     folder, (first, old, new, _) = BackupFolder(tmp_path), moments
     before = back_up(folder, old.fetch, old.snapshot).backup

@@ -2,7 +2,8 @@
 
 A frame is the only one that was ever at its place, so adding frames cannot harm the backup that is there.
 `backup.json` is replaced last, in one step, and packs are deleted only after that. An interrupted run thus
-leaves the backup before it whole.
+leaves the backup before it whole. Between runs, `backup.json.new` only holds room for the next, since on a
+full disk nothing could otherwise be deleted.
 
 To read a frame does not show that it is stored: Linux keeps serving pages whose sync failed, and reports the
 failure once. So each write is first listed in `unsynced`, until a run finishes. The next run writes whatever
@@ -36,7 +37,9 @@ FORMAT = 1
 MANIFEST = "backup.json"
 _UNSYNCED = "unsynced"
 _LISTED = re.compile(r"^(\S+) ([0-9]+) ([0-9]+)$", re.MULTILINE)
-_OURS = {MANIFEST, MANIFEST + ".new", _UNSYNCED, "packs", "lost+found"}
+_DRAFT = MANIFEST + ".new"
+_SPARE_BYTES = 32 << 10
+_OURS = {MANIFEST, _DRAFT, _UNSYNCED, "packs", "lost+found"}
 _SYNCS_AT_ONCE = 16
 
 
@@ -142,12 +145,15 @@ class BackupFolder:
             (self._packs / name).unlink()
         if finishes:
             (self.path / _UNSYNCED).unlink(missing_ok=True)
+        with contextlib.suppress(OSError), open(self.path / _DRAFT, "wb", opener=_private) as room:
+            room.write(os.urandom(len(raw) + _SPARE_BYTES))  # Zeros might be compressed away.
         return Backup(
             manifest.digest[:16], contents.snapshot, contents.packs, contents.lost, contents.is_cut_short
         )
 
     def cut_back_to(self, ends: Mapping[str, int]) -> None:
         """Delete what unfinished runs have added, since the one that ended its packs there."""
+        (self.path / _DRAFT).unlink(missing_ok=True)
         for pack, size in self.sizes().items():
             if pack not in ends:
                 (self._packs / pack).unlink()
