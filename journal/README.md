@@ -349,4 +349,5 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A watch that keeps restarting lifts no suspension, and found no harm](bug-watch-keeps-restarting.md)
 - [A withdrawal over 64 MiB stopped its shard for good](bug-withdrawal-too-large.md)
 - [A server with `--work-dir` forgot that it had had data](bug-work-dir-forgets-data.md)
+- [The check of doors and owners lost 3,147 connections to a paused owner](bug-workers-check-lost-connections.md)
 - [Nodes that were a minute old hid the loss of half of traffic](bug-young-nodes-hid-a-hang.md)

@@ -212,6 +212,7 @@ def test_a_named_cache_that_ended_before_the_experiment_is_missed_once_another_d
 
 def test_a_named_cache_that_drove_an_earlier_experiment_is_missed_in_the_next():
     (cluster := Cluster()).report("a", (50, 70), (60, 70), name="cache-a", owed=False, finished=True)
+    cluster.apply(Leave("a", None))
     later = msgspec.structs.replace(plan(2), experiment="next")
     assert list(cluster.state.caches.drivers.doubts(later)) == [(later.start_us, later.end_us)]
 
