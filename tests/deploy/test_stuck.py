@@ -127,6 +127,7 @@ def test_recover_forms_a_quorum_with_a_member_that_has_no_vote(three_servers, re
         install.start("s1")
         until(lambda: waiting(install, "s1"))
     assert recovery.recover(install.bundle("s1")) == ["s2"]
+    call(install, "s1", "kv/put", 10, key=encoded("at once"))  # With no second try.
     install.wait_ready(["s1", "s3"])
     write(install, "s3", ["later"])
     install.start("s2")

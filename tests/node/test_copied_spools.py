@@ -1,6 +1,7 @@
 """Real processes and folders: what a lock proves, and what a machine's spools may take."""
 
 import asyncio
+import mmap
 import os
 import shutil
 import signal
@@ -174,3 +175,25 @@ def test_a_recount_mends_the_usage_and_clears_folders_that_hold_nothing(tmp_path
     Usage(root).add(1 << 30)
     asyncio.run(orphans._recount(root))
     assert (Usage(root).read_bytes(), list(root.glob("a/*"))) == (4 * 4096, [kept.path])
+
+
+def test_a_copy_that_passes_for_the_folder_proves_nothing_while_the_process_maps_the_real_one(tmp_path):
+    name = f"{os.getpid()}-{os.urandom(16).hex()}"
+    for path in (real := tmp_path / "real" / name), (copy := tmp_path / "copy" / name):
+        path.mkdir(parents=True)
+    folders = [DiskFolder(real), DiskFolder(copy)]
+    for folder in folders:
+        proof.leave_marker(folder)
+    (real / "page").write_bytes(bytes(8))
+    with (real / "page").open("r+b") as file, mmap.mmap(file.fileno(), 0):
+        assert list(map(proof.proof_of_death, folders)) == [proof.Proof.DIED, proof.Proof.NONE]
+    for folder in folders:
+        folder.release()
+
+
+def test_a_process_s_place_changes_when_its_machine_is_cloned_under_it(monkeypatch):
+    places = []
+    for hardware in "first", "first", "second":
+        monkeypatch.setattr(proof, "_read_hardware", lambda hardware=hardware: hardware)
+        places.append(proof.place())
+    assert places[0] == places[1] != places[2]

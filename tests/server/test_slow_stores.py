@@ -158,13 +158,13 @@ async def answered(hog, seq):
     return False
 
 
-async def longest_wait_behind_a_backlog(world):
-    """Of another cluster's node, until all of about 80 MB is acknowledged."""
+async def longest_wait_behind_a_backlog(world, cluster):
+    """Of a quiet node, until all of about 80 MB is acknowledged."""
     hogs = await asyncio.gather(*(RawClient.join(world) for _ in range(130)))
-    neighbour = await RawClient.join(world, cluster="cache-02")
+    neighbour = await RawClient.join(world, cluster=cluster)
     loop, waits_s = asyncio.get_running_loop(), []
     backlog = asyncio.gather(*map(deliver_three_large_batches, hogs))
-    async with asyncio.timeout(200):
+    async with asyncio.timeout(100):
         while not backlog.done():
             began_s = loop.time()
             neighbour.say(neighbour.batch(len(waits_s)))
@@ -174,8 +174,12 @@ async def longest_wait_behind_a_backlog(world):
     return max(waits_s)
 
 
+TAKES_TURNS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A shard's senders take turns.")
+
+
+@pytest.mark.parametrize("cluster", ["cache-02", pytest.param(CLUSTER, marks=TAKES_TURNS)])
 @simulated
-async def test_answers_keep_coming_while_a_backlog_is_stored_at_a_megabyte_a_second(monkeypatch):
+async def test_answers_keep_coming_while_a_backlog_is_stored_at_a_megabyte_a_second(cluster, monkeypatch):
     world = await started()
     assert await world.users.write("create", world.experiment("alpha", [CLUSTER], block_us=600 * SECOND_US))
     await asyncio.sleep(3)
@@ -188,7 +192,7 @@ async def test_answers_keep_coming_while_a_backlog_is_stored_at_a_megabyte_a_sec
         return await write(name, offset, data)
 
     monkeypatch.setattr(disk, "write", slowly)
-    assert await longest_wait_behind_a_backlog(world) < 15
+    assert await longest_wait_behind_a_backlog(world, cluster) < 15
 
 
 def test_the_budget_shrinks_for_a_slow_link_and_not_for_a_slow_disk():

@@ -57,7 +57,7 @@ class Hello(Message, frozen=True, tag=1):
     fleet_us: Count | None = None
     """Fleet time as the sender last measured it, carried on to now. Servers that have rebooted need it."""
     place: Annotated[str, msgspec.Meta(max_length=16)] = ""
-    """Differs between a machine or container and its clone. Empty if the sender does not say."""
+    """Differs between a machine and its clone. Empty if the sender does not say."""
     takes_large_grants: bool = False
     """Up to `MAX_GRANT_BYTES`."""
 

@@ -44,9 +44,12 @@ def leave_marker(folder: DiskFolder) -> None:
 def proof_of_death(folder: DiskFolder) -> Proof:
     """The caller holds the folder's lock."""
     marker = next(filter(None, map(MARKER.fullmatch, folder.names())), None)
+    pid, stream = folder.path.name.split("-")
+    mapped = [line for line in _read(Path("/proc", pid, "maps")).splitlines() if stream in line]
     if marker is None:
-        pid, stream = folder.path.name.split("-")
-        return Proof.NONE if stream in _read(Path("/proc", pid, "maps")) else Proof.DIED_IF_SAME_BOOT
+        return Proof.NONE if mapped else Proof.DIED_IF_SAME_BOOT
+    if any(str(folder.path.resolve()) not in line for line in mapped):
+        return Proof.NONE  # Its process lives in another folder, so this is a copy, whatever its inode.
     then, now = _Home(*marker.groups()), _home(folder)
     if not now.boot or then.inode != now.inode:
         return Proof.NONE
@@ -69,11 +72,8 @@ def hardware_id() -> str:
 
 
 def place() -> str:
-    """A clone of a running machine has its boot and its files, but other hardware or another network."""
-    network = 0
-    with contextlib.suppress(OSError):
-        network = Path("/proc/self/ns/net").stat().st_ino
-    return _digest(f"{_read_hardware()} {network}")
+    """A clone of a running machine has its boot and its files, but other hardware."""
+    return _digest(_read_hardware())
 
 
 def _read_hardware() -> str:
