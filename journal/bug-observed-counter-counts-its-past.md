@@ -28,8 +28,9 @@ named and not counted.
 Python and Node.js are now held to 10 a millisecond in the first export of each name on each connection, unless the
 series is older than Python's 30 s for callbacks. A process's first export is held to 1,000 too, if it is Node's or shows
 a callback: a gauge, or a sum that has just begun. That second limit is waived if no export follows after a second, so a
-short job with many small additions still counts. A new series of a known name is trusted as before, so a burst of
-errors counts. It could still bring a past, of any size, in a slow collection.
+short job with many small additions still counts. A later series of a known name, as when a reporter finds another server,
+is held to 10 a millisecond in Python too. It also counts if the name's other series grow by a third as much, so a burst
+of errors or a large response does.
 
 The same mistake was in ratios. A small past of errors was trusted while the requests beside it were refused, and it was
 then charged to the next requests: 900 errors in 100. A total now waits for no later row once its interval is invalid.

@@ -133,14 +133,35 @@ def test_a_first_burst_that_no_callback_explains_is_counted(start_s, has_gauge):
     assert bench.included("one")[0] == 5000 and not bench.named("one")
 
 
-@pytest.mark.parametrize("delta", [False, True])
-def test_a_burst_in_a_new_series_of_a_known_counter_is_counted(delta):
+def beside_a_known_series(usual, start_s, first, delta):
+    """A second series begins in the export at second 20, and does not grow again."""
     bench = Bench(ERROR)
     for at_s in 10, 20, 30:
-        points = [(at_s - 10, at_s, 10, {"code": "200"}) if delta else (0, at_s, at_s, {"code": "200"})]
-        points += [(19.5, at_s, 9000, {"code": "500"})] * (at_s == 20 or (at_s > 20 and not delta))
-        bench.export(counter("asked_total", *points, delta=delta), level("cpu", at_s, 1), **PYTHON)
-    assert bench.settle().included("error") == (9030, 9000)
+        known = (at_s - 10, at_s, usual) if delta else (0, at_s, usual * at_s // 10)
+        points = [(*known, {"code": "200"})]
+        points += [(start_s, at_s, first, {"code": "500"})] * (at_s == 20 or (at_s > 20 and not delta))
+        bench.export(counter("asked_total", *points, delta=delta), **PYTHON)
+    return bench.settle()
+
+
+@pytest.mark.parametrize("delta", [False, True])
+@pytest.mark.parametrize(("usual", "start_s"), [(10, 19), (5000, 19.8)], ids=["for its age", "for its peers"])
+def test_a_burst_in_a_new_series_of_a_known_counter_is_counted(usual, start_s, delta):
+    bench = beside_a_known_series(usual, start_s, 9000, delta)
+    assert bench.included("error") == (3 * usual + 9000, 9000) and not bench.named("error")
+
+
+@pytest.mark.parametrize("delta", [False, True])
+def test_a_server_that_a_slow_reporter_finds_later_brings_no_past(delta):
+    bench = beside_a_known_series(100, 19.8, 50_000, delta)
+    assert bench.stored["error"] == 300 and bench.named("error") == [(10, 20)]
+
+
+def test_a_known_series_of_deltas_may_have_any_burst_after_it_was_idle():
+    bench = Bench(ONE)
+    for point in (9, 10, 5), (20, 21, 900_000), (40, 41, 5):
+        bench.export(counter("asked_total", point, delta=True), **PYTHON)
+    assert bench.settle().stored["one"] == 900_010
 
 
 @pytest.mark.parametrize("is_relayed", [False, True])

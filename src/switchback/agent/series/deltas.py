@@ -23,6 +23,9 @@ class Deltas:
     def may_be_forgotten(self, point: Point) -> bool:
         return point.end_us <= self._forgotten_us
 
+    def is_new(self, series: Series) -> bool:
+        return series not in self._ends_us
+
     def follows(self, series: Series, point: Point) -> bool:
         """It begins where the series' last delta ended."""
         return abs(point.start_us - self._ends_us.get(series, 0)) <= _CHAINED_US

@@ -45,7 +45,9 @@ class Beginnings:
         while len(self._rounds) > _NAMES_KEPT:
             self._rounds.popitem(last=False)
 
-    def first(self, series: Series, point: Point, may_be_sdks_start: bool) -> First | None:
+    def first(
+        self, series: Series, point: Point, may_be_sdks_start: bool, is_new: bool = True
+    ) -> First | None:
         """None if it cannot hold a past. A histogram is never observed."""
         if point.buckets is not None or not point.start_us:
             return None
@@ -59,10 +61,13 @@ class Beginnings:
             return None
         if may_be_sdks_start and (self._shows_callbacks or _NODE in series.shared):
             return First(span_us, _PLAUSIBLE_AT_START, plausible_alone=for_its_age)
-        is_new_name = self._rounds.get((self._line, series.name)) == self._round
-        return First(span_us, for_its_age) if may_be_sdks_start or is_new_name else None
+        if may_be_sdks_start or self._rounds.get((self._line, series.name)) == self._round:
+            return First(span_us, for_its_age)
+        return First(span_us, for_its_age, has_peers=True) if is_new and _PYTHON in series.shared else None
 
-    def first_delta(self, series: Series, point: Point, may_be_sdks_start: bool) -> First | None:
+    def first_delta(
+        self, series: Series, point: Point, may_be_sdks_start: bool, is_new: bool
+    ) -> First | None:
         """For one that does not begin where the last of its series ended.
 
         Python leaves such a gap only in a counter that is added to, so then the last held no past either.
@@ -71,7 +76,7 @@ class Beginnings:
         if last and line is self._line and last.is_new is None:
             last.is_new = True
             return None
-        first = self.first(series, point, may_be_sdks_start)
+        first = self.first(series, point, may_be_sdks_start, is_new)
         if first and point and self._line and _PYTHON in series.shared:
             self._deltas[series] = self._line, first
         return first
@@ -94,9 +99,13 @@ class Firsts:
             if not each.first:
                 paces[each.series] += each.point.count / max(each.low_us - each.from_us, COLLECTION_US)
         by_name: dict[str, list[tuple[Increase, First]]] = defaultdict(list)
+        peers: dict[str, float] = defaultdict(float)
         for each in increases:
             if each.first:
                 by_name[each.series.name].append((each, each.first))
+        for each in increases if by_name or self._waiting else ():
+            if not each.first:
+                peers[each.series.name] += each.point.count
         groups, self._waiting = [*self._waiting, *((its, None) for its in by_name.values())], []
         for its, since_us in groups:
             count = sum(each.point.count for each, _ in its)
@@ -105,7 +114,8 @@ class Firsts:
             )
             stands_alone = count <= max(first.plausible_alone for _, first in its)
             is_early = since_us is None or (stands_alone and now_us - since_us < _PACED_AFTER_US)
-            most = max(_FASTER * paced, *(first.plausible for _, first in its))
+            beside = peers[its[0][0].series.name] * any(first.has_peers for _, first in its)
+            most = max(_FASTER * paced, _FASTER * beside, *(first.plausible for _, first in its))
             if count <= most or any(first.is_new for _, first in its):
                 _decide(its, is_new=True)
             elif is_early and not final:

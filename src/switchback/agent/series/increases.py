@@ -466,8 +466,9 @@ class Increases:
         if point and deltas.may_be_forgotten(point):
             self._doubts.append(Doubt(series, from_us, high_us, FORGOTTEN, point.count))
             return
-        follows = deltas.follows(series, point)
-        first = None if follows else self._beginnings.first_delta(series, point, not self.read_us)
+        first = None
+        if not deltas.follows(series, point):
+            first = self._beginnings.first_delta(series, point, not self.read_us, deltas.is_new(series))
         deltas.note(series, point)
         if point and from_us >= self.uncounted_from_us:
             if start_us:

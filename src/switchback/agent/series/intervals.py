@@ -21,6 +21,8 @@ class First:
     """So many, in all such series of its name, need no proof."""
     plausible_alone: float = 0.0
     """Nor do so many, if there is no later reading to give any."""
+    has_peers: bool = False
+    """Its name had other series before, whose increases may bear it out."""
     is_new: bool | None = None
     """None until that is known."""
 
