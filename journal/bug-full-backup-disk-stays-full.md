@@ -15,10 +15,11 @@ Expired packs were deleted only at the end of a run that had fetched everything 
 ## Fix
 
 A run that finds the disk full first deletes what unfinished runs have added. It then publishes the backup that is there again, with the
-install's present retention, deletes what that covers, and tries once more. The packs that a restore replays stay, expired or not, so the
+install's present retention, deletes what that covers, and tries once more. The frames that a restore replays stay, expired or not, so the
 folder is whole at every moment. A server that was rolled back frees nothing.
 
 A model tester of the fixes let another program take the last of the space, so that even the new manifest had no room. A spare file now holds that.
+That run also showed that a few such frames of an idle cluster held whole packs of a busy one, so those packs are now written again with holes.
 
 ## Test
 

@@ -13,6 +13,7 @@ from switchback.backup import folder as folders
 from switchback.backup import salvage
 from switchback.backup.folder import BackupFolder
 from switchback.backup.restore import check
+from switchback.backup.room import without_expired
 from switchback.backup.save import save
 from switchback.backup.segments import FolderSegments
 from switchback.backup.snapshots import expiry_of, heads_of
@@ -285,6 +286,19 @@ def test_a_disk_that_stays_too_full_keeps_a_backup_that_can_be_restored(moments,
             back_up(folder, new.fetch, new.snapshot)
         assert heads_of((left := check(folder)).snapshot) == heads_of(before.snapshot)
         assert sum(left.packs.values()) < before_bytes and asyncio.run(checkpoints(left)) == states
+
+
+def test_of_an_expired_pack_only_what_a_restore_replays_is_kept(moments, tmp_path):
+    folder, (_, old, new, _) = BackupFolder(tmp_path), moments
+    before = back_up(folder, old.fetch, old.snapshot).backup
+    for pack, end in before.packs.items():  # As the frames of a busier cluster would.
+        folder.write(pack, [(end, b"other")])
+    before = before._replace(packs=folder.sizes())
+    left = asyncio.run(without_expired(folder, before, new.snapshot))
+    assert check(folder) == left and folder.sizes() == left.packs
+    covers = expiry_of(new.snapshot).covers
+    ends = {(covers(pack), folder.read(pack, end - 5, 5)) for pack, end in left.packs.items()}
+    assert ends == {(True, bytes(5)), (False, b"other")}
 
 
 def test_the_folder_holds_room_for_the_manifest_that_frees_it(moments, tmp_path, monkeypatch):

@@ -25,7 +25,7 @@ import msgspec
 from blake3 import blake3
 
 from switchback.api.backup import Snapshot
-from switchback.durable import make_folder, sync, write_secret
+from switchback.durable import make_folder, replacing, sync, write_secret
 from switchback.errors import FormatError, InputError
 from switchback.segments import pack as packs
 from switchback.segments.replicated.folder import uncache
@@ -159,6 +159,15 @@ class BackupFolder:
                 (self._packs / pack).unlink()
             elif size > ends[pack]:
                 os.truncate(self._packs / pack, ends[pack])
+
+    def thin(self, pack: str, kept: Spans) -> None:
+        """Leave holes in place of all else. That takes room for a copy of what is kept."""
+        path = self._packs / pack
+        with open(path, "rb") as old, replacing(path, self._packs / "thinned", 0o600) as new:
+            new.truncate(path.stat().st_size)
+            for start, end in kept:
+                new.seek(start)
+                new.write(os.pread(old.fileno(), end - start, start))
 
     def unproven(self, ends: Mapping[str, int]) -> dict[str, Spans]:
         """What a run may have written since the one that ended its packs there. 0.4.0 kept no list."""

@@ -1,11 +1,14 @@
 """Making room on a backup's full disk, by letting go of what the install's retention has deleted.
 
 A run usually deletes that last, which it would never reach. The backup that is there stays whole meanwhile:
-it takes on the later retention, and keeps the packs that a restore replays, expired or not.
+it takes on the later retention, and keeps the frames that a restore replays, expired or not.
 """
+
+import contextlib
 
 from msgspec.structs import replace
 
+from switchback import spans
 from switchback.api.backup import Snapshot
 from switchback.backup.folder import Backup, BackupFolder, Contents
 from switchback.backup.segments import Fetch, FolderSegments
@@ -41,4 +44,9 @@ async def without_expired(folder: BackupFolder, earlier: Backup, later: Snapshot
     kept = {pack: end for pack, end in earlier.packs.items() if pack in replayed.ends or not covers(pack)}
     lost = [ref for ref in earlier.lost if ref in replayed.lost_links or not covers(ref.pack)]
     folder.cut_back_to(earlier.packs)  # So that there is room for the new manifest.
-    return folder.publish(Contents(snapshot, kept, lost, earlier.is_cut_short), (), finishes=False)
+    backup = folder.publish(Contents(snapshot, kept, lost, earlier.is_cut_short), (), finishes=False)
+    needed = {pack: spans.union(replayed.frames[pack]) for pack in filter(covers, kept)}
+    for pack in sorted(needed, key=lambda pack: spans.length(needed[pack])):
+        with contextlib.suppress(OSError):  # It then stays as it is.
+            folder.thin(pack, needed[pack])
+    return backup
