@@ -11,7 +11,9 @@ warnings had left the manual, which contradicted itself in eleven places. The RE
 has cases on one cluster. The promise check no longer restarts a suspension's time at each reader fault, or excuses all of an owner's pause. The promises that
 tests bear out are back in the manual, and the claim is gone.
 
-**What is left.** The promise check still runs with the default harm rule off for its `id` metric, and the agents' rig still pins the `mixed` coin for all but one test.
-The planted bug of an unfenced owner is still found by luck.
+`churn` now has the default harm rule on for a metric that drifts in both arms, and shared `on_flip` nodes. The planted bug of an unfenced owner was found in one seed of
+fifty, partly because it was still fenced after its own read. It now compares no head at all, and a test aims a pause at it, which finds it in each of five seeds.
+
+**What is left.** The agents' rig still pins the `mixed` coin, which was the default when its tests were written. One test has today's default.
 
 **Tests.** The cases marked `missed`, and `tests/halting/test_slow_harm.py`.

@@ -46,5 +46,5 @@ Of 200 draws by 8 processes, 17 were repeats before, and none after. A server th
 
 ## Left as it is
 
-Several tests create an experiment that starts 3 or 4 s later, and the large run's test allows 10 s. A stall that long would fail them.
-None did in these runs. The longest test took 134 s and the workers were busy for 81% of the first run, so I did not reorder the tests or add workers.
+Several tests create an experiment that starts 3 or 4 s later. They now create it again if a stall has made that too late (`tests/creating.py`). Those that
+allow 5 to 20 s do not, and a stall after the creation can still cost any of them its first blocks. None failed so in these runs. The longest test took 134 s and the workers were busy for 81% of the first run, so I did not reorder the tests or add workers.

@@ -23,7 +23,11 @@ DEPLOYED, FORKING, VANISHING, COPIED = CLUSTERS
 
 class Churn(Stage):
     # A node is gone only once every experiment's `missing_after` has run out.
-    experiments = (PATIENT._replace(missing_after_s=14), HASTY._replace(missing_after_s=10), HALTED)
+    experiments = (
+        PATIENT._replace(missing_after_s=14, watches_id=True),
+        HASTY._replace(missing_after_s=10),
+        HALTED,
+    )
     seconds = 120
 
     def lanes(self) -> list[Callable[[], object]]:
@@ -32,6 +36,8 @@ class Churn(Stage):
         self.tripwire = Tripwire(self.servers, self.diary)
         for cluster in CLUSTERS[1:]:
             self.nodes.start(cluster, jobs=cluster == FORKING)
+        for cluster in DEPLOYED, VANISHING:
+            self.nodes.start(cluster, cache=True, shared=True)
         lanes = self.deploy, self.vanish, self.sleep_and_return, self.copy_spools, self.halt
         return [*lanes, self.lateness.deliver, self.clones.deliver, self.tripwire.trip]
 

@@ -22,11 +22,13 @@ class Experiment(NamedTuple):
     """Metrics that it lets nodes round, and by how much. They may include `value` and `rough`."""
     harm_limit: float | None = None
     """With one, it lists the metric `harm`, and pairs its clusters so that half are always on treatment."""
+    watches_id: bool = False
+    """The mean of `id` grows in both arms as later nodes join. The default rule may suspend treatment for
+    that, but must not halt it."""
 
     def toml(self, start_us: int, seconds: int, seed: int, edition: int = 0) -> str:
         """Each edition has another seed, washout and settings."""
-        # The mean of `id` doubles as later nodes join, which the default rule would take for harm.
-        metrics = {"value": "", "id": ", halt_above = 1e18"} | {
+        metrics = {"value": "", "id": "" if self.watches_id else ", halt_above = 1e18"} | {
             name: f', precision = "{by}"' for name, by in self.precisions
         }
         if self.harm_limit:
