@@ -34,6 +34,8 @@ FAILOVER_US = 5 * SECOND_US
 """The most that losing a server may cost, from a batch's cut to its answer."""
 RECORD_WINDOW_US = 5 * SECOND_US
 """An agent's clients have this long to send it a measurement."""
+IN_FLIGHT_US = 100_000
+"""A vouch starts this late, for requests that met the setting before. A longer one says when it began."""
 LONGEST_REQUEST_US = 60 * SECOND_US
 """A stamp from an agent confirms nothing that finishes later."""
 CALLS_KEPT_US = 2 * 3600 * SECOND_US

@@ -149,7 +149,6 @@ def test_lookups_that_nobody_read_are_in_doubt_though_the_agent_drives_nothing(r
     assert rig.json("blocks", "e", "--cluster", "a", "--block", block)["detail"]["doubts"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a measurement has no time at which it began")
 def test_a_long_request_that_used_the_cache_before_its_flip_is_excluded(rig):
     """Each request reads the pool before a slow `--apply` has landed, and ends well after it has."""
     (rig.folder / "pool.json").write_text('{"pool_size": 4}')

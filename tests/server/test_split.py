@@ -25,7 +25,7 @@ from switchback.server.scans.audit import audit
 from switchback.server.scans.export import export
 from switchback.server.scans.scan import Scan, with_other_shards
 from switchback.timing import seal_delay_us
-from switchback.wire.batch import Rows, decode_batch, encode_batch
+from switchback.wire.batch import LongRequests, Rows, decode_batch, encode_batch
 from switchback.wire.messages import Ack, Close, Closed, Send
 from switchback.wire.stamp import Stamp, Status
 from switchback.wire.vouch import CacheReport, Vouch
@@ -218,6 +218,7 @@ class Reporter:
     def __init__(self, world, experiment, stream, role="app"):
         self.world, self.experiment, self.stream, self.role, self.seq = world, experiment, stream, role, 0
         self.plans = None
+        self.took_s = 0
 
     async def send(self, from_s, to_s, vouched_s=()):
         """It calls anew each time, wherever its stream is by now."""
@@ -229,7 +230,9 @@ class Reporter:
             plan, at_us = plans[second * SECOND_US // self.experiment.block_us], start_us + second * SECOND_US
             stamp = Stamp("alpha", plan.version, plan.block, plan.arm, Status.CONFIRMED)
             if self.role == "app":
-                groups.append(Rows((stamp,), [at_us + SECOND_US // 2], {"value": array("d", [second + 0.1])}))
+                ended_us, took_us = at_us + SECOND_US // 2, self.took_s * SECOND_US
+                long = LongRequests(ended_us - took_us, took_us) if took_us else None
+                groups.append(Rows((stamp,), [ended_us], {"value": array("d", [second + 0.1])}, long))
             elif second in vouched_s:
                 vouches.append(Vouch("alpha", plan.version, plan.arm, at_us, at_us + SECOND_US))
         batch = decode_batch(encode_batch(self.stream, self.seq, start_us + to_s * SECOND_US, groups))

@@ -14,6 +14,7 @@ CONFIRMED, CLOCK, MIXED = map(STATUSES.index, ("confirmed", "clock", "mixed"))
 FLEET_ERROR_US = 50_000  # Fleet time against this machine's clock, which is every server's.
 TIME_ERROR_US = 500_000  # A measurement's time: a node's interval is wide on a busy machine.
 DRIVER_US = 300_000  # A driver vouches from 100 ms after its call, and within its clock's error.
+LONG_SLACK = 33 / 32  # A node rounds a duration up by this much at most.
 HALT_US = SECOND
 REGISTER_US = 3 * SECOND
 
@@ -169,18 +170,21 @@ def undriven(r: Record, name: str) -> Array:
     """Which rows finished when a shared `on_flip` of their cluster may not have had its arm applied.
 
     That is between two of its own requests, unless both were confirmed for one block, and outside its life.
+    It lasts for as long again as the longest request that the cluster stamped for the block.
     """
     s = r.stored[name]
     found = np.zeros(len(s["time"]), bool)
+    keys = (s["stamp_block"].clip(0) * len(CLUSTERS) + s["cluster"]).astype(int)
+    longest = np.zeros(keys.max(initial=0) + 1)
+    np.maximum.at(longest, keys, s["time"] - r.sent["asked"][s["sent"]])
+    shifts = -DRIVER_US - longest[keys] * LONG_SLACK, DRIVER_US
     for number, node in r.nodes.items():
         if node["cache"] and node["shared"]:
             order = np.argsort(asked := r.sent["asked"][span := r.span(number)])
             status, block = (r.stamp(name, field)[span][order] for field in ("status", "block"))
             sure = (status[1:] == CONFIRMED) & (status[:-1] == CONFIRMED) & (block[1:] == block[:-1])
             unsure_before = np.cumsum([0, 1, *~sure, 1])
-            first, last = (
-                np.searchsorted(asked[order], s["time"] + shift) for shift in (-DRIVER_US, DRIVER_US)
-            )
+            first, last = (np.searchsorted(asked[order], s["time"] + shift) for shift in shifts)
             near = unsure_before[last + 1] > unsure_before[first]
             found |= near & (s["cluster"] == CLUSTERS.index(node["cluster"]))
     return found

@@ -115,7 +115,7 @@ class Shipper:
 
 def _to_spool(call: _Call, now_us: int) -> CallRows:
     call_id = CallId(_to_number(blake3(call.id.encode()).digest()), call.found.contents, now_us // SECOND_US)
-    return CallRows(_to_number(call.digest), call_id, to_rows(call.found.table))
+    return CallRows(_to_number(call.digest), call_id, to_rows(call.found.table, call.found.long_requests))
 
 
 def _to_number(digest: bytes) -> int:

@@ -94,11 +94,13 @@ class LabelDetail(MetricDetail, frozen=True):
 
 
 class Unconfirmed(msgspec.Struct, frozen=True):
-    """A span for which no agent vouched for a cache."""
+    """A span for which no agent vouched for a cache, until the requests that were under way had ended."""
 
     cache: str
     from_us: int
     to_us: int
+    shard: str | None = None
+    """Set if it holds only for the measurements that this shard of a split cluster took."""
 
 
 class GoneStream(_Named, frozen=True):

@@ -224,7 +224,12 @@ def _print_story(story: Story) -> None:
             (g.node, g.stream, format_instant(g.since_us)) for g in story.detail.gone
         ],
         ("UNCONFIRMED CACHE OR SERVICE", "FROM", "TO"): [
-            (d.cache, format_instant(d.from_us), format_instant(d.to_us)) for d in story.detail.doubts
+            (
+                f"{d.cache}, in shard {d.shard}" if d.shard else d.cache,
+                format_instant(d.from_us),
+                format_instant(d.to_us),
+            )
+            for d in story.detail.doubts
         ],
         ("LATE NODE", "STREAM", "MEASUREMENTS"): [
             (late.node, late.stream, late.count) for late in story.late

@@ -21,7 +21,7 @@ from typing import Literal
 
 import msgspec
 
-from switchback.ledger import appliers, calls, sealing, sources
+from switchback.ledger import appliers, calls, long_requests, sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import FIRST_MINUTES_US, Fold, Kinds, RunningTotals
@@ -211,6 +211,8 @@ class Ledger:
                 stream.latest_us = run.last_us
             if folding.add(run):
                 self._fold()
+        if state.format > 3:
+            long_requests.note(state.tallies, runs, shift_us)
         stream.report = cache.node if cache else None
         if cache:
             self._take_report(batch.stream, stream, cache)

@@ -1,17 +1,18 @@
 """Making one seal from the parts of a cluster's shards.
 
-A part holds exact totals, so the seal has the same bits however the streams were divided. A cluster of one
-shard makes its seals the same way, from one part.
+A part holds exact totals, so the seal has the same bits however the streams were divided, unless long
+requests have lengthened a doubt. A cluster of one shard makes its seals the same way, from one part.
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from operator import attrgetter
 
 import msgspec
 
+from switchback.ledger.long_requests import lengthened
 from switchback.ledger.roster import condensed, most_gone
-from switchback.ledger.seal import SERVING_ROLES, Doubt, Gone, Member, Missing, Seal
+from switchback.ledger.seal import SERVING_ROLES, Doubt, Gone, Member, Missing, Seal, ShardDoubt
 from switchback.ledger.shards import END, FIRST
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
@@ -30,7 +31,7 @@ class SealPart(msgspec.Struct, frozen=True, array_like=True):
     missing: list[Missing]
     gone: list[Gone]
     doubts: tuple[Doubt, ...]
-    """Only the first part has them."""
+    """Only the first part has them. Each part's long requests have yet to lengthen them."""
     left_out: dict[str, int] = {}
     """By role, how many streams that reported everything are not in `roster`."""
     unlisted_gone: int = 0
@@ -72,7 +73,8 @@ def merge(cluster: str, sealed_us: int, parts: Sequence[SealPart]) -> Seal:
     serving = apps if apps or any(member.role in SERVING_ROLES for member in part.roster) else left_out
     return msgspec.structs.replace(
         seal,
-        doubts=part.doubts,
+        doubts=lengthened(part.doubts, parts[0].tally) if len(parts) == 1 else part.doubts,
+        shard_doubts=tuple(_shard_doubts(parts)) if len(parts) > 1 else (),
         unlisted=seal.unlisted + left_out,
         unlisted_serving=serving,
         applied=part.applied,
@@ -83,6 +85,16 @@ def merge(cluster: str, sealed_us: int, parts: Sequence[SealPart]) -> Seal:
 def all_applied(of_shards: Sequence[Sequence[str] | None]) -> tuple[str, ...] | None:
     """As in `Seal.applied`, for a whole cluster."""
     return None if None in of_shards else tuple(sorted({name for some in of_shards for name in some or ()}))
+
+
+def _shard_doubts(parts: Sequence[SealPart]) -> Iterator[ShardDoubt]:
+    start, doubts = FIRST, parts[0].doubts
+    shared = set(doubts)
+    for part in parts:
+        for doubt in lengthened(doubts, part.tally):
+            if doubt not in shared:
+                yield ShardDoubt(doubt.cache, doubt.from_us, doubt.to_us, start)
+        start = part.end
 
 
 def _joined(parts: Sequence[SealPart]) -> SealPart:

@@ -87,6 +87,13 @@ class Doubt(msgspec.Struct, frozen=True, array_like=True):
     to_us: int
 
 
+class ShardDoubt(Doubt, frozen=True):
+    """A doubt as one shard of a split cluster lengthened it. It holds only for that shard's measurements."""
+
+    shard: str
+    """The start of its range."""
+
+
 class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     cluster: str
     plan: BlockPlan
@@ -118,6 +125,11 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     """How many more streams were gone, for which `gone` had no room. Format 2 did not count them."""
     applied: tuple[str, ...] | None = None
     """The only settings that anything applied, or None if it may be any. No part of the digest."""
+    shard_doubts: tuple[ShardDoubt, ...] = ()
+    """Digested if there are any."""
+
+    def doubts_in(self, shard: str) -> tuple[Doubt, ...]:
+        return (*self.doubts, *(each for each in self.shard_doubts if each.shard == shard))
 
     @property
     def gone_count(self) -> int:
@@ -142,6 +154,8 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
             fields = fields[:_FORMAT_1_FIELDS]
         elif self.format > 2:
             fields = (*fields, self.unlisted_gone)
+        if self.shard_doubts:
+            fields = (*fields, self.shard_doubts)
         return blake3(msgspec.msgpack.encode((_SEAL_TAG, *fields), order="deterministic")).hexdigest()
 
 

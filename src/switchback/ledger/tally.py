@@ -82,6 +82,14 @@ class ExcludedTally(msgspec.Struct, array_like=True):
         return ExcludedSummary(tuple(self.counts), tuple(map(math.fsum, self.parts)))
 
 
+class Reach(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Of some long requests: the earliest start, the longest duration, and the latest end."""
+
+    began_us: int
+    longest_us: int
+    ended_us: int
+
+
 class Tally(msgspec.Struct, array_like=True):
     plan: BlockPlan
     held_until_worked_us: int
@@ -97,6 +105,8 @@ class Tally(msgspec.Struct, array_like=True):
     """Of the seal: the ledger's when the block was opened."""
     excluded_metrics: dict[str, ExcludedTally] = {}
     unlisted: int = 0
+    long_requests: dict[int, Reach] = {}
+    """Of this shard's own rows; see `ledger.long_requests`."""
 
     def metric(self, name: str) -> MetricTally:
         return self.metrics.get(name) or self.metrics.setdefault(name, MetricTally())

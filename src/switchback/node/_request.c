@@ -7,6 +7,7 @@
  * So `append` makes no such call between its check and its copy, and whatever is used across one is owned.
  */
 #include "_appender.h"
+#include "_duration.h"
 
 #include <errno.h>
 #include <math.h>
@@ -153,6 +154,7 @@ static bool check_pin(PyObject *pin) {
 typedef struct {
     PyObject_HEAD
     StampSet *pin; /* Never NULL, but `merge` or `label` on another thread may replace it. */
+    int64_t began_ns;
     bool recorded;
 } Request;
 
@@ -300,16 +302,18 @@ static bool read_number(StampSet *pin, PyObject *names, Py_ssize_t index, PyObje
 }
 
 /* `row` has room for the tag, a value for each of `names`, and the time. */
-static PyObject *store(StampSet *pin, PyObject *names, PyObject *const *values, Word *row) {
+static PyObject *store(StampSet *pin, int64_t began_ns, PyObject *names, PyObject *const *values, Word *row) {
     Py_ssize_t count = Py_SIZE(names);
     for (Py_ssize_t index = 0; index < count; index++) {
         if (!read_number(pin, names, index, values[index], &row[1 + index].real)) {
             return NULL;
         }
     }
-    if (!read_ns(pin->clock, &row[1 + count].integer)) {
+    int64_t ended_ns;
+    if (!read_ns(pin->clock, &ended_ns)) {
         return NULL;
     }
+    row[1 + count].integer = with_duration(began_ns, ended_ns);
     PyObject *writer = PyDict_GetItemWithError(pin->writers, names);
     if (writer && PyTuple_Check(writer) && Py_SIZE(writer) == 2) {
         PyObject *appender = PyTuple_GetItem(writer, 0), *tag = PyTuple_GetItem(writer, 1);
@@ -345,7 +349,7 @@ static PyObject *request_record(Request *self, PyObject *const *args, Py_ssize_t
     size_t words = (size_t)Py_SIZE(names) + 2;
     Word short_row[STACK_WORDS];
     Word *row = words <= STACK_WORDS ? short_row : PyMem_Malloc(words * sizeof(Word));
-    PyObject *result = row ? store(pin, names, args, row) : PyErr_NoMemory();
+    PyObject *result = row ? store(pin, self->began_ns, names, args, row) : PyErr_NoMemory();
     if (row != short_row) {
         PyMem_Free(row);
     }
@@ -502,6 +506,7 @@ static PyObject *source_begin(RequestSource *self, PyObject *Py_UNUSED(nothing))
         return NULL;
     }
     request->pin = pin;
+    request->began_ns = now_ns;
     request->recorded = false;
     PyObject_GC_Track(request);
     return (PyObject *)request;
@@ -545,6 +550,7 @@ PyMODINIT_FUNC PyInit__request(void) {
     static PyMethodDef methods[] = {
         {"call_after_fork", call_after_fork, METH_O, NULL},
         {"compare_and_swap", compare_and_swap, METH_VARARGS, NULL},
+        {"long_requests_in", long_requests_in, METH_VARARGS, NULL},
         {0},
     };
     static PyModuleDef definition = {

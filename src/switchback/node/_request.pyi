@@ -13,6 +13,9 @@ def call_after_fork(callback: Callable[[], None], /) -> None:
 def compare_and_swap(memory: mmap.mmap, at_bytes: int, expected: int, new: int, /) -> bool:
     """Replace an aligned word if it is `expected`, as one step for every process that shares the memory."""
 
+def long_requests_in(rows: bytes | bytearray, width: int, /) -> tuple[int, int] | None:
+    """Of the long ones among rows of `width` words: the earliest start and longest duration, in µs."""
+
 @final
 class Appender:
     """Appends to `memory`, which cannot be closed until this is sealed or gone."""

@@ -152,7 +152,7 @@ class StampSet(StampSetBase):
         """For a shape's first row in a page, or a full page. `row` lacks only its tag."""
         metrics = tuple(name.encode(errors="replace").decode() for name in names)
         labels = self.labels and self.limit.admit(self.labels)
-        writer = self.recorder.append(Shape(self.stamps, metrics, labels), row)
+        writer = self.recorder.append(Shape(self.stamps, metrics, labels, has_durations=True), row)
         if writer:
             if len(self.writers) >= MAX_CACHED:
                 self.writers.clear()

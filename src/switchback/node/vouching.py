@@ -8,12 +8,10 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from switchback.clock import Fix
+from switchback.timing import IN_FLIGHT_US
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.stamp import Arm, Stamp
 from switchback.wire.vouch import Vouch
-
-IN_FLIGHT_US = 100_000
-"""A span starts this late: a request that finishes just after a change may have met the setting before it."""
 
 
 class _Span(NamedTuple):

@@ -69,6 +69,14 @@ class Packing(NamedTuple):
         return (count * self.code_bits + 7) // 8
 
 
+class LongRequests(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Bounds on those of a group's requests that took longer than `timing.IN_FLIGHT_US`."""
+
+    began_us: Instant
+    """None began sooner."""
+    longest_us: Count
+
+
 class Group(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """Measurements with the same stamps and the same metrics, in order of time."""
 
@@ -82,6 +90,7 @@ class Group(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_default
     """In format 2: of the times, and then of each metric."""
     tick_us: Literal[1, 1000] = 1
     """The unit of the steps between times. They begin at the last multiple of it, up to `first_us`."""
+    long_requests: LongRequests | None = None
 
     @property
     def columns(self) -> tuple[Packing, ...]:
@@ -143,6 +152,7 @@ class Rows(NamedTuple):
     """Not empty, never decreasing, and less than 2**32 apart."""
     columns: Mapping[str, "array[int] | array[float]"]
     """Arrays of a `ColumnType`, as long as `times_us`."""
+    long_requests: LongRequests | None = None
 
 
 class _Reused(threading.local):
@@ -163,12 +173,13 @@ def encode_batch(
     """The caller keeps within `wire.limits`."""
     groups = []
     planes: list[tuple[str, int, bytes]] = []
-    for stamps, times_us, columns in rows:
+    for stamps, times_us, columns, long in rows:
         count = len(times_us)
         for column in (array("I", _columns.steps(array("q", times_us))), *columns.values()):
             planes.append((column.typecode, count, _columns.planes(column, column.itemsize)))
         types: tuple[ColumnType, ...] = tuple(column.typecode for column in columns.values())  # type: ignore[misc]
-        groups.append(Group(stamps, tuple(columns), types, count, times_us[0], times_us[-1]))
+        first_us, last_us = times_us[0], times_us[-1]
+        groups.append(Group(stamps, tuple(columns), types, count, first_us, last_us, long_requests=long))
     payload = pack_payload(planes) if groups else b""
     return msgspec.msgpack.encode(Batch(1, stream, seq, watermark_us, tuple(dropped), tuple(groups), payload))
 

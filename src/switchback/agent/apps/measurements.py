@@ -8,7 +8,7 @@ has kept its stamps for too long, and what it ran is no longer known to be what 
 import math
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from functools import lru_cache
 from operator import itemgetter
 from typing import Annotated, Any
@@ -20,9 +20,9 @@ from msgspec import Meta
 from switchback.agent.apps.signed_stamps import SignedStamps, Signer
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
-from switchback.timing import LONGEST_REQUEST_US
+from switchback.timing import IN_FLIGHT_US, LONGEST_REQUEST_US
 from switchback.wire import _columns
-from switchback.wire.batch import Rows
+from switchback.wire.batch import LongRequests, Rows
 from switchback.wire.labels import Columns, LabelLimit, with_labels
 from switchback.wire.limits import MAX_EXPERIMENTS, MAX_METRICS, Label
 from switchback.wire.stamp import Stamp, mixed_unless
@@ -33,7 +33,8 @@ MAX_AGE_US = 3600 * SECOND_US
 CLOCK_SLACK_US = SECOND_US
 _ROWS_A_TURN = 100
 
-Table = dict[tuple[tuple[Stamp, ...], tuple[str, ...], Columns], list[tuple[float, ...]]]
+_Shape = tuple[tuple[Stamp, ...], tuple[str, ...], Columns]
+Table = dict[_Shape, list[tuple[float, ...]]]
 """By stamps, metric names and labels: rows of a time, then the values."""
 
 
@@ -51,6 +52,7 @@ class RecordCall(msgspec.Struct, forbid_unknown_fields=True):
 
 class Sorted(msgspec.Struct):
     table: Table = msgspec.field(default_factory=lambda: defaultdict(list))
+    long_requests: dict[_Shape, LongRequests] = {}
     unstamped: int = 0
     """Had no stamps, or none that was signed with this agent's key."""
     stale: int = 0
@@ -96,7 +98,13 @@ def sort_out(call: RecordCall, signer: Signer, now_us: int, wall_us: int, into: 
             into.stale += 1
         values = [math.nan if value is None else value for value in each.metrics.values()]
         labels = _limit_under(stamps).columns(each.labels) if each.labels else ()
-        into.table[stamps, tuple(each.metrics), labels].append((min(time_us, now_us), *values))
+        shape, time_us = (stamps, tuple(each.metrics), labels), min(time_us, now_us)
+        into.table[shape].append((time_us, *values))
+        if signed and (took_us := time_us - signed.issued_us) > IN_FLIGHT_US:
+            known = into.long_requests.get(shape) or LongRequests(signed.issued_us, 0)
+            into.long_requests[shape] = LongRequests(
+                min(known.began_us, signed.issued_us), max(known.longest_us, took_us)
+            )
 
 
 @lru_cache(maxsize=16)
@@ -104,13 +112,13 @@ def _limit_under(stamps: tuple[Stamp, ...]) -> LabelLimit:
     return LabelLimit()
 
 
-def to_rows(table: Table) -> list[Rows]:
+def to_rows(table: Table, long_requests: Mapping[_Shape, LongRequests] = {}) -> list[Rows]:
     groups = []
     for (stamps, metrics, labels), rows in table.items():
         times_us, *columns = zip(*sorted(rows, key=itemgetter(0)), strict=True)
         arrays: list[Any] = [array(*_columns.values(bytearray(array("d", c)), 1, 0, False)) for c in columns]
         named = with_labels(dict(zip(metrics, arrays, strict=True)), labels, len(times_us))
-        groups.append(Rows(stamps, times_us, named))
+        groups.append(Rows(stamps, times_us, named, long_requests.get((stamps, metrics, labels))))
     return groups
 
 

@@ -22,6 +22,7 @@ import msgspec
 
 from switchback.agent.cache.actuator import Actuator, Lookups, Reading, driven
 from switchback.node.stamper import Decision, GrantState, Settings
+from switchback.timing import IN_FLIGHT_US
 from switchback.wire.batch import Dropped, Rows
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -31,8 +32,6 @@ MAX_WAITING_LOOKUPS = 4_000_000
 CRASH_US = 10_000_000
 """The first part of a serving cache's absence stays in doubt, which names the crash in the seal."""
 _UPTIME_ERROR_US = 2_000_000
-IN_FLIGHT_US = 100_000
-"""A span starts this late: a request that finishes just after a change may have used the cache before it."""
 
 
 SERVES_NOTHING = Reading({}, replica=True)

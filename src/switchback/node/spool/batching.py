@@ -8,10 +8,11 @@ from functools import lru_cache
 from itertools import chain, pairwise
 from typing import Any
 
+from switchback.node._request import long_requests_in
 from switchback.node.spool.page import WORD_BYTES, Table
 from switchback.spans import Spans
 from switchback.wire import _columns
-from switchback.wire.batch import TIME_BYTES, Rows
+from switchback.wire.batch import TIME_BYTES, LongRequests, Rows
 from switchback.wire.labels import with_labels
 from switchback.wire.limits import MAX_COLUMNS, MAX_GROUPS, MAX_LABEL_CHARACTERS, MAX_METRICS
 from switchback.wire.stamp import Status
@@ -36,7 +37,12 @@ def to_columns(table: Table, offset_us: int, floor_us: int, float32: Collection[
             name: array(*_columns.values(rows, width, 1 + index, name in float32))
             for name, index in _usable(shape.metrics)
         }
-        groups.append(Rows(shape.stamps, times_us, with_labels(columns, shape.labels, len(times_us))))
+        long = None
+        if shape.has_durations and (found := long_requests_in(rows, width)):
+            began_us = max(0, found[0] + offset_us)
+            # A row whose time was raised to `floor_us` took that much longer.
+            long = LongRequests(began_us, max(found[1], times_us[0] - began_us))
+        groups.append(Rows(shape.stamps, times_us, with_labels(columns, shape.labels, len(times_us)), long))
     return groups
 
 
@@ -71,15 +77,12 @@ def _usable(metrics: tuple[str, ...]) -> list[tuple[str, int]]:
 def part_at(groups: list[Rows], spans_us: Spans) -> tuple[list[Rows], list[Rows]]:
     """The confirmed rows within those spans, and all the others."""
     within, others = list[Rows](), list[Rows]()
-    for stamps, times_us, columns in groups:
-        confirmed = any(stamp.status is Status.CONFIRMED for stamp in stamps)
+    for group in groups:
+        times_us, confirmed = group.times_us, any(stamp.status is Status.CONFIRMED for stamp in group.stamps)
         cuts = [bisect_left(times_us, edge_us) for edge_us in chain(*spans_us)] if confirmed else []
         for index, (start, end) in enumerate(pairwise([0, *cuts, len(times_us)])):
             if start < end:
-                part = Rows(
-                    stamps, times_us[start:end], {name: data[start:end] for name, data in columns.items()}
-                )
-                (within if index % 2 else others).append(part)
+                (within if index % 2 else others).append(_between(group, start, end))
     return within, others
 
 
@@ -108,12 +111,13 @@ def split(groups: list[Rows], limit_bytes: int) -> Iterator[list[Rows]]:
 
 
 def _slices(group: Rows, limit_rows: int) -> Iterator[Rows]:
-    stamps, times_us, columns = group
-    start = 0
+    times_us, start = group.times_us, 0
     while start < len(times_us):
         end = min(start + limit_rows, bisect_left(times_us, times_us[start] + MAX_SPAN_US))
-        if end - start == len(times_us):
-            yield group
-        else:
-            yield Rows(stamps, times_us[start:end], {name: data[start:end] for name, data in columns.items()})
+        yield group if end - start == len(times_us) else _between(group, start, end)
         start = end
+
+
+def _between(group: Rows, start: int, end: int) -> Rows:
+    columns = {name: data[start:end] for name, data in group.columns.items()}
+    return group._replace(times_us=group.times_us[start:end], columns=columns)

@@ -36,6 +36,8 @@ class Shape(msgspec.Struct, frozen=True, array_like=True, gc=False):
     metrics: tuple[str, ...]
     labels: tuple[str, ...] = ()
     """The names of the columns that stand for them in a batch. They take no room in a row."""
+    has_durations: bool = False
+    """The last digits of a row's time say how long its request took. Those of 0.4.0 mean nothing."""
 
     @property
     def words(self) -> int:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.ledger import Ledger
+from switchback.ledger.long_requests import lengthened
 from switchback.ledger.records import Deliver, Open, Withdraw
 from switchback.ledger.refold import Refold, doubt_edges_us, everything, slices_reached
 from switchback.ledger.seal import Doubt
@@ -67,6 +68,7 @@ class Refolder:
             taken = None
             if doubts := (doubts_of or ledger.state.caches.doubts)(plan):
                 tally = ledger.tally(plan.experiment, plan.block)
+                doubts = lengthened(doubts, tally)
                 question = _Question(plan, doubts, sum(tally.confirmed[: slices_reached(plan, doubts)]))
                 if doubt_edges_us(doubts) == [plan.start_us, plan.end_us] or (
                     question.confirmed

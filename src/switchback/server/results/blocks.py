@@ -26,6 +26,7 @@ from switchback.api.blocks import (
 )
 from switchback.ledger.histogram import bucket_bounds
 from switchback.ledger.seal import MetricSummary, Missing, Seal
+from switchback.ledger.shards import shard_name
 from switchback.schedule.plan import KEPT, OTHER_VALUES, label_key
 from switchback.server.results.reader import Reader, read_ahead
 from switchback.server.results.summaries import Line
@@ -122,7 +123,11 @@ def detail(seal: Seal) -> SealDetail:
         slice_confirmed=seal.confirmed,
         slice_excluded=seal.excluded,
         metrics={name: _metric_detail(summary) for name, summary in seal.metrics.items()},
-        doubts=[Unconfirmed(doubt.cache, doubt.from_us, doubt.to_us) for doubt in seal.doubts],
+        doubts=[Unconfirmed(doubt.cache, doubt.from_us, doubt.to_us) for doubt in seal.doubts]
+        + [
+            Unconfirmed(d.cache, d.from_us, d.to_us, shard_name(seal.cluster, d.shard))
+            for d in seal.shard_doubts
+        ],
         gone=[GoneStream(gone.stream, gone.node, gone.since_us) for gone in seal.gone],
         unlisted=seal.unlisted,
         unlisted_gone=seal.unlisted_gone,

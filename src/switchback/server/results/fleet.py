@@ -149,9 +149,8 @@ def _unconfirmed(seal: Seal) -> UnconfirmedBlock | None:
         if reason not in _WITHDRAWN and (count := sum(by_slice[KEPT]))
     }
     edges_us = seal.plan.edges_us()
-    caches = {
-        d.cache for d in seal.doubts if d.to_us > edges_us[KEPT.start] and d.from_us < edges_us[KEPT.stop]
-    }
+    doubts = *seal.doubts, *seal.shard_doubts
+    caches = {d.cache for d in doubts if d.to_us > edges_us[KEPT.start] and d.from_us < edges_us[KEPT.stop]}
     if not counts and not caches:
         return None
     total = sum(sum(row[KEPT]) for row in (seal.confirmed, *seal.excluded.values()))

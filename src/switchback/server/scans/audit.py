@@ -28,6 +28,7 @@ from switchback.segments.store import SegmentStore
 from switchback.server.scans.scan import Scan, late_notes, published_seals, unexpired
 
 _Doubts = dict[tuple[str, int], tuple[Doubt, ...]]
+"""By block."""
 
 
 class _Closed(NamedTuple):
@@ -51,10 +52,11 @@ async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
         parts, stretches, expired = await unexpired(store, scan)
         left = {block for part in parts for block in part.digests}
         for part in parts:
-            published, doubts = {}, {}
+            published, doubts = {}, {start: _Doubts() for start in part.heads}
             async for seal in published_seals(store, part):
                 published[seal.plan.block] = seal.digest()
-                doubts[seal.plan.place] = seal.doubts
+                for start, own in doubts.items():
+                    own[seal.plan.place] = seal.doubts_in(start)
             last = max(part.digests)
             async for seal, logged in _recomputed(store, part, doubts):
                 if (block := seal.plan.block) in left:
@@ -124,9 +126,11 @@ def _as_planned(scan: Scan, seal: Seal, plan: BlockPlan | None) -> BlockPlan | N
     return msgspec.structs.replace(plan, metrics=tuple(name for name in plan.metrics if name not in markers))
 
 
-async def _recomputed(store: SegmentStore, scan: Scan, doubts: _Doubts) -> AsyncIterator[tuple[Seal, str]]:
+async def _recomputed(
+    store: SegmentStore, scan: Scan, doubts: dict[str, _Doubts]
+) -> AsyncIterator[tuple[Seal, str]]:
     """The scan's seals, each with the digest that its owner logged. The shards are replayed side by side."""
-    replays = {start: _replay(store, scan, head, doubts) for start, head in scan.heads.items()}
+    replays = {start: _replay(store, scan, head, doubts[start]) for start, head in scan.heads.items()}
     async for first, at_us, logged in replays[FIRST]:
         parts = [first]
         while (start := parts[-1].end) != END:

@@ -64,21 +64,24 @@ class _ParquetStream:
 
 async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
     plans: dict[int, BlockPlan] = {}
-    doubts: dict[int, list[int]] = {}
+    doubts: dict[str, dict[int, list[int]]] = {start: {} for start in scan.heads}
     counted = 0
     parts, stretches, expired = await unexpired(store, scan)
     for part in parts:
         async for seal in published_seals(store, part):
             plans[seal.plan.block] = seal.plan
-            doubts[seal.plan.block] = doubt_edges_us(seal.doubts)
+            shared = doubt_edges_us(seal.doubts)
+            for start, own in doubts.items():
+                own[seal.plan.block] = doubt_edges_us(seal.doubts_in(start)) if seal.shard_doubts else shared
             counted += sum(seal.counts.values())
     late_in = await late_by_shard(store, scan)
 
     unsealed_us = [*scan.lost_spans_us, (await _others_open_us(store, scan), sys.maxsize)]
-    rows = RawRows(scan.history, scan.cluster, plans, doubts, unsealed_us)
+    rows = RawRows(scan.history, scan.cluster, plans, unsealed_us)
     raw = _ParquetStream("raw", rows.schema, **rows.parquet_options)
     late = 0
     for start, some in stretches.items() if plans else ():
+        rows.doubt_edges_us = doubts[start]
         late += sum(late_in[start][block] for block in plans)
         async for _ in _gather(store, scan, some, plans, rows, late):
             for chunk in raw.write(rows.take()):

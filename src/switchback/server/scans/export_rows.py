@@ -81,19 +81,19 @@ class RawRows:
         history: History,
         cluster: str,
         plans: Mapping[int, BlockPlan],
-        doubt_edges_us: Mapping[int, list[int]],
         hold_back_us: Sequence[tuple[int, int]],
     ) -> None:
         self.opened = self.sealed = -1
         """The last block that the log has opened, and sealed, at the point where it is being read."""
         self.repeated = range(0)
         """Sealed blocks whose time has come again there. A row in that time is none of theirs."""
+        self.doubt_edges_us: Mapping[int, list[int]] = {}
+        """By block, for the shard whose log is being read."""
         self.count = self.counted = self.late = self.held_back = 0
         self.late_by_block: Counter[int] = Counter()
         self._grid = history.experiment
         self._cluster = cluster
         self._plans = plans
-        self._doubt_edges_us = doubt_edges_us
         self._hold_back_us = hold_back_us
         self._declared = sorted(
             {name for version in history.versions for name in version.experiment.recorded_metrics}
@@ -197,7 +197,7 @@ class RawRows:
                 until_us = plan.start_us + plan.washout_us
             elif time_us < plan.end_us - plan.guard_us:
                 until_us, name = plan.end_us - plan.guard_us, "included"
-        edges_us = self._doubt_edges_us.get(block, [])
+        edges_us = self.doubt_edges_us.get(block, [])
         passed = bisect_right(edges_us, time_us)
         until_us = min([until_us, *edges_us[passed : passed + 1]])
         held_back = any(from_us <= time_us < to_us for from_us, to_us in self._hold_back_us)

@@ -43,7 +43,7 @@ def sealed_schema() -> Any:
             "raw_expired": pa.bool_(),
             "excluded_by_reason": pa.map_(text, _INT),
             "missing": pa.list_(pa.struct(gap)),
-            "doubts": pa.list_(pa.struct({"cache": text, "from_us": _INT, "to_us": _INT})),
+            "doubts": pa.list_(pa.struct({"cache": text, "from_us": _INT, "to_us": _INT, "shard": text})),
             "roster": pa.list_(pa.struct({"stream": text, "node": text, "role": text})),
             "unlisted": _INT,
             "gone": pa.list_(pa.struct({"stream": text, "node": text, "since_us": _INT})),
