@@ -83,8 +83,8 @@ def test_the_batch_format_is_pinned():
     assert msgspec.msgpack.decode(BATCH)[:6] == [
         *(1, "a", 0, T0 + 40 * S, []),
         [
-            [[["e", 1, 0, 0, 0]], ["x"], ["d"], 2, T0 + 20 * S, T0 + 30 * S, [], 1],
-            [[], ["x"], ["B"], 1, T0 + 31 * S, T0 + 31 * S, [], 1],
+            [[["e", 1, 0, 0, 0]], ["x"], ["d"], 2, T0 + 20 * S, T0 + 30 * S, [], 1, None],
+            [[], ["x"], ["B"], 1, T0 + 31 * S, T0 + 31 * S, [], 1, None],
         ],
     ]
     assert unpack_payload(batch).hex() == "0080009600980000" + "0000" * 6 + "f8043f40" + "0000000001"
