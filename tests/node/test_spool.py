@@ -370,8 +370,8 @@ async def test_a_batch_that_rots_on_disk_is_not_sent():
         node = await world.ready_node()
         world.set("dead")
         await node.serve(60, rate=1000)
-        log = node.folder.files["cuts-0000000001"]
-        log[1000] ^= 1
+        entry = next(each for each in node.stream.spool.backlog.entries.values() if each.data is None)
+        node.folder.files[f"cuts-{entry.file:010}"][entry.offset_bytes + 800] ^= 1
         world.set("up")
         assert not await node.stream.flush(60)
         assert (node.stream.stats().dropped, node.received.gaps) == (1000, 1)
