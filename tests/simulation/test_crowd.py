@@ -1,5 +1,7 @@
 """Slowness never makes work, for 24,000 streams on three 2-core servers. All times here are virtual."""
 
+from itertools import chain
+
 import pytest
 
 from verification.simulation.crowd import crowd
@@ -34,4 +36,6 @@ def test_it_finds_the_storm_if_the_heartbeat_waits_behind_the_work(monkeypatch):
     monkeypatch.setattr(Process, "spend", spend_together)
     found = [simulate(crowd(seed, "swamped")) for seed in (1, 2)]
     assert all(each.wrongly_down > 0 and each.handshakes_a_stream > LIMITS["swamped"][1] for each in found)
-    assert any(each.wrongly_moved for each in found)  # Only if some other server is able just then.
+    # A shard moves only if some other server is able just then, which is so in about every other history.
+    more = (simulate(crowd(seed, "swamped")) for seed in range(3, 11))
+    assert any(each.wrongly_moved for each in chain(found, more))
