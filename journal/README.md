@@ -267,7 +267,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
 - [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
-- [A long request across an agent's flip can be included under the other arm](bug-long-request-across-a-flip.md)
+- [A long request across an agent's flip was included under the other arm](bug-long-request-across-a-flip.md)
 - [Agents that each scraped their own 127.0.0.1 counted one machine](bug-loopback-targets-count-one-machine.md)
 - [Many long cluster names crashed every server for good](bug-many-clusters-crash-the-assigner.md)
 - [Credentials within the limits crashed the workers for good](bug-many-credentials-kill-the-workers.md)

@@ -134,8 +134,9 @@ class Stored:
                 if isinstance(record, Deliver):
                     batch = msgspec.msgpack.decode(record.batch, type=Batch)
                     log.batches.append((position, batch, record.batch))
-                    if batch.copy_of in self._sent and not batch.groups:
-                        batch = msgspec.msgpack.decode(self._sent[batch.copy_of], type=Batch)
+                    emptied = batch.copy_of is not None and not batch.groups
+                    if emptied and (sent := self._sent.get(identity(record.batch))):
+                        batch = msgspec.msgpack.decode(sent, type=Batch)
                         log.only_totalled += rows_of(batch, position, record.shift_us, step.at_us)
                     rows = rows_of(batch, position, record.shift_us, step.at_us)
                     log.rows += (row._replace(clock_in_doubt=record.clock_in_doubt) for row in rows)
@@ -183,10 +184,10 @@ class Stored:
         return commits[::-1]
 
 
-def identity(data: bytes) -> int:
-    """The same for a batch and for every smaller copy of it."""
-    copy_of = msgspec.msgpack.decode(data, type=Batch).copy_of
-    return zlib.crc32(data) if copy_of is None else copy_of
+def identity(data: bytes) -> tuple[str, int, int]:
+    """The same for a batch and for every smaller copy of it. In a long run, two checksums may be alike."""
+    batch = msgspec.msgpack.decode(data, type=Batch)
+    return batch.stream, batch.seq, zlib.crc32(data) if batch.copy_of is None else batch.copy_of
 
 
 def rows_of(batch: Batch, position: int, shift_us: int, arrived_us: int) -> Iterator[Row]:

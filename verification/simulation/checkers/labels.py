@@ -75,10 +75,10 @@ def _floored_times(evidence: Evidence, log: Log) -> Iterator[str]:
     )
     cut = {identity(data): data for client in evidence.clients.values() for data in client.acknowledged}
     watermarks_us: dict[tuple[str, int], int] = {}
-    for _, copy, _ in log.batches:
+    for _, copy, data in log.batches:
         watermarks_us[copy.stream, copy.seq] = copy.watermark_us or 0
-        if copy.groups and copy.copy_of in cut:
-            exact = msgspec.msgpack.decode(cut[copy.copy_of], type=Batch)
+        if copy.groups and copy.copy_of is not None and identity(data) in cut:
+            exact = msgspec.msgpack.decode(cut[identity(data)], type=Batch)
             watermark_us = watermarks_us.get((copy.stream, copy.seq - 1), 0)
             liars = [each for each in evidence.clients.values() if each.clock_lied and each.owns(copy.stream)]
             for client in liars:
