@@ -7,7 +7,7 @@
 **Cause.** Every new run id was taken for a restart.
 
 **Fix.** A new instance whose uptime is longer than the gap is another server. What the first is owed is kept apart, named by `halt` and `status`, and paid if
-the address returns. It is kept only in memory, so restarting the agent clears it. Keeping it in the ordinary debt lost: that would undo a treatment that was
+the address returns. It is kept in the ledger until the name is retired. A first fix kept it only in memory, and another tester showed that any restart forgot it. Keeping it in the ordinary debt lost: that would undo a treatment that was
 later shipped on the second server.
 
 **Test.** `test_a_server_that_the_address_has_left_is_named_and_restored_when_it_returns`, in `tests/agent/test_whose_debt.py`.

@@ -12,3 +12,5 @@ connected, and a rollback within ten seconds of its coming or going is lifted. E
 starts too.
 
 **Test.** The three tests of rollbacks and `test_a_treatment_that_lands_just_after_its_reading_is_kept`, in `tests/agent/test_late_writes.py`.
+
+A second tester had a rollback undone 4 s after a hand-over. So the ten seconds now reach only backwards, and forwards it is one reading and a second.

@@ -11,3 +11,6 @@
 read the cache for it.
 
 **Test.** The first two in `tests/agent/test_whose_debt.py`.
+
+**A regression on the way.** The first fix let a report about another server replace the file too, so a failback left treatment on. A second tester found that. The report must now be of the
+file's own server, unless that has restarted (`test_an_agent_on_another_server_does_not_cancel_what_a_folder_owes`).

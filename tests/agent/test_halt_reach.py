@@ -88,7 +88,11 @@ def test_a_successor_has_taken_a_setting_over_only_while_an_agent_works(rig):
     rig.create("next", block="2s", arms=POOLS, clusters=("a",), more="auto_halt = false")
     until(lambda: {each["state"] for each in rig.json("list")} == {"running"})
     assert rig.cli("halt", "e", check=False).returncode == 1
+    (rig.folder / "pool.json").rename(rig.folder / "unreadable.json")
     agent.start()
+    until(lambda: "Cannot read it" in str(rig.json("status")))
+    assert rig.cli("halt", "e", check=False).returncode == 1
+    (rig.folder / "unreadable.json").rename(rig.folder / "pool.json")
     until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
 
 

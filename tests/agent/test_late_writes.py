@@ -91,13 +91,14 @@ def test_an_overlapping_hand_over_is_no_rollback(rig, cache):
 
 
 def test_only_a_rollback_that_comes_with_another_agent_is_put_down_to_it():
-    handovers = Handovers()
+    handovers = Handovers(S)
     assert handovers.explain(["alone"], False, 0) == set()
     assert handovers.explain(["as it came"], True, 60 * S) == {"as it came"}
     assert handovers.explain(["between"], True, 120 * S) == set()
     assert handovers.explain(["as it left"], True, 180 * S) == set()
     assert handovers.explain([], False, 181 * S) == {"as it left"}
-    assert handovers.explain(["later"], False, 240 * S) == set()
+    assert handovers.explain(["later"], False, 185 * S) == {"as it left"}
+    assert handovers.explain([], False, 240 * S) == set()
 
 
 def test_two_deployments_under_one_name_do_not_vouch_for_each_other(rig):

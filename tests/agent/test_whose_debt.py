@@ -1,8 +1,11 @@
 """Control is owed to the server that had treatment, by the latest word on it."""
 
+import signal
 import subprocess
 import sys
 import time
+
+import pytest
 
 from tests.agent.rig import LFU, LRU, Agent, Cache, free_port
 from tests.agent.test_halt_reach import kill_with_its_watchdog
@@ -50,7 +53,21 @@ def test_a_cache_that_was_retired_on_treatment_is_restored_from_its_folder(rig, 
     until(lambda: cache.policy() == LRU)
 
 
-def test_a_server_that_the_address_has_left_is_named_and_restored_when_it_returns(rig, cache):
+def test_an_agent_on_another_server_does_not_cancel_what_a_folder_owes(rig, cache):
+    own = "--cluster", rig.create(), "--name", "v"
+    first = Agent(rig, *own, "--valkey", cache.url, "--state-dir", rig.folder / "one")
+    until(lambda: cache.policy() == LFU)
+    kill_with_its_watchdog(first)
+    second = Agent(rig, *own, "--valkey", Cache(rig).url, "--state-dir", rig.folder / "two")
+    until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
+    second.process.terminate()
+    second.process.wait(60)
+    first.start()
+    until(lambda: cache.policy() == LRU, patience_s=30)
+
+
+@pytest.mark.parametrize("stop", [None, signal.SIGTERM, signal.SIGKILL])
+def test_a_server_that_the_address_has_left_is_named_and_restored_when_it_returns(rig, cache, stop):
     other, port = Cache(rig), free_port()
     until(lambda: other.client.info()["uptime_in_seconds"] > 8)
 
@@ -63,10 +80,17 @@ def test_a_server_that_the_address_has_left_is_named_and_restored_when_it_return
         return proxy
 
     proxy = lead_to(cache)
-    Agent(rig, "--cluster", rig.create(), "--name", "v", "--valkey", f"valkey://127.0.0.1:{port}")
+    agent = Agent(rig, "--cluster", rig.create(), "--name", "v", "--valkey", f"valkey://127.0.0.1:{port}")
     until(lambda: cache.policy() == LFU)
     proxy = lead_to(other, proxy)
     until(lambda: other.policy() == LFU)
+    if stop:
+        until(lambda: rig.troubles() == {"v": "left_on_treatment"})
+        agent.process.send_signal(stop)
+        agent.process.wait(60)
+        until(lambda: other.policy() == LRU)
+        agent.start()
+        until(lambda: other.policy() == LFU)
     halt = rig.cli("halt", "e", check=False)
     assert halt.returncode == 1 and "moved to another server" in halt.stderr
     assert (cache.policy(), other.policy()) == (LFU, LRU)

@@ -29,7 +29,7 @@ class Watched:
     async def start(cls, servers=1):
         self = cls()
         self.world = world = await started(servers)
-        experiment = world.experiment("alpha", [CLUSTER], block_us=S, blocks=900)
+        experiment = world.experiment("alpha", [CLUSTER], block_us=S, blocks=1200)
         await world.users.write("create", msgspec.structs.replace(experiment, auto_halt=True))
         self.node = await RawClient.join(world)
         self.machine = world.install.owner(CLUSTER)
@@ -121,10 +121,11 @@ async def test_treatment_is_withheld_while_the_watch_keeps_starting_afresh_but_n
     age_s, withheld_s
 ):
     watched = await Watched.start()
-    await watched.run(BLIND_AFTER_S - 5, None)
-    for second in range(0, 140, 5):
-        await watched.run(5, Watching(age_s=second))
-        assert not watched.withheld
+    for lasts_s in 50, 50, 140:
+        await watched.run(BLIND_AFTER_S - 5, None)
+        for second in range(0, lasts_s, 5):
+            await watched.run(5, Watching(age_s=second))
+            assert not watched.withheld
     await watched.run(withheld_s + 2, Watching(age_s=age_s))
     assert watched.withheld and "afresh" in watched.core.faults()[0]
     await watched.run(3, Watching())

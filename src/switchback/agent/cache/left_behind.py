@@ -1,33 +1,44 @@
 """Servers that may be on treatment, and that the cache's address has stopped leading to. No I/O.
 
 An address that follows a primary can move, and move back. What the first server is owed says nothing about
-the second, where the operator may by then have shipped the treatment.
+the second, where the operator may by then have shipped the treatment. So it is kept apart from the agent's
+own debt, and joins that only in the ledger.
 """
 
+import msgspec
+
 from switchback.agent.cache.debt import Debt
+from switchback.wire.vouch import MAX_DEBT_BYTES
 
 EXPLAINED = (
     "Its address has moved to another server, and the one before may be on treatment. The agent restores "
-    "that if the address leads to it again. Or put it on control by hand, and restart the agent."
+    "that if the address leads to it again. If it is gone or on control, stop the agent, `--retire` its "
+    "name, and start it again."
 )
 
 
-class LeftBehind:
-    def __init__(self) -> None:
-        self._debts: dict[str, Debt] = {}
-        """By instance."""
+class LeftBehind(msgspec.Struct):
+    left_behind: dict[str, Debt] = {}
+    """By instance."""
+
+    @staticmethod
+    def of(stored: bytes) -> "LeftBehind":
+        return msgspec.json.decode(stored or b"{}", type=LeftBehind)
 
     def __bool__(self) -> bool:
-        return bool(self._debts)
+        return bool(self.left_behind)
 
     def add(self, instance: object, debt: Debt) -> None:
-        self._debts[str(instance)] = debt
+        self.left_behind[str(instance)] = debt
 
     def take(self, instance: object) -> Debt:
-        return self._debts.pop(str(instance), Debt())
+        return self.left_behind.pop(str(instance), Debt())
 
-    def named_in(self, debt: Debt) -> Debt:
-        """For `halt` to see their settings. It lists no value of ours for them, so no agent sets them."""
-        for each in self._debts.values():
+    def stored_with(self, debt: Debt) -> bytes:
+        """`halt` sees their settings in the debt. No value of ours is listed there, so no agent sets them."""
+        if not self:
+            return debt.encode()
+        for each in self.left_behind.values():
             debt = debt.merged(Debt().adding(each.control, ()))
-        return debt
+        whole = msgspec.json.encode(msgspec.structs.asdict(debt) | msgspec.structs.asdict(self))
+        return whole if len(whole) <= MAX_DEBT_BYTES else debt.encode()

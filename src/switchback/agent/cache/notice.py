@@ -6,6 +6,8 @@ import contextlib
 import msgspec
 from msgspec.structs import replace
 
+from switchback.agent.cache.debt import Debt
+from switchback.agent.cache.left_behind import LeftBehind
 from switchback.agent.cache.observer import Observations
 from switchback.agent.stream import link_config_of, open_stream
 from switchback.config import ClientConfig
@@ -38,7 +40,9 @@ async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> N
     now = stream.now() if stream.ready else None
     if now and (last := stream.first_state):
         state = replace(state, at_us=now.high_us, rolled_back=last.rolled_back, members=last.members)
-        state = replace(state, agent=0 if retire else last.agent)  # Only a watchdog has read the cache.
+        if not retire:  # It is the watchdog, which has read the cache.
+            debt = LeftBehind.of(last.debt).stored_with(msgspec.json.decode(state.debt or b"{}", type=Debt))
+            state = replace(state, debt=debt, agent=last.agent, instance=last.instance)
         report = CacheReport(retired_us=now.high_us if retire else None, state=state)
         stream.cut((), Observations(report), now.low_us)
     if not (await stream.close(sending, TIMEOUT_S if now else 0) and now):

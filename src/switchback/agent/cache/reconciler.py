@@ -82,6 +82,8 @@ class Reconciler:
         self._poll_us = poll_us
         self._clock = clock
         self._debt = watch.duty.debt
+        self._owed_instance = self._debt.instance
+        """By its folder."""
         self._written = self._recorded = Debt()
         """What the disk has, and what the ledger is sure to have."""
         self._inherited = self._stopping = False
@@ -97,7 +99,7 @@ class Reconciler:
         self._unseen_control = frozenset[str]()
         """Those for which control was written, and has not been read back."""
         self._rolled_back = frozenset[str]()
-        self._handovers = rollbacks.Handovers()
+        self._handovers = rollbacks.Handovers(poll_us)
         self._twin: Membership | None = None
         """The driver that has this server, under another of its addresses."""
         self._retry_us: dict[str, int] = {}
@@ -143,7 +145,8 @@ class Reconciler:
 
     async def _step(self) -> int:
         """Return when to take the next."""
-        self._inherit()
+        if not self._debt:
+            self._inherit(None)
         self._beat()
         said, self._troubles, self._foreign = self._troubles, {}, ""
         began_us = self._clock.monotonic_us()
@@ -153,6 +156,7 @@ class Reconciler:
         except ActuatorError as error:
             reading = error
         ended_us = self._clock.monotonic_us()
+        self._inherit(reading if isinstance(reading, Reading) else None)
         grant_state = self._stream.grant_state
         decisions, until_us = due(grant_state, ended_us)
         self._note_unaffected()
@@ -199,7 +203,7 @@ class Reconciler:
             debt = self._debt
             if debt.saved or self._unseen or debt.to_restore(self._actuator, last):
                 self._left_behind.add(last.instance, debt)
-            self._debt = debt.merged(self._left_behind.take(reading.instance))
+        self._debt = self._debt.merged(self._left_behind.take(reading.instance))
 
     def _claim(self, reading: Reading) -> None:
         """What one server is owed goes to whichever of its addresses drives it."""
@@ -230,7 +234,7 @@ class Reconciler:
             self._answer = await asyncio.to_thread(dry_run.answer, self._actuator, question)
             self._stream.cut_wanted.set()
 
-    def _inherit(self) -> None:
+    def _inherit(self, reading: Reading | None) -> None:
         """The ledger knows what the last agent owed, even if its folder was lost with it."""
         if self._inherited or not self._stream.ready:
             return
@@ -240,8 +244,11 @@ class Reconciler:
         self._rolled_back |= set(state.rolled_back)
         stored, now = msgspec.json.decode(state.debt or b"{}", type=Debt), self._stream.now()
         assert now
-        # It applies nothing that the ledger lacks, so another agent's later word is the whole truth.
-        if state.agent and state.at_us > now.high_us - self._state_dir.owed_age_us() + _CLOCK_ERROR_US:
+        self._left_behind.left_behind |= left_behind.LeftBehind.of(state.debt).left_behind
+        is_later = state.at_us > now.high_us - self._state_dir.owed_age_us() + _CLOCK_ERROR_US
+        restarted = reading and reading.instance != self._owed_instance
+        # No agent applies what the ledger lacks, so its later word on this server is the whole truth.
+        if state.agent and is_later and (restarted or state.instance == digest_of(self._owed_instance)):
             self._debt, self._unseen = stored, stored.movable
         else:
             before, self._debt = self._debt, self._debt.merged(stored)
@@ -261,7 +268,7 @@ class Reconciler:
             texts = {trouble: text for text, trouble in self._troubles.items()}
             worst = next((trouble for trouble in get_args(Trouble) if trouble in texts), None)
             detail = (texts[worst] if worst else self._foreign)[:MAX_DETAIL_CHARACTERS]
-            debt = self._left_behind.named_in(self._debt).encode()
+            debt = self._left_behind.stored_with(self._debt)
             last, rolled_back = self._observer.state or CacheState(0), tuple(sorted(self._rolled_back))
             instance = None if self._observer.unreadable or not self._last else self._last.instance
             self._observer.state = CacheState(
@@ -381,7 +388,7 @@ class Reconciler:
     ) -> dict[str, Settings]:
         """The values to hold for each experiment. It takes on their debt."""
         wanted: dict[str, Settings] = {}
-        if self._stream.has_committed(self._left_behind.named_in(self._debt).encode()):
+        if self._stream.has_committed(self._left_behind.stored_with(self._debt)):
             self._recorded = self._debt
         now = self._stream.now()
         for grant in self._stream.grant_state.experiments:

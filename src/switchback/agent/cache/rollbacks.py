@@ -19,7 +19,9 @@ HANDOVER_US = 10 * SECOND_US
 class Handovers:
     """Another agent of the same name sets control as it starts, and again as it stops."""
 
-    def __init__(self) -> None:
+    def __init__(self, poll_us: int) -> None:
+        self._late_us = poll_us + SECOND_US
+        """A killed agent's watchdog writes just after it has left."""
         self._overlaps, self._changed_us = False, -math.inf
         self._rolled_back_us: dict[str, int] = {}
 
@@ -29,9 +31,8 @@ class Handovers:
             self._overlaps, self._changed_us = overlaps, now_us
         recent = {name: us for name, us in self._rolled_back_us.items() if now_us - us <= HANDOVER_US}
         self._rolled_back_us = recent | dict.fromkeys(new, now_us)
-        return {
-            name for name, us in self._rolled_back_us.items() if abs(us - self._changed_us) <= HANDOVER_US
-        }
+        span_us = self._changed_us - HANDOVER_US, self._changed_us + self._late_us
+        return {name for name, us in self._rolled_back_us.items() if span_us[0] <= us <= span_us[1]}
 
 
 def after_change(

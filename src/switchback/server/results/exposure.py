@@ -31,6 +31,7 @@ class Owing(msgspec.Struct, frozen=True, array_like=True):
     settings: list[str]
     has_agent: bool
     failure: str
+    has_trouble: bool = False
 
 
 class Unconfirmed(msgspec.Struct, frozen=True, array_like=True):
@@ -62,7 +63,9 @@ class Reach(msgspec.Struct, frozen=True):
 def reach_of(shard: OwnedShard) -> Reach:
     state, agents = shard.state, {each.hello.node for each in shard.senders.agents()}
     owing = [
-        Owing(name, _owed(cache.state.debt), name in agents, _why_unpaid(cache.state))
+        Owing(
+            name, _owed(cache.state.debt), name in agents, _why_unpaid(cache.state), bool(cache.state.trouble)
+        )
         for name, cache in sorted(state.caches.known.items())
         if cache.state and cache.state.debt and (cache.retired_us is None or cache.left_on_treatment)
     ]
@@ -141,7 +144,7 @@ def exposures(
         taken = _settings(each for each in running if cluster in each.weights)
         ours = _settings(version.experiment for version in history.versions)
         for owing in reach.owing:
-            handed_over = taken if owing.has_agent and not owing.failure else set()
+            handed_over = taken if owing.has_agent and not (owing.failure or owing.has_trouble) else set()
             if (ours - handed_over).intersection(owing.settings):
                 yield _of_cache(cluster, owing)
         for each in [
