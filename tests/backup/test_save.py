@@ -331,3 +331,18 @@ def test_a_server_that_was_rolled_back_frees_nothing_on_a_full_disk(moments, tmp
     with pytest.raises(InputError, match="left alone"):
         back_up(folder, first.fetch, msgspec.structs.replace(new.snapshot, entries=entries))
     assert check(folder) == before
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the chapter says where those steps begin."
+)
+def test_the_steps_after_a_lost_chapter_are_in_the_backup(moments, tmp_path):
+    folder, moment = BackupFolder(tmp_path), moments[1]
+    head = heads_of(moment.snapshot)["busy"]
+    lost = head.checkpoint.chapter
+
+    async def lacking(refs):
+        return b"".join([bytes(ref.size) if ref == lost else await moment.fetch([ref]) for ref in refs])
+
+    back_up(folder, lacking, moment.snapshot)
+    assert folder.find(head.tail)
