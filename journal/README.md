@@ -204,6 +204,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
 - [One cut link between servers kept a dead node from being named](bug-cut-link-excuses-every-silence.md)
 - [With one link between servers cut, `halt` failed though all was on control](bug-cut-link-fails-a-halt.md)
+- [An old Sentinel primary serves the clients that are cut off with it](bug-cut-off-primary-serves-on.md)
 - [A server that took no calls kept its shards, and healthy nodes were named](bug-deaf-server-keeps-shards.md)
 - [A death went unnamed if a later span had been named first](bug-death-behind-a-later-span.md)
 - [A door that had lost etcd and one peer sent all its nodes away](bug-doors-empty-without-etcd-and-a-peer.md)

@@ -161,7 +161,7 @@ async def _serve(
         actuator = target.open()
         observer = CacheObserver(actuator, options.max_gap_us, options.hit_metric)
         if membership.absent_us:
-            observer.note_absence(*membership.absent_us, membership.unlisted_us)
+            observer.note_absence(*membership.absent_us, membership.unlisted_us, membership.left_as)
         driver = Reconciler(
             actuator, observer, stream, state_dir, watch, membership, options.poll_us, link_config.clock
         )

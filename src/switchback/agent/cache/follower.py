@@ -14,11 +14,12 @@ from pathlib import Path
 
 import msgspec
 
+from switchback.agent.cache.actuator import Reading
 from switchback.agent.cache.membership import Membership
 from switchback.agent.cache.observer import SERVES_NOTHING, CacheObserver, Look, digest_of
 from switchback.agent.cache.sentinels import SecondOpinions
 from switchback.agent.cache.targets import ValkeyTarget
-from switchback.agent.cache.topology import Contact, Deployment, Topology
+from switchback.agent.cache.topology import MAX_MEMBERS, Contact, Deployment, Topology
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US
@@ -75,6 +76,8 @@ class Follower:
         self._complete = True
         """No server can be serving but the topology's members."""
         self._drivers: dict[str, Membership] = {}
+        self._left_as: dict[str, Reading] = {}
+        """The last reading of each server that the Sentinels have given up, oldest first."""
         self._recorded: tuple[str, ...] = ()
         """The servers that the ledger is sure to name to the next agent. No other may get treatment."""
         self._inherited = self._has_looked = False
@@ -196,14 +199,18 @@ class Follower:
         absent_us = (self._known_since_us, self._known_until_us) if self._known_since_us else None
         for address in sorted(set(addresses) - self._drivers.keys()):
             unlisted_us = SENTINEL_LEARNS_US if self._deployment.sentinel else 0
-            self._drivers[address] = Membership(absent_us, unlisted_us, self._drivers.values(), listed=False)
+            fellows, left_as = self._drivers.values(), self._left_as.pop(address, None)
+            self._drivers[address] = Membership(absent_us, unlisted_us, fellows, left_as, listed=False)
             tasks.create_task(self._run_driver(address))
 
     async def _run_driver(self, address: str) -> None:
         try:
             await self._drive(address, self._deployment.member(address), self._drivers[address])
         finally:
-            del self._drivers[address]
+            gone = self._drivers.pop(address)
+            last = (gone.observer and gone.observer.last_reading) or gone.left_as
+            if last and self._deployment.sentinel:
+                self._left_as = dict([*self._left_as.items(), (address, last)][-MAX_MEMBERS:])
 
     def _follow(self, tasks: asyncio.TaskGroup) -> None:
         members = self._topology.members

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
+from switchback.agent.cache.actuator import Reading
 from switchback.agent.cache.debt import Debt
 from switchback.agent.cache.observer import CacheObserver
 
@@ -16,6 +17,8 @@ class Membership:
     """It may have served for so much of that span's end, before its deployment knew of it."""
     fellows: Collection["Membership"] = ()
     """Of every driver in its deployment."""
+    left_as: Reading | None = None
+    """Its last reading, if Sentinels once gave it up. Clients that were cut off with it may have used it."""
     listed: bool = True
     """Until its deployment and the ledger both list it, what it is owed is restored, and nothing else set."""
     left: bool = False

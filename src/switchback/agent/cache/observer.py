@@ -104,8 +104,13 @@ class CacheObserver:
         self._idle_from_us: int | None = None
         self._idle_until_us: dict[int, int] = {}
         self._unlisted_us: tuple[int, int] | None = None
+        self._unproven_absence: tuple[Reading, tuple[int, int, int]] | None = None
         self._tried_us = 0
         self._retired_us: int | None = None
+
+    @property
+    def last_reading(self) -> Reading | None:
+        return self._last.reading if self._last else None
 
     @property
     def idle(self) -> bool:
@@ -138,8 +143,16 @@ class CacheObserver:
     def retire(self) -> None:
         self._retired_us = self.settled_us
 
-    def note_absence(self, from_us: int, until_us: int, unlisted_us: int = 0) -> None:
-        """Its deployment did not list it then. It may have served for the last `unlisted_us` all the same."""
+    def note_absence(
+        self, from_us: int, until_us: int, unlisted_us: int = 0, left_as: Reading | None = None
+    ) -> None:
+        """Its deployment did not list it then. It may have served for the last `unlisted_us` all the same.
+
+        With `left_as`, the first reading must show that the process has served nothing since that one.
+        """
+        if left_as:
+            self._unproven_absence = left_as, (from_us, until_us, unlisted_us)
+            return
         sure_us = max(from_us, until_us - unlisted_us)
         if from_us < sure_us:
             self._idle_until_us[from_us] = sure_us
@@ -151,6 +164,10 @@ class CacheObserver:
         if last is None:
             uptime_us = look.earliest_us if reading.uptime_us is None else reading.uptime_us
             self._serving_since_us = max(0, look.earliest_us - uptime_us)
+            if self._unproven_absence:
+                left_as, absence = self._unproven_absence
+                if left_as.instance != reading.instance or left_as.lookups == reading.lookups:
+                    self.note_absence(*absence)
             if self._unlisted_us and reading.replica and reading.lookups == (0, 0):
                 self.note_absence(*self._unlisted_us)
         else:

@@ -1,0 +1,86 @@
+"""Sentinels give up a primary that they cannot reach, though clients that are cut off with it still can."""
+
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+from switchback.agent.cache.actuator import Lookups, Reading
+from switchback.agent.cache.command import Command
+from switchback.agent.cache.observer import CacheObserver, Look
+from tests.agent.rig import Agent, free_port, program
+from tests.agent.test_deployments import app, name, next_block
+from tests.agent.test_parts import S
+from tests.agent.test_sentinels import pair
+from tests.waiting import until
+
+__all__ = ["app"]
+IDLE_NODE = "import switchback as s, time; print(s.connect('a').wait_ready(90), flush=True); time.sleep(900)"
+
+
+def cut_off_a_primary(rig):
+    """Only its own client can still reach it. Returns it once it has been given up."""
+    (primary, replica), port = pair(rig), free_port()
+    (rig.folder / "sentinel.conf").write_text(
+        f"bind 127.0.0.1\nport {port}\nsentinel monitor m 127.0.0.1 {primary.port} 1\n"
+        "sentinel down-after-milliseconds m 2000\n"
+    )
+    rig.start(program("valkey-server"), "sentinel.conf", "--sentinel", stdout=subprocess.DEVNULL)
+    agent = Agent(rig, "--cluster", "a", "--sentinel", f"valkey://127.0.0.1:{port}")
+    until(
+        lambda: all("cmdstat_config|get" in each.client.info("commandstats") for each in (primary, replica))
+    )
+    until(lambda: agent.said().count("keeps its state") == 3)
+    time.sleep(1)
+    primary.client.config_set("bind", "127.0.0.2")
+    for kind in "replica", "normal", "pubsub":
+        primary.client.client_kill_filter(_type=kind, skipme=True)
+    until(lambda: f"{name(primary)} has left" in agent.said())
+    return primary, agent
+
+
+def test_the_absence_of_a_primary_that_served_meanwhile_is_in_doubt_once_it_returns(rig):
+    rig.create(block="3s", clusters=("a",))
+    node = rig.start(sys.executable, "-c", IDLE_NODE, stdout=subprocess.PIPE)
+    node.stdout.readline()
+    node.send_signal(signal.SIGSTOP)  # As if it were cut off too. No block seals without it.
+    primary, agent = cut_off_a_primary(rig)
+    time.sleep(3)
+    primary.client.get("k")
+    served_us = time.time() * 1e6
+    time.sleep(15)  # Longer than a Sentinel may take to hear of a server, which is always in doubt.
+    primary.client.config_set("bind", "127.0.0.1")
+    until(lambda: agent.said().count("keeps its state") == 4)
+    time.sleep(3)
+    node.send_signal(signal.SIGCONT)
+
+    def doubts(block):
+        return rig.json("blocks", "e", "--cluster", "a", "--block", block["block"])["detail"]["doubts"]
+
+    block = next(each for each in rig.sealed_past("e", "a", time.time()) if each["end_us"] > served_us)
+    caches = [each["cache"] for each in doubts(block) if each["from_us"] < served_us < each["to_us"]]
+    assert name(primary) in caches
+    until(lambda: all(each["to_us"] - each["from_us"] < 2 * S for each in doubts(next_block(rig))))
+
+
+@pytest.mark.parametrize(
+    ("instance", "hits", "excused"), [("same", 5, True), ("same", 6, False), ("restarted", 1, True)]
+)
+def test_only_more_lookups_in_the_same_process_show_that_it_served(instance, hits, excused):
+    observer = CacheObserver(Command([], [], ["p"], 1), 2 * S, None)
+    observer.note_absence(10 * S, 50 * S, 12 * S, Reading({}, instance="same", lookups=Lookups(5, 0)))
+    assert observer.take().report.idle == ()
+    observer.see(Look(Reading({}, instance=instance, lookups=Lookups(hits, 0)), 51 * S, 51 * S, {}))
+    assert observer.take().report.idle == ((10 * S, 38 * S),) * excused
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to the agent it is like a lost machine")
+def test_a_block_that_seals_while_an_old_primary_serves_is_excluded(rig, app):
+    primary, _ = cut_off_a_primary(rig)
+    next_block(rig)
+    served_s = time.time()
+    primary.client.get("k")
+    blocks = rig.sealed_past("e", "a", served_s)
+    assert not next(each for each in blocks if each["end_us"] > served_s * 1e6)["counts"]["included"]
