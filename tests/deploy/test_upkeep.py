@@ -116,7 +116,9 @@ def test_only_known_releases_of_etcd_are_run(version, usable, tmp_path, monkeypa
     (program := tmp_path / "etcd").write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
     program.chmod(0o700)
     monkeypatch.setenv(ETCD_VARIABLE, str(program))
-    with nullcontext() if usable else pytest.raises(InputError, match=r"Name etcd 3\.4\.22 to 3\.7"):
+    with (
+        nullcontext() if usable else pytest.raises(InputError, match=r"Name etcd 3\.4 from 3\.4\.22, or 3\.5")
+    ):
         assert find_etcd().path == str(program)
 
 
