@@ -7,7 +7,7 @@
 **Cause.** The servers have never heard of the first node. For the second, a clone or its adopter went on with the stream that the original
 still used, and the servers took them for one process.
 
-**Fix, for the clone.** Each Hello has a digest of the sender's hardware ids. A door tells the owner whether a connection
+**Fix, for the clone.** Each Hello has a digest of the sender's machine id, or else of its first network card's address. A door tells the owner whether a connection
 ended with the node hanging up, or only fell silent. If a silent one's stream goes on from another place, seals name the stream as `lost`
 from its last report until that place calls again, or its lease ends (`server/ingest/clones.py`). They do not wait, since a clone that has
 lost its stream gives up what was not acknowledged. The finder had no virtual machine, and forged a copy of the spool on the same one.
@@ -16,7 +16,8 @@ has tried clones on other hardware.
 
 **What did not work, and what is left.** Silence alone is no evidence: every crash during a cut would be named for a whole lease. Nor are
 addresses, which load balancers hide and change. The network namespace was part of the place at first, and the scenario
-`stampede` then named containers that had stopped during a cut and lost nothing. A clone goes unnamed if its door or owner restarts before the twin calls, since the evidence is in memory.
+`stampede` then named containers that had stopped during a cut and lost nothing. With every card in it, so was a node whose
+machine had gained one. A clone goes unnamed if its door or owner restarts before the twin calls, since the evidence is in memory.
 Keeping it in the ledger would need a record for each connection that ends, and was not built. Clones that see the same hardware ids,
 or none, cannot be told apart, and nodes of 0.4.0 give no place.
 

@@ -11,7 +11,11 @@ bytes beside the new one's. And Hello shared a TLS record with the backlog, so i
 Hello in a record of its own before a backlog.
 
 **What did not work, and what is left.** Asking for progress within the last second changed nothing, since TCP waits longer than that
-on such a link. The backlog now shrinks by a quarter in 80 s, in one run, and the nodes still make about 28 calls a second between them.
+on such a link. Looking only at bytes in flight drained a quarter of the backlog in 80 s, since a full queue on the node's own machine
+leaves them unsent. With those too, about two thirds went.
+
+At first a link that had been crowded once counted as that for good, and a tester's node then stayed 25 s with a lost server. It now
+counts for 15 s.
 
 **Tests.** `test_a_node_stays_while_its_small_batches_crawl_through_a_crowded_uplink` in `tests/node/test_slow_links.py`. It stands in for
 the kernel, whose figures only the tester's run on real processes has checked.

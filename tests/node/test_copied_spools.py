@@ -191,9 +191,17 @@ def test_a_copy_that_passes_for_the_folder_proves_nothing_while_the_process_maps
         folder.release()
 
 
-def test_a_process_s_place_changes_when_its_machine_is_cloned_under_it(monkeypatch):
-    places = []
-    for hardware in "first", "first", "second":
-        monkeypatch.setattr(proof, "_read_hardware", lambda hardware=hardware: hardware)
-        places.append(proof.place())
-    assert places[0] == places[1] != places[2]
+def test_a_process_s_place_changes_with_its_machine_and_not_with_a_card_that_is_added(tmp_path, monkeypatch):
+    monkeypatch.setattr(proof, "_CARDS", tmp_path)
+    monkeypatch.setattr(proof, "_PRODUCT_ID", tmp_path / "product_uuid")
+
+    def place_with(card, index, address):
+        (tmp_path / card / "device").mkdir(parents=True, exist_ok=True)
+        (tmp_path / card / "ifindex").write_text(f"{index}\n")
+        (tmp_path / card / "address").write_text(address)
+        return proof.place()
+
+    assert proof.place() == ""
+    assert place_with("eth1", 2, "bb") == place_with("eth0", 10, "aa") != place_with("eth1", 2, "cc")
+    (tmp_path / "product_uuid").write_text("a machine")
+    assert proof.place() == place_with("eth1", 2, "dd") != ""

@@ -6,6 +6,7 @@ import socket
 import ssl
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -100,3 +101,20 @@ async def test_a_write_waits_for_a_peer_that_does_not_read(settings, ending):
         connection.abort()
         writer.transport.abort()
         server.close()
+
+
+def test_a_link_is_given_long_only_while_it_has_lately_been_found_slow(monkeypatch):
+    connection, now_s = tls.TlsConnection.__new__(tls.TlsConnection), [0.0]
+    vars(connection).update(_acked_bytes=0, _moves=0, _written_s=0.0, _moved_s=0.0)
+    monkeypatch.setattr(tls, "time", SimpleNamespace(monotonic=lambda: now_s[0]))
+
+    def moves(at_s, written_s, last_ack_s, acked_bytes):
+        now_s[0], connection._written_s = at_s, written_s
+        info = tls._TCP_INFO.pack(1, int(1000 * (at_s - last_ack_s)), acked_bytes, 0, 0)
+        connection._socket = SimpleNamespace(fileno=lambda: 0, getsockopt=lambda *_: info)
+        return connection.is_moving()
+
+    assert moves(5, 1, 4, 1000) and not moves(10, 6, 4, 1000)
+    assert moves(15, 11, 14, 2000) and moves(20, 16, 19, 3000) and moves(25, 21, 19, 3000)
+    assert not moves(100, 98, 97, 9000)
+    assert not moves(110, 105, 107, 900_000) and moves(120, 115, 119.9, 1_900_000)

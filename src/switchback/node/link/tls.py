@@ -31,10 +31,12 @@ from switchback.wire.addresses import host_and_port
 from switchback.wire.calling import QUEUED, delay_acknowledgements
 
 TCP_TIMEOUT_S = 1.2
-CROWDED_GAP_MS = 20_000
-"""On a link that has twice been found slow, TCP may wait this long before it sends a lost packet again."""
-_TCP_INFO = struct.Struct("24xI28xI60xQ")
-"""Of Linux's `tcp_info`: unacked, last_ack_recv and bytes_acked."""
+QUICK_BYTES = 256 << 10
+"""A link that has carried more since the last look is not crowded, so a second of silence is an end."""
+CROWDED_FOR_S = 15.0
+"""After a link was last found slow, if that was twice. TCP may wait so long to send a lost packet again."""
+_TCP_INFO = struct.Struct("24xI28xI60xQ16xI80xI")
+"""Of Linux's `tcp_info`: unacked, last_ack_recv, bytes_acked, notsent_bytes and snd_wnd."""
 HANDSHAKE_TIMEOUT_S = 60.0
 """A busy server's queue can be this long, and a caller who gives up has cost it packets for nothing."""
 QUEUE_PROBE_S = 10
@@ -74,7 +76,7 @@ class TlsConnection:
         self._received: asyncio.Future[bytes] | None = None
         self._acked_bytes = self._moves = 0
         """When `is_moving` was last asked, and how often in a row it has found more."""
-        self._written_s, self._is_stuck = 0.0, False
+        self._written_s, self._moved_s, self._is_stuck = 0.0, 0.0, False
 
     async def shake_hands(self, on_queued: Callable[[], None]) -> None:
         end_s = time.monotonic() + HANDSHAKE_TIMEOUT_S
@@ -151,13 +153,20 @@ class TlsConnection:
         if sys.platform != "linux" or not self._is_open:
             return False
         info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        flying, last_ack_ms, acked_bytes = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+        unacked, last_ack_ms, acked_bytes, unsent, window = _TCP_INFO.unpack(
+            info.ljust(_TCP_INFO.size, b"\0")
+        )
+        flying = bool(unacked or (unsent and window))  # A full queue on this machine leaves them unsent.
         before_bytes, self._acked_bytes = self._acked_bytes, acked_bytes
-        lately = self._moves or time.monotonic() - last_ack_ms / 1000 > self._written_s
+        if (now_s := time.monotonic()) - self._moved_s > CROWDED_FOR_S:
+            self._moves = 0
+        lately = self._moves or now_s - last_ack_ms / 1000 > self._written_s
+        if acked_bytes - before_bytes > QUICK_BYTES:
+            self._moves, lately = 0, last_ack_ms < 1000
         if flying and lately and acked_bytes > before_bytes:
-            self._moves += 1
-        elif not (flying and self._moves > 1 and last_ack_ms < CROWDED_GAP_MS):
-            self._moves, self._is_stuck = 0, flying > 0
+            self._moves, self._moved_s = self._moves + 1, now_s
+        elif not (flying and self._moves > 1):
+            self._moves, self._is_stuck = 0, flying
         return self._moves > 0
 
     def _cork(self, wanted: bool) -> None:

@@ -17,6 +17,7 @@ from switchback.clock import boot_id
 from switchback.node.spool.folder import DiskFolder
 
 MARKER = re.compile(r"home-([0-9a-f]*)-([0-9a-f]*)-([0-9]+)-([0-9]+)")
+_PRODUCT_ID, _CARDS = Path("/sys/class/dmi/id/product_uuid"), Path("/sys/class/net")
 _LOCAL_FILE_SYSTEMS = {"bcachefs", "btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs"}
 
 
@@ -68,17 +69,20 @@ def is_local(folder: DiskFolder) -> bool:
 @cache
 def hardware_id() -> str:
     """What a reboot keeps and a machine image does not. Empty if this process can see none of it."""
-    return _read_hardware()
+    cards = [device.with_name("address") for device in _CARDS.glob("*/device")]
+    return "".join(sorted(map(_read, [_PRODUCT_ID, *cards])))
 
 
 def place() -> str:
-    """A clone of a running machine has its boot and its files, but other hardware."""
-    return _digest(_read_hardware())
+    """A clone of a running machine has its boot and its files, but other hardware.
 
-
-def _read_hardware() -> str:
-    cards = [device.with_name("address") for device in Path("/sys/class/net").glob("*/device")]
-    return "".join(sorted(map(_read, [Path("/sys/class/dmi/id/product_uuid"), *cards])))
+    Only the first network card counts, since others come and go.
+    """
+    if product := _read(_PRODUCT_ID):
+        return _digest(product)
+    cards = sorted(device.parent for device in _CARDS.glob("*/device"))
+    first = min(cards, key=lambda card: int(_read(card / "ifindex") or 1 << 32), default=None)
+    return _digest(_read(first / "address")) if first else ""
 
 
 def _home(folder: DiskFolder) -> _Home:
