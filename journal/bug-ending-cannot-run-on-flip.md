@@ -21,6 +21,7 @@ ordinary exit, control is restored ahead of the pools' hook, unless another thre
 
 A callback that hands its work to the app's event loop is seen to do so by a profiling hook on its own thread. That loop gets an asynchronous
 generator, which `asyncio.run` closes while the loop still runs, and which restores control. The program may go on, so the arm returns 2 s later.
+Only the main thread's loop is hooked: at first a callback that ran a loop of its own in another thread never got an arm.
 Hooking every loop in which `connect` was called was rejected, as it would cost programs whose callback needs none. A task would hang an app
 that waits for all its tasks. A loop that is closed by hand runs no hook, so that app must still call `close` first, or `halt` names it.
 Running such a loop once more was not built, as that would also resume the tasks that the app had abandoned.

@@ -22,7 +22,8 @@ cluster. A child that `on_flip` itself forks does not start by itself, or each w
 
 At first every child that lived for 0.4 s did just that, as a model tester of the fix found: helpers cost a quarter of all rows. Now the parent
 posts a digest of its calls in shared memory. A child that could exclude others starts only when that changes or goes stale, and answers for
-the time since. One that has recorded nothing makes no last call while its parent agrees with it.
+the time since. One that has recorded nothing makes no last call while its parent agrees with it. A helper that has not started has no lease,
+so an outage of the servers over its first flip excludes its cluster until they are back.
 
 ## Test
 

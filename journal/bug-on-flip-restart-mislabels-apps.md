@@ -37,6 +37,10 @@ Another model tester found that merely living in a block made a driver's experim
 idle cache or an edit that dropped the setting voided an experiment with no fault. Now only a vouch or a failed call does that, only for shared
 drivers, and not for a version that its driver ignores. A named cache that ended before an experiment is missed in it too.
 
+That left two holes, which a third model tester found. A driver that was killed before its first vouch was never missed. It now reports its
+first call at once, and one that dies owing control is presumed to have driven, until another ignores the experiment. And a version that an
+edit moved to another driver's setting needed no vouch. Any vouch now ends that excuse.
+
 ## What restarts still cost
 
 An exit now excludes about 0.2 s: a driver's reports stop as it begins to leave, and its neighbours vouch through the notice that it gives. A start

@@ -229,8 +229,17 @@ def test_only_a_call_shows_that_a_driver_is_meant_for_an_experiment(failure, dou
     assert cluster.doubts() == doubts
 
 
-def test_a_driver_that_died_before_an_experiment_is_not_taken_to_drive_it():
-    (cluster := Cluster()).report("a", (40, 58), at=60, stands_alone=True)
+@pytest.mark.parametrize("said", [{"stands_alone": True}, {"role": "app"}, {"name": "cache-a"}])
+def test_a_driver_that_died_before_it_could_tell_is_missed_unless_another_ignores_the_experiment(said):
+    (cluster := Cluster()).report("a", (40, 58), at=60, **said)
+    cluster.at(70).apply(Mark("a", True, None))
+    assert cluster.doubts() == [(60, 120)]
+    cluster.report("b", (75, 80), role="app", ignores=("e",))
+    assert cluster.doubts() == [(60, 70)]
+
+
+def test_a_driver_that_died_before_it_heard_of_an_experiment_is_not_taken_to_drive_it():
+    (cluster := Cluster()).report("a", (40, 58), at=60, stands_alone=True, owed=False)
     cluster.at(70).apply(Mark("a", True, None))
     assert cluster.doubts() == [(60, 70)]
 
@@ -244,6 +253,25 @@ def test_a_version_needs_no_vouch_if_an_edit_has_dropped_the_setting_of_its_driv
     report = DriverReport(1, True, True, us(119), us(130), ignores=("e",))
     drivers.take("a" if drove_it else "unrelated", "node", False, report, [plan(1), edited], bool)
     assert list(drivers.doubts(edited)) == ([] if drove_it else [(us(120), us(180))])
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_version_that_an_edit_moved_to_another_driver_s_setting_needs_that_one(order):
+    (cluster := Cluster()).report("a", (50, 119), (60, 119), role="app")
+    edited, drivers = msgspec.structs.replace(plan(2), version=2), cluster.state.caches.drivers
+    vouch = Vouch("e", 2, edited.arm, us(120), us(130))
+    for stream, said in [("a", {"ignores": ("e",)}), ("b", {"vouches": (vouch,)})][::order]:
+        report = DriverReport(1, True, True, us(119), us(130), **said)
+        drivers.take(stream, stream, False, report, [edited], bool)
+    drivers.end("b", [edited], us(130), True)
+    later = msgspec.structs.replace(plan(3), version=2)
+    assert list(drivers.doubts(later)) == [(later.start_us, later.end_us)]
+
+
+@pytest.mark.parametrize("said", [{"stands_alone": True}, {"role": "app"}])
+def test_a_driver_that_ends_in_order_between_its_first_call_and_its_first_vouch_is_missed(said):
+    (cluster := Cluster()).report("a", (50, 60.1), called=60.05, owed=False, finished=True, **said)
+    assert cluster.doubts() == [(60, 120)]
 
 
 class Caches(Cluster):
@@ -300,6 +328,57 @@ def test_only_a_successor_pays_the_debt_of_a_cache_s_driver_with_no_name():
     assert (cluster.debtors(), cluster.state.debts.heirs()) == (["host:a"], [])
     cluster.drive("c", 80, 90, owed=False, called=85)
     assert cluster.debtors() == []
+
+
+def test_a_driver_that_was_given_up_on_takes_its_own_place_again():
+    (cluster := Caches()).drive("a", 65, 66, lapse=(200, 210))
+    cluster.at(70).apply(Mark("a", True, None))
+    cluster.apply(Join("a", "host:a", "cache", us(50)))
+    cluster.drive("a", 66, 80)
+    assert cluster.state.caches.drivers.missed("e") == []
+
+
+def test_the_late_spool_of_a_driver_that_has_been_replaced_frees_no_place():
+    (cluster := Caches()).drive("a", 65, 66, lapse=(200, 210))
+    cluster.at(70).apply(Mark("a", True, None))
+    cluster.drive("c", 75, 80)
+    cluster.drive("a", 66, 67, at=81)
+    assert cluster.state.caches.drivers.missed("e") == []
+
+
+def test_another_cache_s_successor_and_a_forked_child_pay_nothing():
+    (cluster := Caches()).apply(Leave("a", None))
+    cluster.end("b", 65, 70, machine=1)
+    cluster.drive("b again", 75, 80, machine=1, owed=False, called=78)
+    cluster.drive("child", 80, 90, stands_alone=False, owed=False, called=85)
+    assert cluster.debtors() == ["host:a"]
+
+
+def test_a_successor_that_came_first_pays_for_a_driver_that_is_killed():
+    (cluster := Caches()).drive("c", 66, 70, owed=False)
+    cluster.drive("a", 65, 72)
+    cluster.apply(Leave("a", None))
+    cluster.drive("c", 70, 80, owed=False, called=75)
+    assert cluster.debtors() == ["host:b"]
+
+
+@pytest.mark.parametrize(("born_s", "doubts"), [(-100, []), (45, [(65, 120)])])
+def test_a_deploy_may_span_the_experiment_s_start_but_a_new_fleet_replaces_nobody(born_s, doubts):
+    (cluster := Cluster()).report("old", (born_s, 55), at=60, stands_alone=True)
+    cluster.report("new", (57, 65), (60, 65), stands_alone=True)
+    cluster.report("old", (55, 65), (60, 65), stands_alone=True, owed=False, finished=True)
+    cluster.report("new", (65, 125), (60, 125), stands_alone=True)
+    assert cluster.doubts() == doubts
+
+
+def test_a_free_place_counts_in_a_later_experiment_once_another_driver_drives_that():
+    (cluster := Caches()).end("a", 65, 70)
+    later, drivers = msgspec.structs.replace(plan(2), experiment="next"), cluster.state.caches.drivers
+    assert drivers.missed("next") == []
+    vouch = Vouch("next", 1, later.arm, later.start_us, later.end_us)
+    report = DriverReport(1, True, True, us(65), later.end_us, (vouch,), stands_alone=True)
+    drivers.take("b", "host:b", True, report, [later], bool)
+    assert list(drivers.doubts(later)) == [(later.start_us, later.end_us)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reports just what a visitor does")

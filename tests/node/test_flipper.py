@@ -220,3 +220,30 @@ async def test_the_other_machines_hear_of_a_last_call_that_succeeds_after_its_ti
         caches = [decode_batch(batch).cache for batch in node.received.batches.values()]
         (last,) = [cache for cache in caches if cache and cache.driver and cache.driver.finished]
         assert last.node.flips.restores > restores
+
+
+@simulated
+async def test_the_servers_hear_at_once_of_the_first_call_for_an_experiment():
+    with World() as world:
+        grant(world, ("e", 14, (run(1, 0, [1], {"pool": 4}, {"pool": 16}),), False))
+        world.long_blocks()
+        node = await world.ready_node(apply=(settings := Settings()), reach=Reach(1, shared=True))
+        while not settings.calls:
+            await asyncio.sleep(0.001)
+        await asyncio.sleep(0.05)
+        assert reports(node)[-1].duties[0].called_us
+
+
+@simulated
+async def test_an_idle_parent_s_word_to_its_children_holds_until_it_ends():
+    with World() as world:
+        world.platform.pattern = b"\1"
+        world.long_blocks()
+        node = await world.ready_node(apply=Settings())
+        node.stream.expect_children()
+        parent, calls = node.stream.flipper.for_children, node.stream.flipper.steady_calls()
+        for _ in range(300):
+            await asyncio.sleep(0.1)
+            assert parent.agrees_with(calls)
+        await node.stream.restore_control(1)
+        assert not parent.is_driving

@@ -238,6 +238,23 @@ def test_the_end_of_a_loop_that_on_flip_does_not_use_changes_nothing(platform):
     assert run(PRINT + program).stdout == "treatment treatment control "
 
 
+def test_the_end_of_a_loop_that_on_flip_runs_for_one_call_changes_nothing(platform):
+    setup = """
+import asyncio, queue, threading
+def apply(arm):
+    async def serve():
+        started.put((asyncio.get_running_loop(), done := asyncio.Event()))
+        await done.wait()
+        os.write(1, f"{arm} ".encode())
+    started = queue.Queue()
+    (thread := threading.Thread(target=asyncio.run, args=(serve(),), daemon=True)).start()
+    loop, done = started.get()
+    loop.call_soon_threadsafe(done.set)
+    thread.join()
+"""
+    assert run(setup + CONNECT.replace("90", "20")).stdout == "treatment control "
+
+
 @pytest.mark.xfail(strict=True, reason="a loop that is closed by hand runs no hook")
 def test_an_on_flip_that_needs_a_loop_which_the_app_closes_by_hand_restores_control(platform):
     program = """

@@ -13,27 +13,34 @@ def take_driver(state: State, stream_id: str, report: DriverReport, record: Deli
     stream = state.roster.streams[stream_id]
     to_us = min(report.to_us, state.at_us, record.watermark_at_most_us or state.at_us)
     report = replace(report, to_us=to_us, vouches=() if record.clock_in_doubt else report.vouches)
-    state.debts.take(stream_id, stream.node, is_cache := stream.role == "cache", report, stream.born_us)
+    left = state.debts.ended.get(stream_id) if stream.ended_us is not None else None
+    if stream.ended_us is not None:  # It has left its place already, and another may have that.
+        report = replace(report, stands_alone=False)
+    drivers, is_cache = state.caches.drivers, stream.role == "cache"
 
-    def has_other_caches() -> bool:
-        return any(each.is_cache for key, each in state.debts.live.items() if key != stream_id)
+    def has_older_cache(before_us: int) -> bool:
+        others = (each for key, each in state.debts.live.items() if key != stream_id)
+        return any(each.is_cache and each.born_us < before_us for each in others)
 
-    state.caches.drivers.take(stream_id, stream.node, is_cache, report, _plans(state), has_other_caches)
+    drivers.take(stream_id, stream.node, is_cache, report, _plans(state), has_older_cache)
+    state.debts.take(stream_id, stream.node, is_cache, report, stream.born_us, drivers.place_of(stream_id))
     if report.finished or stream.ended_us is not None:  # If it came from a copy of a spool, no Close follows.
-        end_driver(state, stream_id)
+        end_driver(state, stream_id, place=left.place if left else "")
     if report.finished:  # Its process may live on for long, in its exit handlers.
         state.caches.restores.leave(stream_id)
 
 
-def end_driver(state: State, stream_id: str, mark: Mark | None = None) -> None:
+def end_driver(state: State, stream_id: str, mark: Mark | None = None, place: str = "") -> None:
     """Its stream has closed, or else is marked as gone. It does nothing for a node with no `on_flip`."""
     if (debtor := state.debts.live.get(stream_id)) is None:
         return
     restores = state.caches.restores
     lapse_us = restores.nodes[stream_id].said.lapse_us if mark and stream_id in restores.nodes else None
-    state.caches.drivers.end(
-        stream_id, _plans(state), state.at_us, debtor.finished, lapse_us[1] if lapse_us else 0
+    owed = {duty.experiment for duty in debtor.owed}
+    left_place = state.caches.drivers.end(
+        stream_id, _plans(state), state.at_us, debtor.finished, lapse_us[1] if lapse_us else 0, owed
     )
+    debtor.place = left_place or place
     state.caches.drivers.forget_before(min((plan.start_us for plan in _plans(state)), default=state.at_us))
     if debtor.shared and not debtor.finished:
         restores.assume_restore(state.at_us)

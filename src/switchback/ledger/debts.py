@@ -28,8 +28,8 @@ class Debtor(msgspec.Struct, array_like=True):
     is_cache: bool = False
     named: bool = False
     born_us: int = 0
-    alone_until_us: int | None = None
-    """Set if it may have had a cache to itself. Its successor must have begun after this report."""
+    place: str = ""
+    """Set if it may have a cache to itself. Only one that takes this place pays for it."""
 
     @property
     def owed(self) -> list[Duty]:
@@ -37,8 +37,8 @@ class Debtor(msgspec.Struct, array_like=True):
 
     def drives_the_same(self, other: "Debtor") -> bool:
         """Whether `other` can pay for this one."""
-        if self.alone_until_us is not None and other.born_us < self.alone_until_us:
-            return False
+        if self.place:
+            return self.place == other.place
         if (self.is_cache and self.named) or (other.is_cache and other.named):
             return self.node == other.node
         return (self.shared and other.shared) or self.machine == other.machine or self.node == other.node
@@ -65,14 +65,16 @@ class Debts(msgspec.Struct, array_like=True):
     changes: int = 0
     """Goes up whenever a live node may have a dead one's debt to pay."""
 
-    def take(self, stream: str, node: str, is_cache: bool, report: DriverReport, born_us: int) -> None:
+    def take(
+        self, stream: str, node: str, is_cache: bool, report: DriverReport, born_us: int, place: str
+    ) -> None:
         self.ended.pop(stream, None)
-        self.changes += bool(self.ended) and stream not in self.live
+        self.changes += bool(self.ended) and (stream not in self.live or self.live[stream].place != place)
         debtor = self.live[stream] = Debtor(
             node, report.machine, report.shared, report.duties, report.failure, report.finished, report.to_us
         )
         debtor.is_cache, debtor.named, debtor.born_us = is_cache, report.named, born_us
-        debtor.alone_until_us = report.to_us if report.stands_alone else None
+        debtor.place = place
         for each in self.ended.values():
             each.be_paid_by(debtor)
         self.ended = {key: each for key, each in self.ended.items() if each.duties}

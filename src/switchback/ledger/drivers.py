@@ -11,7 +11,7 @@ A cache that is not shared needs none of this if it stamps its replies, but that
 what is held against such a driver stays with it, and is dropped if it turns out to.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 
 import msgspec
 
@@ -58,6 +58,8 @@ class _Driver(msgspec.Struct, array_like=True):
     stands_alone: bool = False
     spare_from_us: int | None = None
     """If it came while no place was free, and has taken none since."""
+    place: str = ""
+    """If it stands alone, the stream that first had its place."""
 
 
 class Drivers(msgspec.Struct, array_like=True):
@@ -68,8 +70,10 @@ class Drivers(msgspec.Struct, array_like=True):
     """By open block: by some driver that is not shared, and by some that is."""
     absent: dict[str, _Driver] = {}
     """By name, those that have ended and may be missed. Its successor answers for the time between."""
-    undriven: dict[str, tuple[int, ...]] = {}
-    """By experiment, the versions that a driver of its earlier ones has found itself not meant for."""
+    undriven: dict[str, dict[int, bool]] = {}
+    """By experiment and version: whether an earlier version's driver ignores it, and no other has vouched."""
+    presumed: list[str] = []
+    """Experiments that count as driven only since a driver died before it could tell."""
 
     def take(
         self,
@@ -78,10 +82,11 @@ class Drivers(msgspec.Struct, array_like=True):
         is_cache: bool,
         report: DriverReport,
         plans: Sequence[BlockPlan],
-        has_other_caches: Callable[[], bool],
+        has_older_cache: Callable[[int], bool],
     ) -> None:
+        """`has_older_cache` tells whether another cache's driver that lives was born before that time."""
         driver, before = self.live.pop(stream, None), self.absent.get(node)
-        if before and before.named:
+        if before and (before.named or (driver and driver.stands_alone and report.stands_alone)):
             del self.absent[node]
         else:
             before = None
@@ -91,13 +96,18 @@ class Drivers(msgspec.Struct, array_like=True):
             own = None if report.shared else _Record()
             driver = _Driver(node, report.shared, report.named, is_cache, report.from_us, own=own)
         if report.stands_alone and not driver.stands_alone:
-            before = self._take_place(report.machine, plans)
-            if not before and any(plan.start_us < driver.until_us for plan in plans) and has_other_caches():
+            before = self._take_place(report.machine)
+            driver.place = before.place if before else stream
+            # Before an experiment, those that start together are a fleet, and replace nobody.
+            is_under_way = any(plan.start_us < driver.until_us for plan in plans)
+            if not before and has_older_cache(driver.until_us - (0 if is_under_way else OVERLAP_US)):
                 driver.spare_from_us = driver.until_us
         driver.machine, driver.stands_alone = report.machine, report.stands_alone
         if before:
             driver.until_us, driver.drove = min(driver.until_us, before.until_us), before.drove
-        failing = {duty.experiment for duty in report.duties if report.failure}
+        called = {duty.experiment for duty in report.duties if duty.called_us or report.failure}
+        for experiment in {*self.presumed} & {*report.ignores}:
+            self._presume_no_more(experiment)
         for plan in plans:
             arm = plan.experiment, plan.version, plan.arm
             sure = union(
@@ -109,26 +119,43 @@ class Drivers(msgspec.Struct, array_like=True):
                 both = list(self.vouched.get(_key(plan), ((), ())))
                 both[driver.shared] = union(both[driver.shared], sure)[:_MAX_SPANS]
                 self.vouched[_key(plan)] = both[0], both[1]
+                if plan.experiment in self.undriven:  # An edit may only have moved it to another's setting.
+                    self.undriven[plan.experiment][plan.version] = False
             if plan.experiment not in report.ignores:
                 (driver.own or self.record).add(plan, (driver.until_us, report.to_us), sure)
-                if sure or plan.experiment in failing:
+                if sure or plan.experiment in called:
+                    self.presumed = [each for each in self.presumed if each != plan.experiment]
                     self._note_driven(driver, plan.experiment)
-            elif plan.start_us <= report.to_us < plan.end_us:
-                versions = self.undriven.get(plan.experiment, ())
-                if plan.version not in versions and (versions or plan.experiment in driver.drove):
-                    self.undriven[plan.experiment] = (*versions, plan.version)
+            elif plan.start_us <= report.to_us < plan.end_us and (
+                plan.experiment in self.undriven or plan.experiment in driver.drove
+            ):
+                is_vouched = any(self.vouched.get(_key(plan), ()))
+                self.undriven.setdefault(plan.experiment, {}).setdefault(plan.version, not is_vouched)
         driver.until_us, driver.ignores, driver.lease_end_us = report.to_us, report.ignores, None
         self.live[stream] = driver
 
     def end(
-        self, stream: str, plans: Sequence[BlockPlan], at_us: int, in_order: bool, lease_end_us: int = 0
-    ) -> None:
-        """Unless it has said that its last call was over, it may have made one at any time since."""
+        self,
+        stream: str,
+        plans: Sequence[BlockPlan],
+        at_us: int,
+        in_order: bool,
+        lease_end_us: int = 0,
+        owed: Container[str] = (),
+    ) -> str:
+        """Unless it has said that its last call was over, it may have made one at any time since.
+
+        Returns the place that it leaves to a successor, if it leaves one.
+        """
         if (driver := self.live.pop(stream, None)) is None:
-            return
+            return ""
         for plan in plans:
             if not (in_order or plan.experiment in driver.ignores):
                 (driver.own or self.record).add(plan, (driver.until_us, at_us))
+                if plan.experiment in owed and plan.start_us < at_us and plan.experiment not in driver.drove:
+                    if (plan.experiment, True) not in self.record.driven:
+                        self.presumed.append(plan.experiment)
+                    self._note_driven(driver, plan.experiment)
         if own := driver.own:
             for key, spans in own.failed.items():
                 self.record.failed[key] = union(self.record.failed.get(key, ()), spans)
@@ -137,10 +164,13 @@ class Drivers(msgspec.Struct, array_like=True):
             self.live[stream] = msgspec.structs.replace(driver, lease_end_us=lease_end_us)
         if driver.named and not any(each.node == driver.node for each in self._on_roster()):
             self.absent[driver.node] = driver
-        elif driver.stands_alone and driver.drove:
-            self._leave_place(driver, plans)
+        leaves_place = driver.stands_alone and bool(driver.drove) and self._leave_place(driver, plans)
         if len(self.absent) > _MAX_ABSENT:
             del self.absent[min(self.absent, key=lambda name: self.absent[name].is_cache)]
+        return driver.place if leaves_place else ""
+
+    def place_of(self, stream: str) -> str:
+        return driver.place if (driver := self.live.get(stream)) and driver.stands_alone else ""
 
     def retire(self, node: str, plans: Sequence[BlockPlan], at_us: int) -> None:
         """What it drove serves nothing from now on, or else another name drives that."""
@@ -155,8 +185,9 @@ class Drivers(msgspec.Struct, array_like=True):
 
     def lacks_any(self, experiment: str) -> bool:
         """Whether it has had shared drivers, of which none is left."""
-        needs_one = (experiment, True) in self.record.driven and experiment not in self.undriven
-        return needs_one and not any(each.shared for each in self._on_roster())
+        needs_one = (experiment, True) in self.record.driven
+        is_dropped = max(self.undriven.get(experiment, {}).items(), default=(0, False))[1]
+        return needs_one and not is_dropped and not any(each.shared for each in self._on_roster())
 
     def doubts(self, plan: BlockPlan) -> Iterator[Span]:
         """The guard window is there because no node can be sure of its arm in it, so it needs no doubt."""
@@ -168,7 +199,7 @@ class Drivers(msgspec.Struct, array_like=True):
         spans += [(each.until_us, each.lease_end_us or plan.end_us) for each in live]
         spans += [(each.until_us, plan.end_us) for each in self.missed(plan.experiment)]
         for shared, vouched in zip((False, True), self.vouched.get(_key(plan), ((), ())), strict=True):
-            is_dropped = plan.version in self.undriven.get(plan.experiment, ()) and not vouched
+            is_dropped = self.undriven.get(plan.experiment, {}).get(plan.version)
             if not is_dropped and any((plan.experiment, shared) in record.driven for record in records):
                 spans += minus(((plan.start_us, plan.end_us),), vouched)
         for span in union(_within(span, plan) for span in spans):
@@ -186,34 +217,42 @@ class Drivers(msgspec.Struct, array_like=True):
         }
 
     def _is_missed(self, driver: _Driver, experiment: str) -> bool:
-        """A named one may have ended before the experiment, and so never have said that it ignores it."""
+        """It may have ended before the experiment, and so never have said that it ignores it."""
         if not driver.is_cache or experiment in driver.ignores:
             return False
-        if not driver.named:
-            return experiment in driver.drove
+        if experiment in driver.drove or (driver.named and driver.drove):
+            return True
         records = self.record, *(each.own for each in self.live.values() if each.own)
-        return bool(driver.drove) or any((experiment, driver.shared) in each.driven for each in records)
+        return any((experiment, driver.shared) in each.driven for each in records)
 
-    def _take_place(self, machine: int, plans: Sequence[BlockPlan]) -> _Driver | None:
-        running = {plan.experiment for plan in plans}
-        free = [each for each in self.absent.values() if each.stands_alone and running & {*each.drove}]
-        return self.absent.pop(min(free, key=lambda each: each.machine != machine).node) if free else None
+    def _take_place(self, machine: int) -> _Driver | None:
+        if not (free := [each for each in self.absent.values() if each.stands_alone]):
+            return None
+        return self.absent.pop(max(free, key=lambda each: (each.machine == machine, each.until_us)).node)
 
-    def _leave_place(self, driver: _Driver, plans: Sequence[BlockPlan]) -> None:
+    def _leave_place(self, driver: _Driver, plans: Sequence[BlockPlan]) -> bool:
         lately_us = driver.until_us - OVERLAP_US
         if (driver.spare_from_us or 0) > lately_us:
-            return
+            return False
         spares = [
             each for each in self._on_roster() if each.stands_alone and (each.spare_from_us or 0) > lately_us
         ]
         if not spares:
             self.absent[driver.node] = driver
-            return
+            return True
         heir = min(spares, key=lambda each: each.machine != driver.machine)
         for plan in plans:
             if self._is_missed(driver, plan.experiment):
                 self.record.add(plan, (driver.until_us, heir.spare_from_us or 0))
-        heir.spare_from_us = None
+        heir.spare_from_us, heir.place, heir.drove = None, driver.place, heir.drove or driver.drove
+        return True
+
+    def _presume_no_more(self, experiment: str) -> None:
+        """The only driver that has tried it is not meant for it."""
+        self.presumed = [each for each in self.presumed if each != experiment]
+        self.record.driven = [each for each in self.record.driven if each[0] != experiment]
+        for each in self.absent.values():
+            each.ignores += (experiment,) * (experiment in each.drove)
 
     def _on_roster(self) -> Iterator[_Driver]:
         return (each for each in self.live.values() if each.lease_end_us is None)

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import os
 import sys
+import threading
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from types import FrameType
 
@@ -57,6 +58,10 @@ class AppLoops:
 
 
 def _begin(hook: AsyncGenerator[None, None]) -> None:
-    """The running loop learns of a generator at its first step."""
-    with contextlib.suppress(StopIteration):
-        hook.asend(None).send(None)
+    """The running loop learns of a generator at its first step.
+
+    A loop in another thread than the main one may be the callback's own, and end with each call.
+    """
+    if threading.current_thread() is threading.main_thread():
+        with contextlib.suppress(StopIteration):
+            hook.asend(None).send(None)

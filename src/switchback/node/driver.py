@@ -25,6 +25,7 @@ class Driver:
     def __init__(self, flipper: Flipper, reach: Reach) -> None:
         self._flipper = flipper
         self._reach = reach
+        flipper.may_be_missed = reach.shared or reach.is_cache
         self.is_over = False
         """A batch has said that its last call is over, which ends it as a driver."""
         self.asked: tuple[str, ...] | None = None

@@ -79,6 +79,8 @@ class Flipper:
         self.failure = ""
         """Why a call failed that has not succeeded since."""
         self.finished = False
+        self.may_be_missed = False
+        """If so, the servers must hear of its first call at once, in case it is killed."""
         self.rests = 0
         """While it has any, it has left every experiment by itself, and will come back."""
         self.ignored: dict[str, set[str]] = {}
@@ -448,7 +450,7 @@ class Flipper:
             self.treated = dict([*self.treated.items()][-MAX_GROUPS:])
         if name not in self._tried:
             self._tried.add(name)
-            self.has_news |= self._held_back
+            self.has_news |= self._held_back or self.may_be_missed
         if stopped or self.rests:  # A machine that is cut off may not have heard of it.
             self.note_restore(began_us)
             self.has_news |= name not in self._retries
