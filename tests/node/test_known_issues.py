@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import select
 import signal
 import subprocess
 import time
@@ -123,6 +124,17 @@ def test_a_helper_follows_a_flip_and_then_leaves_the_setting_to_its_parent(platf
     last = decode_batch(list(helper.batches.values())[-1]).cache
     assert last.driver.finished and not any(duty.owed for duty in last.driver.duties)
     assert last.node.flips.restores == 0 and vouched(helper)[-1][1] >= last.driver.to_us
+
+
+@known_issue("it begins its stream only at that flip, and so has no lease")
+def test_a_helper_follows_its_first_flip_though_no_server_takes_a_new_stream(platform):
+    platform.pattern = b"\0"
+    with parent_of_a_helper(900) as parent:
+        parent.stdout.readline()
+        time.sleep(1)  # One that started by itself would have a grant by now.
+        platform.has_owner, platform.pattern = lambda: False, b"\1"
+        platform.announce()
+        assert select.select([parent.stdout], [], [], 3)[0]
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
