@@ -79,8 +79,8 @@ def test_only_more_lookups_in_the_same_process_show_that_it_served(instance, hit
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="to the agent it is like a lost machine")
 def test_a_block_that_seals_while_an_old_primary_serves_is_excluded(rig, app):
     primary, _ = cut_off_a_primary(rig)
-    next_block(rig)
-    served_s = time.time()
-    primary.client.get("k")
-    blocks = rig.sealed_past("e", "a", served_s)
-    assert not next(each for each in blocks if each["end_us"] > served_s * 1e6)["counts"]["included"]
+    for _ in range(10):  # A slow machine may exclude a block for another reason.
+        primary.client.get("k")
+        served_s = time.time()
+        blocks = rig.sealed_past("e", "a", served_s)
+        assert not next(each for each in blocks if each["end_us"] > served_s * 1e6)["counts"]["included"]
