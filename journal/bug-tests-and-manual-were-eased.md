@@ -11,7 +11,8 @@ warnings had left the manual, which contradicted itself in eleven places. The RE
 has cases on one cluster. The promise check no longer restarts a suspension's time at each reader fault, or excuses all of an owner's pause. The promises that
 tests bear out are back in the manual, and the claim is gone.
 
-`churn` now has the default harm rule on for a metric that drifts in both arms, and shared `on_flip` nodes. The planted bug of an unfenced owner was found in one seed of
+`churn` now has the default harm rule on for a metric that drifts in both arms, and both it and `faults` have shared `on_flip` nodes. One that is cut off past `missing_after`
+excludes its cluster from its last report, as the manual says, so `tallies` allows for that where a seal names it. The planted bug of an unfenced owner was found in one seed of
 fifty, partly because it was still fenced after its own read. It now compares no head at all, and a test aims a pause at it, which finds it in each of five seeds.
 
 **What is left.** The agents' rig still pins the `mixed` coin, which was the default when its tests were written. One test has today's default.

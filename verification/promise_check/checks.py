@@ -170,6 +170,7 @@ def undriven(r: Record, name: str) -> Array:
     """Which rows finished when a shared `on_flip` of their cluster may not have had its arm applied.
 
     That is between two of its own requests, unless both were confirmed for one block, and outside its life.
+    It is also where a seal names that node as missing, since it may have restored control unheard.
     It lasts for as long again as the longest request that the cluster stamped for the block.
     """
     s = r.stored[name]
@@ -186,6 +187,9 @@ def undriven(r: Record, name: str) -> Array:
             unsure_before = np.cumsum([0, 1, *~sure, 1])
             first, last = (np.searchsorted(asked[order], s["time"] + shift) for shift in shifts)
             near = unsure_before[last + 1] > unsure_before[first]
+            for gap in (m for seal in r.final[name]["blocks"] for m in seal["missing"]):
+                if gap["stream"] == node["stream"]:
+                    near |= (gap["from_us"] <= s["time"] + DRIVER_US) & (s["time"] < gap["to_us"])
             found |= near & (s["cluster"] == CLUSTERS.index(node["cluster"]))
     return found
 
