@@ -267,6 +267,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One large page, or one small OTLP request, stopped the agent's loop](bug-large-page-kills-agent.md)
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
+- [A cluster that was left alone seemed to have carry-over](bug-lone-cluster-seemed-to-carry-over.md)
 - [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
 - [A long request across an agent's flip was included under the other arm](bug-long-request-across-a-flip.md)
 - [Agents that each scraped their own 127.0.0.1 counted one machine](bug-loopback-targets-count-one-machine.md)

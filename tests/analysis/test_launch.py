@@ -8,7 +8,10 @@ from scipy.signal import lfilter
 
 from switchback.analysis.decision import analyze
 from switchback.analysis.intervals import Estimate
+from switchback.analysis.launch import Launch
+from switchback.analysis.measure import Measure
 from switchback.analysis.regression import Regression
+from switchback.analysis.table import NO_ARM
 from tests.analysis.worlds import HOUR_US, World, experiment
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -177,3 +180,18 @@ def test_the_regressions_error_holds_under_noise_that_its_whitening_does_not_fit
         found = fit.slope()
         sizes.append(abs(found.value - 2) / found.half_width(0.1))
     assert 0.85 < np.mean(np.array(sizes) < 1) < 0.96
+
+
+def test_a_cluster_that_is_left_alone_seldom_seems_to_have_carry_over():
+    def objects(seed):
+        table = World().table(experiment(2, 30, seed, coin="independent"))
+        series, arms = table.series[table.primary], table.schedule.arms.copy()
+        arms[1, 14:] = NO_ARM
+        counts = np.full(series.counts.shape, 35.0) * (arms != NO_ARM)[..., None]
+        values = np.random.default_rng(seed).normal(19 - 0.3 * arms[..., None], 0.33, counts.shape)
+        series = replace(series, counts=counts, sums=counts * values)
+        table = replace(table, schedule=replace(table.schedule, arms=arms), series={table.primary: series})
+        sign = Launch(Measure(table, table.primary)).sign_of_carry_over
+        return abs(sign.value) > sign.half_width(0.005)
+
+    assert sum(map(objects, range(300))) <= 12

@@ -14,7 +14,7 @@ from switchback.analysis.intervals import MIN_PAIRS, Estimate, norm
 from switchback.analysis.measure import Measure
 from switchback.analysis.regression import Gaps, Regression
 from switchback.analysis.settling import Settled, Settling, daily_waves, unsettled
-from switchback.analysis.table import ASSUMED_BLOCK_US, Floats, over_slices, ran_its_arm, ratio
+from switchback.analysis.table import ASSUMED_BLOCK_US, Flags, Floats, over_slices, ran_its_arm, ratio
 from switchback.schedule.assignment import DEFAULT_HOLD_US
 from switchback.schedule.durations import UNITS_US
 
@@ -26,6 +26,7 @@ MIN_DAYS = 4
 """In a shorter run, the clusters' daily cycles count as noise."""
 
 NOTHING = Estimate(0.0, 0.0, math.inf)
+_ALL = slice(None)
 
 
 class Launch:
@@ -124,7 +125,11 @@ class Launch:
         lag = min(self.horizon, self._seen.shape[1]) * TELLING_LAG
         term = unsettled(self._treated, lag)
         moves = -self._shown(term)
-        own = self._fit_apart(term).slope(moves) if self._differ else None
+        own = (
+            self._fit_apart(term).slope(moves)
+            if self._differ and self._in_company.sum() >= 2 * MIN_PAIRS
+            else None
+        )
         whole = self._fit_fleet(term, lag).slope(moves)
         return own.pooled_with(whole) if own and whole and own.se and whole.se else own or whole
 
@@ -133,7 +138,9 @@ class Launch:
         treated, pooled = self._treated, self._pooled(self._values)
         by_hour = [self._apart(each) for each in (*self._in_short_pairs, *(treated * w for w in self._waves))]
         nuisances = [treated, self._pooled(treated), treated * self._load, pooled, *self._waves[:2]]
-        return self._by_cluster(self._apart(self._values), self._apart(term), nuisances, by_hour)
+        return self._by_cluster(
+            self._apart(self._values), self._apart(term), nuisances, by_hour, self._in_company
+        )
 
     def _fit_fleet(self, term: Floats, lag: float) -> Regression:
         share, term, *short = (self._weights[None] @ a for a in (self._treated, term, *self._in_short_pairs))
@@ -154,10 +161,22 @@ class Launch:
         return self._contrast.mean(self._contrast.differences(term * self._scales))
 
     def _by_cluster(
-        self, values: Floats, term: Floats, nuisances: Sequence[Floats], common: Sequence[Floats] = ()
+        self,
+        values: Floats,
+        term: Floats,
+        nuisances: Sequence[Floats],
+        common: Sequence[Floats] = (),
+        blocks: Flags | slice = _ALL,
     ) -> Regression:
-        terms, nuisances = ([*map(self._gaps.filled, group)] for group in ((term, *common), nuisances))
-        return Regression(values, terms, nuisances, self._seen, self._weights)
+        terms, nuisances = (
+            [self._gaps.filled(each)[:, blocks] for each in group] for group in ((term, *common), nuisances)
+        )
+        return Regression(values[:, blocks], terms, nuisances, self._seen[:, blocks], self._weights)
+
+    @cached_property
+    def _in_company(self) -> Flags:
+        """By block. A cluster that runs alone is the fleet, and would seem to have no noise of its own."""
+        return np.asarray(self._seen.sum(axis=0) > 1)
 
     def _pooled(self, array: Floats) -> Floats:
         return np.asarray(self._weights[None] @ self._gaps.filled(array))
