@@ -87,11 +87,11 @@ def test_an_estimator_that_never_withholds_fails_the_loss_case(monkeypatch: pyte
 
     def credulous(run: Run) -> estimator.Results:
         results = real(run)
-        row = results.metrics[0]
-        mean = msgspec.structs.replace(row.showing(row.likeliest), verdict="better")
+        mean = msgspec.structs.replace(results.metrics[0], verdict="better")
         return msgspec.structs.replace(results, metrics=(mean,))
 
     monkeypatch.setattr(estimator, "at_end", credulous)
+    monkeypatch.setattr("switchback.analysis.rows._stretched", lambda interval, move: interval)
     assert loss.case(4, 0.05, 1.0).figures(range(20))[0].value < 0.2
 
 
