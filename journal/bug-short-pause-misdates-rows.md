@@ -13,9 +13,10 @@ batch out. An owner leaves a batch for up to 5 s if its door had it at a time th
 
 For those 4 s the node also confirms no block that has ended by its earlier time. A node that has just started has no earlier time, and
 a second model tester had 496 of 8,975 included rows in the wrong block that way. So a door gives such a node the time only after its
-server has asked the keeper, or other servers if it is the keeper. It waits for that for up to a second.
+server has asked the keeper, or other servers if it is the keeper. It waits for that for up to a second. A third tester found that a pause
+between that check and its Pong still misdated up to 52 rows. The node's first round trip is then slow, so it asks for another check.
 
 **What did not work, and what is left.** Watching for a jump of the wall clock was rejected, since a pause can stop both clocks. A server
 that wakes and reaches no other still gives new nodes its own time.
 
-**Tests.** The last three in `tests/server/test_lost_time.py`.
+**Tests.** The last five in `tests/server/test_lost_time.py`.

@@ -5,10 +5,13 @@ import time
 
 import pytest
 
-from switchback.clock import SECOND_US
+from switchback.clock import SECOND_US, Interval
+from switchback.server.placement.workers import Slot
 from switchback.server.steady_clock import SteadyClock
+from switchback.wire.messages import Ping, Pong
 from switchback.wire.stamp import Status
-from tests.server.clients import CLUSTER
+from tests.node.world import World as NodeWorld
+from tests.server.clients import CLUSTER, RawClient
 from tests.server.test_fleet_time import errors_us
 from tests.server.test_time_under_faults import keeper, serving
 from tests.simulation.test_one_speaker import included
@@ -103,3 +106,28 @@ async def test_a_node_that_starts_as_a_server_wakes_gets_the_right_time(servers,
         await asyncio.sleep(0.01)
         assert all(true_us() - now.high_us < 50_000 for node in nodes if (now := node.stream.now()))
     assert any(node.stream.ready for node in nodes)
+
+
+@pytest.mark.parametrize("vague", [False, True])
+@simulated
+async def test_a_door_checks_its_time_again_for_a_ping_that_asks(vague):
+    world = await serving(3)
+    behind = next(m for m in world.install.machines.values() if m.name != keeper(world))
+    client = await RawClient.connect(world, f"{behind.name}:7400", hello=True)
+    await asyncio.sleep(3)
+    fix = behind.server.core.time.fix
+    stale = fix._replace(then=Interval(*(us - SECOND_US for us in fix.then)))  # As after a pause.
+    behind.server.core.time.fix = behind.server.workers[Slot("door", 1)].door._time = stale
+    client.say(Ping(0, vague=vague))
+    pong = await client.next(Pong)
+    assert (true_us() - pong.high_us < 50_000) == vague
+
+
+@pytest.mark.parametrize("stall_s", [0, 0.8])
+@simulated
+async def test_a_node_asks_for_that_only_after_a_slow_first_pong(stall_s):
+    with NodeWorld() as world:
+        world.stalled_until_s = asyncio.get_running_loop().time() + stall_s
+        await world.ready_node()
+        await asyncio.sleep(5)
+        assert [n for n, ping in enumerate(world.heard(Ping)) if ping.vague] == ([1] if stall_s else [])

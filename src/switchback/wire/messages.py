@@ -67,6 +67,8 @@ class Ping(Message, frozen=True, tag=2):
     """The sender's monotonic clock. The Pong repeats it."""
     can_wait: bool = False
     """A batch follows, and the Pong may come with its Ack. If another Ping comes first, this gets no Pong."""
+    vague: bool = False
+    """The node's first round trips were slow, as if the server had been paused. It should check its time."""
 
 
 class Send(Message, frozen=True, tag=3):

@@ -11,7 +11,7 @@ from collections import deque
 
 from switchback.clock import SECOND_US, Fix, Interval, drift_us
 from switchback.errors import FormatError
-from switchback.node.dating import is_exact
+from switchback.node.dating import SET_BACK_US, is_exact
 from switchback.node.link.patience import Patience
 from switchback.node.link.state import LinkState, Sender
 from switchback.node.spool.backlog import Entry
@@ -201,7 +201,7 @@ class Session:
             messages.insert(0, self._renew(now_us, can_wait))
         rides = messages and now_us + link.interval_us >= self._ping_us
         if rides or now_us >= self._next_ping_us:
-            messages.insert(0, wire.Ping(now_us, can_wait))
+            messages.insert(0, wire.Ping(now_us, can_wait, self._is_vague))
             self._pinged_us, self._pinged_seq = now_us, None if can_wait else link.spool.progress.next_seq
             self._plan_ping()
             if not can_wait:
@@ -209,6 +209,12 @@ class Session:
         if messages:
             patience.wrote(now_us + self._flying_bytes * UPLOAD_US_PER_BYTE + self._slower_us)
         return messages
+
+    @property
+    def _is_vague(self) -> bool:
+        """A time that is behind would not contradict so wide a fix."""
+        fix = self._link.fix
+        return bool(fix and self._pongs < QUICK_PINGS and fix.then.high_us - fix.then.low_us > SET_BACK_US)
 
     def _renew(self, now_us: int, can_wait: bool) -> wire.Renew:
         """It also plans the next, in case this one has no answer."""

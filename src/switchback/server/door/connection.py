@@ -52,6 +52,8 @@ class DoorSide(Protocol):
 
     def greet(self, connection: "Connection") -> None: ...
 
+    def await_time_check(self, connection: "Connection") -> None: ...
+
     def halted(self, hello: Hello) -> tuple[str, ...]: ...
 
     def closed(self, connection: "Connection") -> None: ...
@@ -266,6 +268,8 @@ class Connection(asyncio.Protocol):
                 self._feed.forward(self, message)
         else:
             self._ping = message.sent_us, self.heard_us
+            if message.vague and not self.holds_pongs:
+                self._door.await_time_check(self)
             if not message.can_wait:
                 self._write(self._pong())
 

@@ -199,15 +199,17 @@ class Door:
             self._admitted.setdefault((hello.token, hello.cluster), {})[connection] = None
             connection.tell_of_halts(self._admissions.halted_in(hello.cluster))
             if now := self.now():
-                if hello.fleet_us is None and len(self._assignment.servers) > 1:
-                    self._await_time_check(connection)
+                if hello.fleet_us is None:
+                    self.await_time_check(connection)
                 self._begin(connection, now)
             else:
                 self._early[connection] = None
                 if hello.fleet_us is not None and len(self._witnesses) < MOST_WITNESSES:
                     self._witnesses[hello.stream] = hello.fleet_us - self.clock.monotonic_us()
 
-    def _await_time_check(self, connection: Connection) -> None:
+    def await_time_check(self, connection: Connection) -> None:
+        if len(self._assignment.servers) < 2:
+            return
         connection.holds_pongs, self._unchecked[connection] = True, self.clock.monotonic_us()
         if len(self._unchecked) == 1:
             self._send_report(self._report())
