@@ -196,6 +196,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One bad file could stop the only server's writes](bug-bad-file-stops-writes.md)
 - [One pack that could not be written stopped the repair of all others](bug-bad-pack-starves-repair.md)
 - [Blocks sealed without a source's counts, and named nothing](bug-blocks-sealed-short-unnamed.md)
+- [A driver of other settings excused a named cache that was killed](bug-bystander-excuses-a-killed-driver.md)
 - [`clock --accept` ran a finished experiment again](bug-clock-accept-reruns-finished-experiment.md)
 - [Fleet time jumped while blocks still waited for a node that was cut off](bug-clock-jump-excludes-backlog.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
@@ -207,10 +208,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An old Sentinel primary serves the clients that are cut off with it](bug-cut-off-primary-serves-on.md)
 - [A server that took no calls kept its shards, and healthy nodes were named](bug-deaf-server-keeps-shards.md)
 - [A death went unnamed if a later span had been named first](bug-death-behind-a-later-span.md)
+- [An overlapping deploy paid another cache's debt](bug-deploy-pays-another-cache-s-debt.md)
 - [A door that had lost etcd and one peer sent all its nodes away](bug-doors-empty-without-etcd-and-a-peer.md)
 - [A drained cluster hid a broken limit in the others](bug-drained-cluster-hides-limit.md)
 - [A cluster that was drained during a hold gave a quantile a false effect](bug-drained-cluster-moved-a-quantile.md)
 - [A node with a backlog stayed with a dead server for a minute](bug-draining-node-waits-for-a-dead-server.md)
+- [An unnamed driver that ended before its first experiment was never missed](bug-driver-ends-before-its-first-experiment.md)
 - [A setting that an edit dropped stayed on treatment](bug-dropped-setting-stays-on-treatment.md)
 - [Early looks spent 10% of error where the manual said 1%](bug-early-looks-spent-ten-percent.md)
 - [A first start could log that the metadata was lost](bug-early-owner-finds-no-metadata.md)
@@ -261,6 +264,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An interrupted rotation skipped a step](bug-interrupted-rotate-skips-a-step.md)
 - [An undecided run's interval ignored blocks that treatment silenced](bug-interval-ignored-silenced-blocks.md)
 - [An edit of `keep_raw` hid the blocks that were kept](bug-keep-raw-edit-hides-blocks.md)
+- [A driver that was killed just before a flag experiment voided it for good](bug-killed-driver-voids-a-flag.md)
 - [Counts that 0.3.0 had exactly were left out as uncertain](bug-known-counts-left-out.md)
 - [Kubernetes refused the Secrets of an install on S3](bug-kubernetes-secrets-too-large.md)
 - [In a large fleet, one cut link between servers got healthy nodes named](bug-large-fleet-named-for-a-cut-link.md)
@@ -285,6 +289,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The page and `status` said things that were not so](bug-page-false-statements.md)
 - [The page and the first line said untrue things beside a verdict](bug-page-misstated-a-verdict.md)
 - [A partial halt was dated by one server's wall clock](bug-partial-halt-dated-by-wall-clock.md)
+- [A driver that stood alone for a moment used up another cache's place](bug-passing-driver-takes-a-place.md)
 - [A paused or starved door kept a halt from its nodes](bug-paused-door-delays-a-halt.md)
 - [A time keeper whose clock stood still set the whole fleet back](bug-paused-keeper-sets-time-back.md)
 - [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)
@@ -301,6 +306,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A refused connection was taken for a cache that serves nothing](bug-refusal-taken-for-a-stopped-cache.md)
 - [A release at the hour when holds flip gave verdicts on no effect](bug-releases-at-the-hour-of-a-flip.md)
 - [A new replica served before its Sentinel listed it](bug-replica-served-before-it-was-listed.md)
+- [A restart after a crash voided the experiment](bug-restart-after-a-crash-voids-the-experiment.md)
 - [A leak shipped if a restart cut it short](bug-restart-hid-a-leak.md)
 - [A restarted agent forgot a write that had yet to land](bug-restarted-agent-forgot-a-write.md)
 - [An agent that was restarted with a new `--setting` never excluded anything again](bug-restarted-agent-never-excludes.md)

@@ -1,0 +1,73 @@
+"""Who answers for an `on_flip` node that has ended. Block 1 is treatment, from 60 s to 120 s."""
+
+import pytest
+
+from switchback.ledger.records import Leave, Mark
+from tests.ledger.test_drivers import Caches, Cluster
+
+
+def known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known_issue("a place is taken at the first report, and never given back")
+@pytest.mark.parametrize(
+    ("shared", "later"),
+    [(True, {"stands_alone": False}), (False, {"serves_others": False})],
+    ids=["a child whose parent was slow", "a cache that sends its first token"],
+)
+def test_a_driver_that_stands_alone_for_a_moment_leaves_a_free_place_free(shared, later):
+    (cluster := Caches(shared)).end("a", 65, 70)
+    cluster.drive("passing", 75, 77)
+    cluster.drive("passing", 77, 125, **later)
+    cluster.drive("b", 65, 125)
+    assert cluster.doubts() == [(70, 120)]
+
+
+@known_issue("only a driver that has made a call leaves a place")
+def test_a_driver_with_no_name_that_ends_just_before_its_first_experiment_is_missed():
+    cluster = Cluster()
+    for machine, stream in enumerate("ab"):
+        cluster.report(stream, (40, 55), at=60, machine=machine, stands_alone=True)
+    cluster.report("a", (55, 57), at=60, machine=0, stands_alone=True, owed=False, finished=True)
+    cluster.apply(Leave("a", None))
+    cluster.report("b", (55, 125), (60, 125), stands_alone=True)
+    assert cluster.doubts() == [(60, 120)]
+
+
+@known_issue("a newcomer takes the only free place, whoever it came to replace")
+def test_an_overlapping_deploy_of_one_cache_s_driver_pays_nothing_for_another_s():
+    (cluster := Caches()).apply(Leave("a", None))
+    cluster.drive("b again", 75, 80, machine=1, owed=False, called=78)
+    cluster.end("b", 65, 81, machine=1)
+    assert cluster.debtors() == ["host:a"]
+
+
+@known_issue("any driver that ignores the experiment is taken to speak for the dead one")
+def test_a_driver_of_other_settings_does_not_excuse_a_named_cache_that_was_killed():
+    (cluster := Cluster()).report("a", (40, 58), at=60, name="cache-a")
+    cluster.at(70).apply(Mark("cache-a", True, None))
+    cluster.report("bystander", (40, 125), role="app", machine=2, owed=False, ignores=("e",))
+    assert [each.node for each in cluster.state.caches.drivers.missed("e")] == ["cache-a"]
+
+
+@known_issue("only another driver can undo the presumption")
+@pytest.mark.parametrize("said", [{"role": "app"}, {"role": "app", "name": "a"}, {"stands_alone": True}])
+def test_marking_a_driver_that_died_before_it_could_tell_lets_the_experiment_count(said):
+    (cluster := Cluster()).report("a", (40, 58), at=60, **said)
+    cluster.at(70).apply(Mark("a", True, None))
+    cluster.at(80).apply(Mark("a", True, "operator"))
+    assert cluster.doubts() == [(60, 80)]
+
+
+@known_issue("the successor of a spare is no spare, so the first driver has no heir")
+def test_a_crashed_driver_is_not_missed_after_its_replacement_has_restarted():
+    (cluster := Cluster()).report("crashed", (50, 65), (60, 65), stands_alone=True)
+    said = {"stands_alone": True, "machine": 2}
+    cluster.report("second", (66, 70), (66, 70), **said)
+    cluster.report("second", (70, 195), (70, 120), owed=False, finished=True, **said)
+    cluster.apply(Leave("second", None))
+    cluster.report("third", (196, 200), **said)
+    cluster.apply(Mark("crashed", True, None))
+    cluster.report("third", (200, 210), owed=False, called=205, **said)
+    assert (cluster.state.caches.drivers.missed("e"), cluster.debtors()) == ([], [])
