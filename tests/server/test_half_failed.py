@@ -153,6 +153,17 @@ async def test_the_nodes_of_a_paused_door_hear_of_a_halt_within_a_second(seed):
     await halting
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Many nodes spread their calls over 1.5 s.")
+@simulated
+async def test_the_many_nodes_of_a_paused_door_hear_of_a_halt_within_a_second(monkeypatch):
+    monkeypatch.setattr("switchback.server.door.door._SCATTER_EACH_US", 100_000)  # Each stands for twenty.
+    world = await serving(3, nodes=60, block_us=3600 * SECOND_US)
+    await asyncio.sleep(15)
+    world.install.machines["s1"].server.workers[DOOR].process.pause()
+    await asyncio.gather(world.users.halt("alpha"), asyncio.sleep(1))
+    assert all(node.stream.link.grant.experiments[0].halted for node in world.nodes)
+
+
 @simulated
 async def test_a_starved_door_sends_its_nodes_away_when_its_server_is_cut_off():
     world = await serving(3, nodes=9, block_us=3600 * SECOND_US)
