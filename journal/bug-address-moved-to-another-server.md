@@ -11,3 +11,6 @@ the address returns. It is kept in the ledger until the name is retired. A first
 later shipped on the second server.
 
 **Test.** `test_a_server_that_the_address_has_left_is_named_and_restored_when_it_returns`, in `tests/agent/test_whose_debt.py`.
+
+A third tester had the address return while the agent restarted, and the merge of the two debts dropped the treatment's value. Merges now keep both lists
+(`test_what_is_owed_to_a_server_that_returns_outlasts_a_restart`).

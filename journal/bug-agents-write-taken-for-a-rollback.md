@@ -14,3 +14,5 @@ starts too.
 **Test.** The three tests of rollbacks and `test_a_treatment_that_lands_just_after_its_reading_is_kept`, in `tests/agent/test_late_writes.py`.
 
 A second tester had a rollback undone 4 s after a hand-over. So the ten seconds now reach only backwards, and forwards it is one reading and a second.
+A third showed that a killed agent's watchdog goes on writing for 3 s, so each such write now lengthens that time (`test_a_watchdogs_run_of_writes_is_no_rollback`). A watchdog whose first
+write takes longer still passes for a person, which leaves control on (`test_a_watchdogs_slow_first_write_is_no_rollback`, expected to fail).

@@ -2,10 +2,13 @@
 
 import json
 
+import msgspec
 import pytest
 
 from switchback.agent.cache.actuator import Lookups, Reading
 from switchback.agent.cache.command import Command
+from switchback.agent.cache.debt import Debt
+from switchback.agent.cache.left_behind import LeftBehind
 from switchback.agent.cache.observer import CacheObserver, Look
 from switchback.agent.cache.rollbacks import Handovers
 from tests.agent.rig import LFU, Agent, Cache
@@ -99,6 +102,30 @@ def test_only_a_rollback_that_comes_with_another_agent_is_put_down_to_it():
     assert handovers.explain([], False, 181 * S) == {"as it left"}
     assert handovers.explain(["later"], False, 185 * S) == {"as it left"}
     assert handovers.explain([], False, 240 * S) == set()
+
+
+def test_a_watchdogs_run_of_writes_is_no_rollback():
+    handovers = Handovers(S // 10)
+    handovers.explain([], True, 0)
+    for at_us in range(60 * S, 64 * S, S // 4):
+        assert handovers.explain(["e"], False, at_us) == {"e"}
+    assert handovers.explain(["e"], False, 70 * S) == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a person's rollback then looks the same")
+def test_a_watchdogs_slow_first_write_is_no_rollback():
+    handovers = Handovers(S // 10)
+    handovers.explain([], True, 0)
+    handovers.explain([], False, 60 * S)
+    assert handovers.explain(["e"], False, 63 * S) == {"e"}
+
+
+def test_what_is_owed_to_a_server_that_returns_outlasts_a_restart():
+    left = LeftBehind()
+    left.add("first", Debt().adding({"p": 1}, [{"p": 2}]))
+    stored = left.stored_with(Debt())
+    debt = msgspec.json.decode(stored, type=Debt).merged(LeftBehind.of(stored).take("first"))
+    assert debt.to_restore(Command([], [], ["p"], 1), Reading({"p": 2})) == {"p": 1}
 
 
 def test_two_deployments_under_one_name_do_not_vouch_for_each_other(rig):

@@ -24,9 +24,9 @@ from verification.simulation.loop import simulated
 __all__ = ["new_owner"]
 
 
-def served(owner, *requests, stamp=None, stream="s0", shift_us=0, **fields):
+def served(owner, *requests, stamp=None, stream="s0", shift_us=0, metric="x", **fields):
     """One batch of requests, each the seconds at which it began and ended."""
-    group = [stamp or owner.stamp(0)], sorted(ended for _, ended in requests), {"x": [1] * len(requests)}
+    group = [stamp or owner.stamp(0)], sorted(ended for _, ended in requests), {metric: [1] * len(requests)}
     record = owner.batch(stream, None if shift_us else 0, group, shift_us=shift_us)
     long = LongRequests(at(min(requests)[0]), max(at(ended) - at(began) for began, ended in requests))
     batch = decode_batch(record.batch)
@@ -52,6 +52,12 @@ async def test_all_that_ends_before_a_request_from_the_flip_is_excluded_with_it(
     assert withdrawn(seal) == 2 * 8 + 1 and seal.counts["included"] == 2 * 11
     raw = table([event async for event in export(owner.store, owner.scan("export"))], "raw")
     assert Counter(row["reason"] for row in raw) == {"cache_unconfirmed": 17, None: 24}
+
+
+async def test_a_long_job_with_none_of_the_experiments_metrics_lengthens_no_doubt(new_owner):
+    owner = await new_owner()
+    seal = await seal_with(owner, served(owner, (0.5, 18), metric="job_s"))
+    assert seal.doubts == (Doubt("valkey", at(0), at(1)),)
 
 
 async def test_a_request_that_began_before_a_doubt_and_outlasted_it_is_excluded(new_owner):

@@ -3,6 +3,7 @@
 import asyncio
 import struct
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -89,3 +90,13 @@ assert node.flush(90)
     run(PATIENT + program)
     ((long,),) = map(reported, platform.streams.values())
     assert long.longest_us >= 500_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its start is its end less a rounded duration")
+def test_a_very_long_request_is_not_taken_to_have_begun_a_second_earlier():
+    source = Bare(clock := HandClock())
+    request, began_us = source.begin(), clock.now_us
+    clock.now_us += 590 * SECOND_US
+    request.record(x=1)
+    (rows,) = source.cut()
+    assert began_us - SECOND_US <= rows.long_requests.began_us

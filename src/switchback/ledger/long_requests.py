@@ -4,6 +4,8 @@ A measurement is timed at its request's end, but the request may have used a cac
 began. So a doubt lasts until every request that had begun by its end has finished too. All that finish
 meanwhile are excluded, since to leave out only the slow ones would bias the rest.
 
+A request that records none of an experiment's metrics can bias none, and lengthens none of its doubts.
+
 Doubts are known only when the block closes. Until then its tally keeps a bound for each of a few equal parts
 of the block, on the confirmed requests that ended there. Each shard lengthens the doubts for its own rows.
 """
@@ -31,7 +33,11 @@ def note(tallies: Sequence[Tally], runs: Iterable[Run], shift_us: int) -> None:
         for tally in tallies:
             plan = tally.plan
             if plan.block in blocks and not exclusion(stamp_for(plan.experiment, stamps), plan):
-                _add(tally, alike, shift_us)
+                _add(
+                    tally,
+                    (run for run in alike if not {*plan.metrics}.isdisjoint(run.group.metrics)),
+                    shift_us,
+                )
 
 
 def lengthened(doubts: tuple[Doubt, ...], tally: Tally) -> tuple[Doubt, ...]:

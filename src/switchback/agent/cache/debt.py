@@ -53,6 +53,10 @@ class Debt(msgspec.Struct, frozen=True):
         if not (self and older):
             return self or older
         control, applied = older.control | self.control, older.applied | self.applied
+        for name in older.applied.keys() & self.applied.keys():
+            applied[name] = applied[name] + [
+                value for value in older.applied[name] if value not in applied[name]
+            ]
         return replace(self, control=control, applied=applied, saved=self.saved or older.saved)
 
     def covers(self, control: Settings, values: Settings) -> bool:

@@ -5,7 +5,7 @@ agent applies that experiment's treatment no more, until somebody sets it by han
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from switchback.agent.cache.actuator import Actuator, Reading, driven
 from switchback.clock import SECOND_US
@@ -21,18 +21,22 @@ class Handovers:
 
     def __init__(self, poll_us: int) -> None:
         self._late_us = poll_us + SECOND_US
-        """A killed agent's watchdog writes just after it has left."""
+        """A killed agent's watchdog writes just after it has left, and again if that is undone."""
         self._overlaps, self._changed_us = False, -math.inf
+        self._until_us = -math.inf
         self._rolled_back_us: dict[str, int] = {}
 
-    def explain(self, new: Iterable[str], overlaps: bool, now_us: int) -> set[str]:
+    def explain(self, new: Collection[str], overlaps: bool, now_us: int) -> set[str]:
         """The rollbacks, `new` or recent, that came just as such an agent did, or as it left."""
         if overlaps != self._overlaps:
             self._overlaps, self._changed_us = overlaps, now_us
+            self._until_us = now_us + self._late_us
         recent = {name: us for name, us in self._rolled_back_us.items() if now_us - us <= HANDOVER_US}
         self._rolled_back_us = recent | dict.fromkeys(new, now_us)
-        span_us = self._changed_us - HANDOVER_US, self._changed_us + self._late_us
-        return {name for name, us in self._rolled_back_us.items() if span_us[0] <= us <= span_us[1]}
+        if new and now_us <= self._until_us:
+            self._until_us = now_us + self._late_us
+        from_us = self._changed_us - HANDOVER_US
+        return {name for name, us in self._rolled_back_us.items() if from_us <= us <= self._until_us}
 
 
 def after_change(

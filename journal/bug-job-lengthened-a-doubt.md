@@ -1,0 +1,12 @@
+# A long job voided blocks that it could not have biased
+
+**Found by** a model tester of the fix for long requests. Both forms came with that fix, and the second is still open.
+
+**How it showed.** A background job that began with each block, and recorded only a metric of its own, lost every flipped block, so a sound run was withheld. And a 34.5 s request that
+began just after a flip's doubt had ended excluded nine tenths of its block.
+
+**Cause.** Every long request lengthened the doubts of every experiment. And a request's start is worked out from its duration, which a row keeps only to 1/32, rounded up.
+
+**Fix.** Only a request with one of the experiment's metrics counts. The second form needs more bits in each row of the spool, and has had no attempt yet. It errs towards excluding.
+
+**Tests.** `test_a_long_job_with_none_of_the_experiments_metrics_lengthens_no_doubt`. `test_a_very_long_request_is_not_taken_to_have_begun_a_second_earlier` is expected to fail.
