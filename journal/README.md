@@ -263,6 +263,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An interrupted restore of a split cluster could not be run again](bug-interrupted-restore-of-split-cluster.md)
 - [An interrupted rotation skipped a step](bug-interrupted-rotate-skips-a-step.md)
 - [An undecided run's interval ignored blocks that treatment silenced](bug-interval-ignored-silenced-blocks.md)
+- [A long job voided blocks that it could not have biased](bug-job-lengthened-a-doubt.md)
 - [An edit of `keep_raw` hid the blocks that were kept](bug-keep-raw-edit-hides-blocks.md)
 - [A driver that was killed just before a flag experiment voided it for good](bug-killed-driver-voids-a-flag.md)
 - [Counts that 0.3.0 had exactly were left out as uncertain](bug-known-counts-left-out.md)
