@@ -17,7 +17,8 @@ block before, and count as far as the arms differ in them. A block of the first 
 
 A third found three ways past that. A hold's hung requests all end at once, and those few spikes set their own standard error, so the error now comes
 from the other arm. Requests that a node's early return to control frees end in their own guard window, which now counts too. And a quantile
-looked only at the kept window. It now supposes as many of these requests beyond it as their total allows, if that happens one-sidedly.
+looked only at the kept window. It now supposes as many of these requests beyond it as their total allows, if that repeats under one arm.
+A sign test alone missed hangs that come only in the few holds, as a fourth tester showed.
 It does the same for `mixed` requests that other exclusions hide in a block's mean.
 One outage across a block's end can now withhold a small effect, as it would have widened the interval had it been counted. It can be set aside.
 

@@ -116,6 +116,13 @@ def test_times_beside_the_blocks_numbers_give_their_length(answer):
     assert answer(dated, *UNDECLARED) == answer(text, *UNDECLARED, "--block", "1m")
 
 
+def test_times_beside_the_numbers_never_lengthen_a_block(answer, run):
+    nightly = with_time(CLEAN, lambda b, s: datetime(2027, 2, 1) + timedelta(days=b))
+    assert answer(nightly) == answer(CLEAN)
+    assert answer(nightly, *ANALYZE, "--block", "10m") == answer(CLEAN, *ANALYZE, "--block", "10m")
+    assert "--block is too long" in run(nightly, *ANALYZE, "--block", "2d").stderr
+
+
 @pytest.mark.parametrize("cell", ["2027-02-01", "12:30", "1.5", "soon", ""])
 def test_a_time_column_that_dates_no_block_is_ignored(answer, cell):
     assert answer(with_time(CLEAN, lambda *_: cell) + ",,,,,,note\n") == answer(CLEAN)

@@ -216,3 +216,10 @@ def test_harm_that_shows_only_with_suspended_requests_is_not_cleared_by_a_wider_
     assert with_suspensions(pairs, incidents=incidents, strained=("cpu_ms",)).verdict == "harmful"
     found = with_suspensions(pairs, incidents=incidents, strained=("cpu_ms",), edit={"metrics": wider})
     assert found.verdict == "withheld"
+
+
+@pytest.mark.parametrize(("arms", "outcome"), [((1,), WITHHELD), ((0, 1), SHIPPED)])
+def test_requests_that_hang_only_in_holds_count_against_a_quantile(arms, outcome):
+    fields = {"coin": "staged", "hold_us": 24 * HOUR_US, "settles_within_us": 12 * HOUR_US}
+    plan = experiment(1, 96, metrics={"latency_ms": Metric("lower", (0.999,))}, **fields)
+    assert hanging(plan, arms, ms=200, every=3) == outcome

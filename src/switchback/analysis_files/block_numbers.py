@@ -27,7 +27,9 @@ class BlockNumbers(NamedTuple):
     """By row, from 0."""
     first: int
     block_us: int | None
-    """If the table has times."""
+    """If the column holds times."""
+    spacing_us: int | None
+    """From one numbered block's start to the next, if another column has times. A block may be shorter."""
 
 
 def block_numbers(columns: Columns) -> BlockNumbers:
@@ -46,8 +48,8 @@ def block_numbers(columns: Columns) -> BlockNumbers:
         places, steps = places // block_us, steps // block_us
     if len(steps):
         _require_few_gaps(columns, places, steps)
-    block_us = block_us or _dated_block_us(columns, places)
-    return BlockNumbers(places, int(distinct[0]) if times_us is None else 0, block_us)
+    spacing_us = None if block_us else _spacing_us(columns, places)
+    return BlockNumbers(places, int(distinct[0]) if times_us is None else 0, block_us, spacing_us)
 
 
 def require_steps_of_one(columns: Columns, name: str, values: Integers, distinct: Integers) -> None:
@@ -69,7 +71,7 @@ def _require_few_gaps(columns: Columns, places: Integers, steps: Integers) -> No
         )
 
 
-def _dated_block_us(columns: Columns, places: Integers) -> int | None:
+def _spacing_us(columns: Columns, places: Integers) -> int | None:
     """From a column of times beside the blocks' numbers. It may date slices, or be something else."""
     for name in filter(columns.__contains__, TIME_COLUMNS):
         with suppress(InputError):

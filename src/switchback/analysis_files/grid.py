@@ -43,11 +43,13 @@ class Grid:
     sums: Floats
     has_row: Flags
     block_us: int | None = None
-    """If the file has times."""
+    """If the file gives its blocks as times."""
     by_value: dict[str, tuple[Floats, Floats]] = field(default_factory=dict)
     """The counts and sums of each value of the column that was asked for."""
     totals: tuple[str, ...] = ()
     """The clusters and values that only add up others, and so are left out."""
+    spacing_us: int | None = None
+    """The most that a numbered block can have lasted, if the file also has times."""
 
     @property
     def notes(self) -> list[str]:
@@ -98,7 +100,7 @@ def read_grid(path: Path, optional: tuple[str, ...] = (), by: str | None = None)
         raise InputError(f"{path.name}: `{by}` has {len(values):,} values. The limit is {MAX_LISTED_VALUES}.")
     names, cluster = columns.labels("cluster")
     arm = _arm_of_rows(columns) if "arm" in columns else None
-    block, first_block, block_us = block_numbers(columns)
+    block, first_block, block_us, spacing_us = block_numbers(columns)
     part = columns.integers("slice") if "slice" in columns else np.zeros_like(block)
     count, total = columns.numbers("count", "sum")
     _check_values(columns, count, total)
@@ -157,7 +159,7 @@ def read_grid(path: Path, optional: tuple[str, ...] = (), by: str | None = None)
     parts: dict[str, tuple[Floats, Floats]]
     parts = dict(zip(values, zip(counts, sums, strict=True), strict=True)) if by else {}
     has_row = np.asarray(has_row.any(axis=0))
-    return Grid(tuple(names), first_block, arms, *whole, has_row, block_us, parts, totals)
+    return Grid(tuple(names), first_block, arms, *whole, has_row, block_us, parts, totals, spacing_us)
 
 
 def _check_spellings(source: str, names: list[str], has_row: Flags) -> None:

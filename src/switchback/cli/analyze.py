@@ -84,7 +84,11 @@ def analyze_command(
         raise InputError(
             f"The times in {file.name} are {format_duration(grid.block_us)} apart. Leave out --block."
         )
-    block_us = block_us or grid.block_us or ASSUMED_BLOCK_US
+    if grid.spacing_us and (block_us or 0) > grid.spacing_us:
+        raise InputError(
+            f"The times in {file.name} are {format_duration(grid.spacing_us)} apart, so --block is too long."
+        )
+    block_us = block_us or grid.block_us or min(ASSUMED_BLOCK_US, grid.spacing_us or ASSUMED_BLOCK_US)
     table = replace(
         grid.table(washout_slices, "metric", metric),
         settles_within_us=settles_within_us,

@@ -51,7 +51,9 @@ def check_outlasting_tail(measure: Measure, row: MetricResult, q: float) -> Chec
         return _found(measure, f"they would put {share:.2%} more of its requests beyond {row.name}")
     slow = _at_most_beyond(*_around_the_end(measure), reach)
     share, schedule = _gap(measure, slow), measure.table.schedule
-    if share <= enough or not Lean.of(schedule, slow, Arm.TREATMENT).one_sided:
+    repeats = np.count_nonzero((slow * (schedule.arms == Arm.TREATMENT)).any(axis=0)) > 1
+    clear = repeats and _beyond_chance(measure, slow, Arm.TREATMENT)
+    if share <= enough or not (clear or Lean.of(schedule, slow, Arm.TREATMENT).one_sided):
         return None
     return _held_back(measure, Arm.TREATMENT, f"could put {share:.2%} more of its requests beyond {row.name}")
 
@@ -64,21 +66,22 @@ def _at_most_beyond(counts: Floats, excess: Floats, reach: float) -> Floats:
 
 
 def _until_the_flip(measure: Measure, room: float, favoured: tuple[Arm, ...]) -> Check | None:
-    """As when requests hang under one arm until the flip frees them.
-
-    A hold's all end at once. Such spikes must not be their own error, so the other arm shows what is chance.
-    """
+    """As when requests hang under one arm until the flip frees them."""
     harm = _around_the_end(measure)[1]
     gap = _gap(measure, harm)
     arm = Arm.TREATMENT if gap > 0 else Arm.CONTROL
-    if arm not in favoured or abs(gap) <= room:
-        return None
-    requests, other = _requests(measure), measure.table.schedule.arms == 1 - arm
-    left = (harm - requests * ratio(harm[other].sum(), requests[other].sum())) * other
-    if abs(gap) * requests[other].sum() <= CLEAR * math.sqrt(2) * norm(left.sum(axis=0)):
+    if arm not in favoured or abs(gap) <= room or not _beyond_chance(measure, harm, arm):
         return None
     size = amount(abs(gap), measure.series.metric.unit)
     return _held_back(measure, arm, f"make its {measure.name} worse by {size}")
+
+
+def _beyond_chance(measure: Measure, totals: Floats, arm: Arm) -> bool:
+    """A hold's all end at once. Such spikes must not be their own error, so the other arm shows chance."""
+    requests, other = _requests(measure), measure.table.schedule.arms == 1 - arm
+    left = (totals - requests * ratio(totals[other].sum(), requests[other].sum())) * other
+    gap = abs(_gap(measure, totals)) * float(requests[other].sum())
+    return gap > CLEAR * math.sqrt(2) * norm(left.sum(axis=0))
 
 
 def _around_the_end(measure: Measure) -> tuple[Floats, Floats]:
