@@ -16,7 +16,7 @@ A second model tester cleared harm in two steps, by widening a margin and then c
 first step missed harm that was proved later. So the look at the cut is judged under every earlier definition too.
 
 A third widened a margin once harm was proved, and the harm then faded, or the same edit coarsened the precision. The look back now goes for every
-edit of the rule, and a coarser precision is one. An earlier definition is also judged with its suspended requests, as the present one is.
+edit of the rule, and a coarser precision is one. A tighter margin is none: counting it withheld a sound run. An earlier definition is also judged with its suspended requests, as the present one is.
 
 ## Tests
 

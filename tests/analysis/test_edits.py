@@ -196,3 +196,12 @@ def test_harm_to_a_quantile_is_not_cleared_by_a_coarser_precision():
     before = Metric("lower", (0.9,), margin_percent=2)
     found = with_wider_margin(cpu_ms, before, replace(before, margin_percent=30, precision_percent=10))
     assert found.verdict == "withheld" and "lowered the precision of cpu_ms" in found.notes[0]
+
+
+@pytest.mark.parametrize(("margin", "verdict"), [(4.9, "better"), (5.1, "withheld")])
+def test_only_a_wider_margin_brings_back_the_verdict_that_stood(margin, verdict):
+    def cpu_ms(random, plan):
+        return random.normal(100 + (8 if plan.block < 32 else -8) * plan.arm, 3, (SLICES, 200))
+
+    margins = (Metric("lower", margin_percent=each) for each in (5, margin))
+    assert with_wider_margin(cpu_ms, *margins).verdict == verdict

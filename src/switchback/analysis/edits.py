@@ -62,7 +62,17 @@ def despite_earlier_looks(results: Results, stood: Iterable[tuple[Version, Verdi
 
 
 def could_flatter(before: Experiment, after: Experiment) -> bool:
-    return _cuts_off(before, after) or any(_changes_of_rule(before, after))
+    metrics = after.metrics | {
+        name: replace(new, margin=old.margin, margin_percent=old.margin_percent)
+        for name, old in before.metrics.items()
+        if (new := after.metrics.get(name)) and _is_tighter(old, new)
+    }
+    return _cuts_off(before, after) or any(_changes_of_rule(before, replace(after, metrics=metrics)))
+
+
+def _is_tighter(old: Metric, new: Metric) -> bool:
+    margins = (old.margin, new.margin), (old.margin_percent, new.margin_percent)
+    return any(first is not None and second is not None and second <= first for first, second in margins)
 
 
 def _cuts_off(before: Experiment, after: Experiment) -> bool:
