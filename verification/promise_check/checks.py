@@ -171,22 +171,26 @@ def undriven(r: Record, name: str) -> Array:
 
     That is between two of its own requests, unless both were confirmed for one block, and outside its life.
     It is also where a seal names that node as missing, since it may have restored control unheard.
-    It lasts for as long again as the longest request that the cluster stamped for the block.
+    If the node changed its setting or was unconfirmed in the row's block, it lasts for as long again as the
+    longest request that the cluster confirmed for the block.
     """
-    s = r.stored[name]
+    s, schedule = r.stored[name], r.final[name]["schedule"]
     found = np.zeros(len(s["time"]), bool)
     keys = (s["stamp_block"].clip(0) * len(CLUSTERS) + s["cluster"]).astype(int)
     longest = np.zeros(keys.max(initial=0) + 1)
-    np.maximum.at(longest, keys, s["time"] - r.sent["asked"][s["sent"]])
-    shifts = -DRIVER_US - longest[keys] * LONG_SLACK, DRIVER_US
+    np.maximum.at(longest, keys, (s["time"] - r.sent["asked"][s["sent"]]) * (s["stamp_status"] == CONFIRMED))
+    block_start = schedule["start_us"] + s["block"] * schedule["block_us"]
+    reach = np.maximum(s["time"] - longest[keys] * LONG_SLACK, block_start)
     for number, node in r.nodes.items():
         if node["cache"] and node["shared"]:
             order = np.argsort(asked := r.sent["asked"][span := r.span(number)])
-            status, block = (r.stamp(name, field)[span][order] for field in ("status", "block"))
-            sure = (status[1:] == CONFIRMED) & (status[:-1] == CONFIRMED) & (block[1:] == block[:-1])
-            unsure_before = np.cumsum([0, 1, *~sure, 1])
-            first, last = (np.searchsorted(asked[order], s["time"] + shift) for shift in shifts)
-            near = unsure_before[last + 1] > unsure_before[first]
+            confirmed = r.stamp(name, "status")[span][order] == CONFIRMED
+            near = np.zeros_like(found)
+            for field, since in ("block", s["time"]), ("setting", reach):
+                sure = confirmed[1:] & confirmed[:-1] & (np.diff(r.stamp(name, field)[span][order]) == 0)
+                unsure_before = np.cumsum([0, 1, *~sure, 1])
+                first, last = np.searchsorted(asked[order], [since - DRIVER_US, s["time"] + DRIVER_US])
+                near |= unsure_before[last + 1] > unsure_before[first]
             for gap in (m for seal in r.final[name]["blocks"] for m in seal["missing"]):
                 if gap["stream"] == node["stream"]:
                     near |= (gap["from_us"] <= s["time"] + DRIVER_US) & (s["time"] < gap["to_us"])
