@@ -18,7 +18,8 @@ Three tries failed first. Adding stretches as shapes changed nothing on the quie
 before measuring the noise left enough of each edge to do the same. Taking the size from the fit made a lull next to a stretch look like harm in it.
 
 On four noisy clusters, shipped leaks fell from 7.9% to 5.7% with the [stricter bound](bug-gain-taken-back-shipped.md), and to 5.0% with this. A level of 0.1% for a
-stretch gave about 4.3%, but cost five points of power with three guardrails. At 0.01% it costs none on a plain 2% gain, one point with guardrails and outages, and three on recorded series.
+stretch gave about 4.3%, but cost five points of power with three guardrails. At 0.01% it costs none on a plain 2% gain, one point with guardrails and outages, and three on four recorded series.
+The mean of all 15 recorded series doubles for some hours late in the longest holds, so there the power fell from 98% to about 55%. Such an incident must be set aside.
 
 ## What no method can see
 

@@ -4,7 +4,9 @@ import pytest
 
 from switchback.analysis import planning
 from switchback.analysis.decision import analyze
+from tests.analysis.test_bound import leaking
 from tests.analysis.test_launch import MISLEADING, adding, plan
+from tests.analysis.test_rule import GAIN
 from tests.analysis.worlds import HOUR_US, World, experiment
 
 
@@ -57,3 +59,8 @@ def test_four_times_the_duration_finds_half_the_effect():
         for days in (7, 28)
     )
     assert week.detectable == pytest.approx(2 * month.detectable, rel=0.03)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a leak that a restart ended.")
+def test_an_incident_of_some_hours_late_in_a_hold_leaves_a_gain_standing():
+    assert analyze(adding(GAIN, lambda arms, share: 3 * leaking(45, 53))).verdict == "better"

@@ -95,6 +95,12 @@ def test_a_load_that_grows_steadily_is_no_running_total(answer):
     assert answer(HEADER + rows("a", counts, counts * SUMS[0] / COUNTS[0]))["effect"] < 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a running total.")
+def test_a_load_that_steps_up_throughout_every_block_is_no_running_total(run):
+    counts = 1000 * np.arange(1, 13) * np.ones(COUNTS.shape[1:])
+    assert run(HEADER + rows("a", counts, counts * SUMS[0] / COUNTS[0])).exit_code == 0
+
+
 def test_one_cluster_under_two_spellings_is_refused(run):
     result = run(FLEET.replace("cache-00", "Cache-00", 100))
     assert result.exit_code == 1 and "seem to be one cluster" in result.stderr
