@@ -20,15 +20,16 @@ mend that. So is one that is refused. A point with no value is invalid in a gaug
 Letting the last value stand was rejected. It is right for a gauge that is set, and wrong for an observed one whose
 series has gone, and OTLP does not say which it is.
 
-A model tester of the fixes showed the price: one deleted queue was named in every later block. A cumulative SDK exports
-a gauge again whether or not it was set, so there a series that is absent has gone. It is no longer named if others of
-its name are still given, and the exports have cumulative counters and no deltas. For Python the version says so
-instead: 1.45 keeps a gauge that was set, and 1.44 does not.
+A model tester of the fixes showed the price: one deleted queue was named in every later block. A second fix took a series
+for gone if others of its name remained and its SDK seemed to export gauges again: Python 1.45, or cumulative counters.
+Another model tester broke it twice, with a sum of 5 for 10 and nothing named. Python 1.45 drops a gauge that was not
+set again if deltas are preferred. And in any SDK, one callback of several can fail. Both have the bytes of a series
+that has gone, as `tests/agent/series/test_same_bytes.py` shows with the stock SDK. So that fix was undone, and the
+deleted queue is named again (`test_a_series_that_has_left_an_observable_gauge_is_not_named`, expected to fail).
 
-With deltas the two cases are the same bytes, as `tests/agent/series/test_same_bytes.py` shows with the stock SDK, so
-they are still named. So is a gauge with no series left, whose callback may be failing. Ending the doubt after five
+Ending the doubt after five
 minutes, or for a series that had been in every export, was rejected: a pool whose size stops changing would again drop
-out of the sum in silence. A Collector that makes deltas cumulative hides the evidence.
+out of the sum in silence.
 
 ## Test
 

@@ -80,6 +80,7 @@ class Bench:
         self.listings, self._washout_us = listings, washout_s * S
         self.line = object()
         """As if the exports came on one connection, straight from an SDK. None for any other way."""
+        self.missed_us = 0
         self.meter = Meter(us(uncounted_from_s), 0, set() if possible is None else possible, us(opened_s))
         self.cadence, self._past = Cadence(deque()), Past()
         self.watermark_us, self._now_s, self._rules = 0, 0, its_rules
@@ -110,7 +111,8 @@ class Bench:
             if self.cadence.is_next(export):
                 self.settle(final=False)
             self._now_s = max(self._now_s, export.end_us / S - T)
-            reading = Reading(export.page, export.end_us, export.end_us, (0, 0), False, self.line)
+            span = export.end_us, export.end_us
+            reading = Reading(export.page, *span, (0, 0), False, self.line, self.missed_us)
             self.meter.see(reading, self.rules, self.cadence.patience_us)
             if lost := self.cadence.take(export, self.line):
                 self.uncertain[""].append(lost)

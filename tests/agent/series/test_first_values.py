@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.agent.series.meters import ERROR, Bench, counter, level, ratio
+from tests.agent.series.meters import ERROR, Bench, counter, level, ratio, us
 from tests.agent.series.test_increases import ONE, page
 
 
@@ -131,6 +131,59 @@ def test_a_young_process_with_a_gauge_has_its_first_traffic_counted(values, time
 def test_a_first_burst_that_no_callback_explains_is_counted(start_s, has_gauge):
     bench = exported(Bench(ONE), start_s, [5000, 0], delta=False, has_gauge=has_gauge, times_s=(60, 70))
     assert bench.included("one")[0] == 5000 and not bench.named("one")
+
+
+def after_a_lost_export(how, age_s, values):
+    bench = Bench(ONE)
+    bench.missed_us = us(59) if how == "refused" else 0
+    bench.line = None if how == "by a Collector" else bench.line
+    return exported(bench, 60 - age_s, values, delta=False, has_gauge=False, times_s=(60, 70, 80))
+
+
+def same_bytes_as(what):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"It has the same bytes as {what}.")
+
+
+@pytest.mark.parametrize(("age_s", "past"), [(7, 50_000), (33, 5_000_000)])
+@pytest.mark.parametrize(
+    "how", ["refused", "by a Collector", pytest.param("on the way", marks=same_bytes_as("a first burst"))]
+)
+def test_an_observed_counter_brings_no_past_though_its_first_export_was_lost(how, age_s, past):
+    bench = after_a_lost_export(how, age_s, [past, 100, 100])
+    assert bench.stored["one"] == 200 and bench.named("one") == [(60 - age_s, 60)]
+
+
+@pytest.mark.parametrize("values", [[33_000, 10_000, 10_000], [900, 0, 0]], ids=["steady", "a small burst"])
+@pytest.mark.parametrize("how", ["refused", "by a Collector"])
+def test_first_traffic_is_counted_though_an_export_may_have_been_lost(how, values):
+    bench = after_a_lost_export(how, 33, values)
+    assert bench.stored["one"] == sum(values) and not bench.named("one")
+
+
+@same_bytes_as("a server that a slow reporter finds")
+@pytest.mark.parametrize("delta", [False, True])
+def test_a_quick_burst_in_a_new_series_of_a_quiet_counter_is_counted(delta):
+    bench = Bench(ERROR)
+    for at_s in 10, 20, 30:
+        points = [(at_s - 10, at_s, 10, {"code": "200"}) if delta else (0, at_s, at_s, {"code": "200"})]
+        points += [(19.5, at_s, 9000, {"code": "500"})] * (at_s == 20 or (at_s > 20 and not delta))
+        bench.export(counter("asked_total", *points, delta=delta), level("cpu", at_s, 1), **PYTHON)
+    assert bench.settle().included("error") == (9030, 9000)
+
+
+@pytest.mark.parametrize(
+    "began_s", [40.2, 15, pytest.param(-9000, marks=same_bytes_as("a server that a slow reporter finds"))]
+)
+def test_a_large_response_on_a_new_route_is_counted(began_s):
+    bench = Bench(ratio("size", "sent", "asked"))
+    for at_s in 50, 60, 70, 80:
+        routes = [(began_s, at_s - 40, 1000 * (at_s - began_s), "home")] + [(67.5, 1, 2_000_000, "new")] * (
+            at_s > 60
+        )
+        asked = [(start_s, at_s, count, {"route": route}) for start_s, count, _, route in routes]
+        sent = [(start_s, at_s, size, {"route": route}) for start_s, _, size, route in routes]
+        bench.export(counter("asked", *asked), counter("sent", *sent), level("cpu", at_s, 1), **PYTHON)
+    assert bench.settle().included("size")[1] > 2_000_000 and not bench.named("size")
 
 
 def beside_a_known_series(usual, start_s, first, delta):

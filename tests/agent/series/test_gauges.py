@@ -110,6 +110,9 @@ def queues(queues_at, resource, delta=None):
     return bench.settle()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It has the same bytes as one callback of several that fails."
+)
 @pytest.mark.parametrize("lives_s", [(0, 50), (20, 30)])
 @pytest.mark.parametrize(
     ("resource", "delta"), [(python("1.45.0"), None), (python("2.0.0b1"), True), ({}, False)], ids=str
@@ -120,15 +123,16 @@ def test_a_series_that_has_left_an_observable_gauge_is_not_named(resource, delta
     assert bench.included("depth", 2) == (100, 300) and not bench.named("depth")
 
 
-@pytest.mark.parametrize(("resource", "delta"), [(python("1.44.0"), False), ({}, True), ({}, None)], ids=str)
+@pytest.mark.parametrize("delta", [None, False, True])
+@pytest.mark.parametrize("resource", [python("1.44.0"), python("1.45.0"), {}], ids=str)
 def test_a_series_that_may_only_not_have_been_set_is_named_though_others_are_given(resource, delta):
     bench = queues(lambda at_s: "ab" if at_s < 50 or at_s >= 300 else "a", resource, delta)
     assert bench.named("depth") == [(50, 300)]
 
 
-def test_a_gauge_whose_callback_fails_is_named_until_it_gives_any_series_again():
+def test_a_gauge_whose_callback_fails_is_named_while_any_of_its_series_is_absent():
     bench = queues(lambda at_s: "ab" if at_s < 50 else "a" * (at_s >= 200), python("1.45.0"), delta=False)
-    assert bench.named("depth") == [(50, 200)]
+    assert bench.named("depth") == [(50, 390)]
 
 
 def test_a_gauge_that_was_only_in_a_first_export_is_named():

@@ -3,8 +3,10 @@
 import asyncio
 import json
 from random import Random
+from unittest.mock import AsyncMock
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
 from switchback.agent.series import receiver
 from switchback.agent.series.exposition import parse_exposition
@@ -167,6 +169,46 @@ def test_deltas_that_are_refused_while_no_server_answers_are_named(line, monkeyp
 
     asyncio.run(export())
     assert line.named("one") == [(15, 25)]
+
+
+@pytest.mark.parametrize("first_export", [None, "unheard", "refused", "unwanted"])
+def test_a_large_first_value_is_named_if_the_port_may_have_missed_an_export(line, monkeypatch, first_export):
+    """The series begins at second 14. Its first export is at second 15, or else at 25."""
+    monkeypatch.setattr("switchback.agent.series.source.CLOSE_TIMEOUT_S", 0)
+    headers = {"Content-Type": "application/json", "User-Agent": "OTel-OTLP-Exporter-Python"}
+    posted = make_mocked_request("POST", "/v1/metrics", headers)
+    granted = experiment("e", ONE, 0, 60)
+
+    async def export(port, at_s):
+        body = request(counter("asked_total", (14, at_s, 50_000)), **{"telemetry.sdk.language": "python"})
+        monkeypatch.setattr(receiver, "read_body", AsyncMock(return_value=json.dumps(body).encode()))
+        line.now_s, exporting = at_s, asyncio.create_task(port._export(posted))
+        while not exporting.done():
+            for source in line.sources.open:
+                line.grant(source, granted)
+            await asyncio.sleep(0)
+        await exporting
+
+    async def run():
+        line.now_s = 20 if first_export == "unheard" else 0
+        port = receiver.Receiver(own := line.source(), line.sources)
+        running = asyncio.create_task(port.run())
+        await asyncio.sleep(0)
+        if first_export == "refused":
+            with pytest.raises(UnavailableError):
+                await export(port, 15)
+        elif first_export == "unwanted":
+            line.grant(own)
+            line.now_s, body = 15, json.dumps(request(counter("asked_total", (14, 15, 50_000))))
+            await port._take_all(body.encode(), True, None, False)
+        line.grant(own, granted)
+        for at_s in 25, 35, 45:
+            await export(port, at_s)
+        port.stop()
+        await running
+
+    asyncio.run(run())
+    assert any(from_s <= 14 and to_s == 25 for from_s, to_s in line.named("one")) == bool(first_export)
 
 
 def exported_once(line, count):

@@ -68,3 +68,18 @@ def test_a_gauge_that_is_not_set_again_has_the_bytes_of_one_that_has_gone_only_i
     meter.create_observable_gauge("depth", [lambda _: [Observation(3, {"queue": q}) for q in next(lists)]])
     export()
     assert (export() == unset) == (temporality is DELTA)
+
+
+def test_a_callback_that_fails_beside_another_has_the_bytes_of_a_series_that_has_gone(process):
+    def second_export(*queues):
+        meter, export = process(CUMULATIVE)
+        lists = iter(queues)
+        callbacks = [
+            lambda _: [Observation(3, {"queue": "a"})],
+            lambda _: [Observation(3, {"queue": q}) for q in next(lists)],
+        ]
+        meter.create_observable_gauge("depth", callbacks)
+        return export() and export()
+
+    failed = second_export("b", None)
+    assert failed and failed == second_export("b", "")

@@ -18,6 +18,8 @@ _PYTHON, _NODE = (("telemetry_sdk_language", each) for each in ("python", "nodej
 Node.js when any of its readers first collects it."""
 _PYTHONS_TIMEOUT_US = 30 * SECOND_US
 """For all the callbacks of one collection."""
+_SLOW_US = SECOND_US
+"""Many a collection takes nearly this long, so a younger series is never taken on its peers' word alone."""
 _FASTER = 3
 _PACED_AFTER_US = SECOND_US
 """A sooner export may be that of a shutdown just after a flush, which shows no pace."""
@@ -34,10 +36,18 @@ class Beginnings:
         self._round, self._shows_callbacks = 0, False
         self._deltas: dict[Series, tuple[object, First]] = {}
         """Python's that are yet to be decided, each with its line."""
+        self._unmissed_from_us = self._read_us = self._gap_us = 0
+        """The first is by the source's clock. The last is between its two latest exports."""
+        self._ages_us: dict[str, int] = {}
+        """By name, the greatest at which a cumulative Python series was first exported on this line."""
 
     def see(self, reading: Reading, round_: int) -> None:
         if round_ != self._round:
             self._deltas = {series: each for series, each in self._deltas.items() if each[1].is_new is None}
+            self._gap_us, self._read_us = reading.low_us - self._read_us, reading.low_us
+        if reading.line is not self._line:
+            self._ages_us = {}
+        self._unmissed_from_us = reading.missed_us - reading.shifts_us[0]
         self._line, self._round, self._shows_callbacks = reading.line, round_, reading.page.shows_callbacks
         for name in () if reading.whole else {series.name for series, _ in reading.page.points}:
             self._rounds.setdefault((reading.line, name), round_)
@@ -57,6 +67,15 @@ class Beginnings:
             return First(span_us, for_its_age)
         if series.shared.isdisjoint((_PYTHON, _NODE)):
             return First(span_us, _PLAUSIBLE_AT_START) if may_be_sdks_start else None
+        if _PYTHON in series.shared and not point.delta:
+            # An export that was lost leaves an observed series its past, at any age.
+            if point.start_us < self._unmissed_from_us:
+                return First(span_us, _PLAUSIBLE_AT_START)
+            if may_be_sdks_start and not self._line:
+                return First(span_us, _PLAUSIBLE_AT_START, plausible_alone=for_its_age)
+            if not may_be_sdks_start and span_us >= _SLOW_US and self._is_added_to(series.name):
+                return None
+            self._ages_us[series.name] = max(self._ages_us.get(series.name, 0), span_us)
         if _PYTHON in series.shared and span_us >= _PYTHONS_TIMEOUT_US:
             return None
         if may_be_sdks_start and (self._shows_callbacks or _NODE in series.shared):
@@ -64,6 +83,12 @@ class Beginnings:
         if may_be_sdks_start or self._rounds.get((self._line, series.name)) == self._round:
             return First(span_us, for_its_age)
         return First(span_us, for_its_age, has_peers=True) if is_new and _PYTHON in series.shared else None
+
+    def _is_added_to(self, name: str) -> bool:
+        """One of its series began too long before its export to have begun in that collection."""
+        age_us = self._ages_us.get(name, 0)
+        is_an_interval = abs(age_us - self._gap_us) < self._gap_us // 10
+        return bool(self._line) and (is_an_interval or age_us >= _PYTHONS_TIMEOUT_US)
 
     def first_delta(
         self, series: Series, point: Point, may_be_sdks_start: bool, is_new: bool

@@ -68,11 +68,9 @@ class Levels:
         self.complete_us = 0
         """Every tick before this has been given."""
         self._samples: dict[Series, _Samples] = {}
-        self._now_us = self._gap_us = 0
-        """The second is the latest gap of any series."""
-        self._shown: dict[str, int] = {}
-        """The names of all the gauges that it has had, each with when it last had it."""
-        self._keeps_gauges: bool | None = None
+        self._now_us = 0
+        self._shown: set[str] = set()
+        """The names of all the gauges that it has had."""
         self._unsaid: dict[Series, tuple[int, str]] = {}
         """Those that may still have a value, with the time since which that is not named, and the cause."""
         self._doubts: list[Doubt] = []
@@ -99,8 +97,6 @@ class Levels:
         self._now_us = max(self._now_us, reading.low_us)
         were_dead, dead = self._dead, self._dead_names(page, down)
         self._dead = dead
-        if self._keeps_gauges is not False and page.keeps_gauges is not None:
-            self._keeps_gauges = page.keeps_gauges
         for series, point in page.levels:
             if rules.gauge_uses(series) and page.is_gauge.get(series.name, True) and series.name not in dead:
                 present.add(series)
@@ -108,7 +104,6 @@ class Levels:
                 time_us, high_us = reading.span_of(point)
                 if not samples.times_us or time_us > samples.times_us[-1] + 1000:
                     samples.gap_us = time_us - samples.times_us[-1] if samples.times_us else 0
-                    self._gap_us = samples.gap_us or self._gap_us
                     samples.longest_us = STALE_US if point.end_us and reading.whole else longest_us
                     if samples.gap_us > samples.longest_us and not samples.ended and samples.values[-1][0]:
                         self._unsaid[series] = samples.times_us[-1], UNSAID
@@ -117,7 +112,7 @@ class Levels:
                     samples.times_us.append(time_us)
                     samples.values.append((point.total, high_us))
                     samples.heard_us, samples.ended = reading.low_us, False
-                    self._shown[series.name] = reading.low_us
+                    self._shown.add(series.name)
         self._doubts += (Doubt(each, last_us, reading.high_us, why) for each, why in page.refused.items())
         for series, samples in self._samples.items():
             if not reading.whole:  # An exporter's pace was not known at its first export.
@@ -129,24 +124,15 @@ class Levels:
                     self._unsaid.setdefault(series, (samples.times_us[-1], why))
                 samples.end(reading.low_us - samples.heard_us)  # As in Prometheus.
             elif self._now_us - samples.heard_us > samples.longest_us and not samples.ended:
-                has_gone = self._has_gone(series, samples.heard_us + samples.longest_us // 2)
-                samples.end(samples.gap_us or self._gap_us * has_gone)
-                if samples.values[-1][0] and not has_gone and len(self._unsaid) < MAX_SERIES:
+                samples.end(samples.gap_us)
+                if samples.values[-1][0] and len(self._unsaid) < MAX_SERIES:
                     self._unsaid[series] = samples.times_us[-1], UNSAID
-        for series, (from_us, why) in list(self._unsaid.items()):
-            if why == UNSAID and self._has_gone(series, self._now_us):
-                self._doubts.append(Doubt(series, from_us, self._now_us, why))
-                del self._unsaid[series]
         if reading.whole and not page.refused:  # What a scrape lacks has gone.
             self._unsaid = {series: each for series, each in self._unsaid.items() if series in present}
         self._doubts += (
             Doubt(Series(name, frozenset()), last_us, reading.high_us, DOWN, died=True)
             for name in dead | were_dead
         )
-
-    def _has_gone(self, series: Series, since_us: int) -> bool:
-        """One that was set would still be given, and a callback that failed would give none of its name."""
-        return bool(self._keeps_gauges) and self._shown.get(series.name, 0) >= since_us
 
     def _dead_names(self, page: Page, down: tuple[str, ...]) -> set[str]:
         """The names of their gauges. An app's own gauges of a server may still move."""

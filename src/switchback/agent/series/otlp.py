@@ -5,7 +5,6 @@ A point that is bad is refused by itself, as the protocol's partial success allo
 
 import hashlib
 import math
-import re
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import replace
@@ -40,8 +39,6 @@ from switchback.schedule.selectors import plain_name
 
 _INSTANCE_KEYS = "service_instance_id", "k8s_pod_name", "host_name"
 _DELTA, _CUMULATIVE = proto.AGGREGATION_TEMPORALITY_DELTA, proto.AGGREGATION_TEMPORALITY_CUMULATIVE
-_PYTHON_KEEPS_GAUGES = 1, 45
-"""From this version on it does, even beside deltas. Before, it never did."""
 _TIMES = "startTimeUnixNano", "timeUnixNano"
 _UNITS = {
     "s": "seconds",
@@ -177,22 +174,10 @@ def _export(resource: proto.ResourceMetrics, of_resource: Labels, rules: Rules, 
         own, *others = _spellings(metric.name, metric.unit)
         for name in rules.names.intersection((own, *(each for each in others if each not in names))):
             _add(page, Series(name, frozenset(), of_resource | _scope_labels(scope)), metric, rules, wall_us)
-    page.keeps_gauges = _keeps_gauges(dict(of_resource), [metric for _, metric in metrics])
     end_us = latest_us(times_us + [point.end_us for _, point in page.points + page.levels], wall_us)
     if UP.name in rules.gauges and UP.name not in names and end_us:
         page.levels.append((Series(UP.name, frozenset(), of_resource), Point(1.0, end_us=end_us)))
     return Export(page, end_us, start_us, names, is_steady)
-
-
-def _keeps_gauges(labels: dict[str, str], metrics: list[proto.Metric]) -> bool | None:
-    """A gauge does not say whether it is cumulative, so this goes by the counters beside it."""
-    if labels.get("telemetry_sdk_language") == "python":
-        version = re.findall(r"\d{1,9}", labels.get("telemetry_sdk_version", ""))
-        return tuple(map(int, version)) >= _PYTHON_KEEPS_GAUGES
-    counters = (each.sum if each.sum.is_monotonic else each.histogram for each in metrics)
-    kinds = {each.aggregation_temporality for each in counters}
-    kinds |= {each.exponential_histogram.aggregation_temporality for each in metrics}
-    return False if _DELTA in kinds else _CUMULATIVE in kinds or None
 
 
 def _by_time(export: Export, wall_us: int) -> list[Export]:

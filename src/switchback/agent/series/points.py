@@ -115,8 +115,6 @@ class Page:
     """How the names begin of the series of a server that its exporter cannot reach."""
     shows_callbacks: bool = False
     """An export has a gauge, or a sum that has only just begun. So its SDK may have waited for a callback."""
-    keeps_gauges: bool | None = None
-    """Its SDK exports a gauge again even if that was not set again. None if the export does not show."""
 
     def keep_within_limit(self) -> None:
         """By refusing the names that have the most series, so that the others are still read."""
@@ -159,6 +157,8 @@ class Reading(NamedTuple):
     """A scrape has every series. An export may not."""
     line: object = None
     """The connection of an export that came straight from an SDK, since it last had one refused."""
+    missed_us: int = 0
+    """The agent may have missed an export that was sent before this."""
 
     def span_of(self, point: Point) -> Span:
         """When it was taken."""

@@ -107,6 +107,10 @@ class Receiver:
         self._port: Source | None = None
         """A stream with no series, which names what is lost before an exporter has a stream to name it."""
         self._stopping = asyncio.Event()
+        self._missed_us = self._parsed_us = self._clock.monotonic_us()
+        """When it last may have missed an export, and when it last had one."""
+        self._names: frozenset[str] = frozenset()
+        """That it then looked for."""
 
     def routes(self) -> list[web.RouteDef]:
         return [web.post("/v1/metrics", self._export)]
@@ -197,6 +201,10 @@ class Receiver:
         except InputError as error:
             warn_once(f"An export was refused: {error}")
             raise
+        except UnavailableError as error:
+            if not isinstance(error, _NotTakenError):
+                self._missed_us = self._clock.monotonic_us()
+            raise
         if line:
             self._lines[request.protocol] = line
         return _answer(kind, 200, response)
@@ -207,6 +215,9 @@ class Receiver:
         if self._stopping.is_set() or not (self._stream.ready and (arrived := self._stream.now())):
             raise UnavailableError("The agent is stopping, or has not reached a Switchback server yet.")
         wall_us, rules = self._clock.wall_us(), self._sources.past.wanted(self._stream.grant_state, 0)
+        if not rules.names <= self._names:
+            self._missed_us = max(self._missed_us, self._parsed_us)
+        self._names, self._parsed_us = frozenset(rules.names), self._clock.monotonic_us()
 
         def named(found: Resources) -> Resources:
             merged = self._aliases.merged(found).items()
@@ -298,6 +309,7 @@ class Receiver:
         delay_us = arrived.high_us - end_us if end_us else offset_us
         least_us, most_us = exporter.skew.shifts_us(delay_us, offset_us)
         yielded_us = self._clock.monotonic_us()
+        missed_us = (self._stream.now() or arrived).high_us - (yielded_us - self._missed_us)
         for export in exports:
             if self._clock.monotonic_us() - yielded_us > _YIELD_EVERY_US:
                 await asyncio.sleep(0)
@@ -306,7 +318,7 @@ class Receiver:
                 await source.settle()
             at_us = min(export.end_us, end_us)
             span = (at_us + least_us, at_us + most_us) if at_us else arrived
-            reading = Reading(export.page, *span, (least_us, most_us), False, line)
+            reading = Reading(export.page, *span, (least_us, most_us), False, line, missed_us)
             await source.see(reading, source.rules, cadence.patience_us)
             if export.end_us and (lost := cadence.take(export, line)):
                 source.doubt((lost[0] + least_us, lost[1] + most_us), LOST)
