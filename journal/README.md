@@ -276,9 +276,11 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
 - [A long request across an agent's flip was included under the other arm](bug-long-request-across-a-flip.md)
 - [Agents that each scraped their own 127.0.0.1 counted one machine](bug-loopback-targets-count-one-machine.md)
+- [An observed counter's past was included if its first export was lost](bug-lost-first-export-counts-a-past.md)
 - [Many long cluster names crashed every server for good](bug-many-clusters-crash-the-assigner.md)
 - [Credentials within the limits crashed the workers for good](bug-many-credentials-kill-the-workers.md)
 - [`mark --gone` shut out a healthy node](bug-mark-gone-shuts-out-a-healthy-node.md)
+- [One large response on a new route cost a healthy service a whole interval](bug-new-route-loses-an-interval.md)
 - [A restart put an observed counter's whole past into one block](bug-observed-counter-counts-its-past.md)
 - [An ended experiment's control was applied over its successor's treatment](bug-old-control-over-next-treatment.md)
 - [An agent's old folder undid a value that had been shipped](bug-old-folder-beat-the-ledger.md)
