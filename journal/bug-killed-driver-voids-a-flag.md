@@ -9,8 +9,9 @@ A driver that dies before it can tell is presumed to drive the experiment, and o
 
 ## Fix
 
-It is open. The mark should drop the presumption.
+The mark drops the presumption, once no other driver that has ended owes that experiment. The time before the mark stays excluded. An experiment
+for which some driver has made a call still needs one. The same run now includes 798 rows. No tester has tried this fix.
 
 ## Tests
 
-`test_marking_a_driver_that_died_before_it_could_tell_lets_the_experiment_count` in `tests/ledger/test_driver_places.py` is expected to fail.
+`test_marking_a_driver_that_died_before_it_could_tell_lets_the_experiment_count` in `tests/ledger/test_driver_places.py`, and the two after it.

@@ -46,18 +46,39 @@ def test_an_overlapping_deploy_of_one_cache_s_driver_pays_nothing_for_another_s(
 @known_issue("any driver that ignores the experiment is taken to speak for the dead one")
 def test_a_driver_of_other_settings_does_not_excuse_a_named_cache_that_was_killed():
     (cluster := Cluster()).report("a", (40, 58), at=60, name="cache-a")
-    cluster.at(70).apply(Mark("cache-a", True, None))
+    cluster.at(70).apply(Mark("a", True, None))
     cluster.report("bystander", (40, 125), role="app", machine=2, owed=False, ignores=("e",))
     assert [each.node for each in cluster.state.caches.drivers.missed("e")] == ["cache-a"]
 
 
-@known_issue("only another driver can undo the presumption")
-@pytest.mark.parametrize("said", [{"role": "app"}, {"role": "app", "name": "a"}, {"stands_alone": True}])
-def test_marking_a_driver_that_died_before_it_could_tell_lets_the_experiment_count(said):
-    (cluster := Cluster()).report("a", (40, 58), at=60, **said)
+@pytest.mark.parametrize("named", [True, False])
+@pytest.mark.parametrize("role", ["app", "cache"])
+def test_marking_a_driver_that_died_before_it_could_tell_lets_the_experiment_count(role, named):
+    said = {"role": role, "named": named, "stands_alone": role == "cache" and not named}
+    (cluster := Cluster()).report("a", (40, 58), at=60, name="node-a", **said)
     cluster.at(70).apply(Mark("a", True, None))
-    cluster.at(80).apply(Mark("a", True, "operator"))
+    cluster.at(80).apply(Mark("node-a", True, "operator"))
     assert cluster.doubts() == [(60, 80)]
+
+
+@pytest.mark.parametrize("role", ["app", "cache"])
+def test_marking_one_of_two_drivers_that_died_before_they_could_tell_is_not_enough(role):
+    cluster = Cluster()
+    for stream in "ab":
+        cluster.report(stream, (40, 58), at=60, name=f"node-{stream}", role=role)
+    for stream in "ab":
+        cluster.at(70).apply(Mark(stream, True, None))
+    cluster.at(80).apply(Mark("node-a", True, "operator"))
+    assert cluster.doubts() == [(60, 120)]
+    cluster.at(90).apply(Mark("node-b", True, "operator"))
+    assert cluster.doubts() == [(60, 90)]
+
+
+def test_an_experiment_that_has_been_driven_still_needs_a_driver_after_a_mark():
+    (cluster := Cluster()).report("a", (40, 65), (60, 65), name="node-a", role="app")
+    cluster.at(70).apply(Mark("a", True, None))
+    cluster.at(80).apply(Mark("node-a", True, "operator"))
+    assert cluster.doubts() == [(65, 120)]
 
 
 @known_issue("the successor of a spare is no spare, so the first driver has no heir")

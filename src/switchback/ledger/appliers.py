@@ -56,8 +56,7 @@ def can_retire(state: State, node: str) -> bool:
 
 
 def retire(state: State, node: str) -> None:
-    state.caches.drivers.retire(node, _plans(state), state.at_us)
-    state.debts.forgive(node)
+    state.caches.drivers.retire(node, _plans(state), state.at_us, state.debts.forgive(node))
 
 
 def _plans(state: State) -> list[BlockPlan]:

@@ -96,8 +96,11 @@ class Debts(msgspec.Struct, array_like=True):
         if len(self.ended) > MAX_ENDED:
             self._make_room()
 
-    def forgive(self, node: str) -> None:
+    def forgive(self, node: str) -> set[str]:
+        """Returns the experiments that it owed, and no other that has ended does."""
+        owed = {duty.experiment for each in self.ended.values() for duty in each.duties}
         self.ended = {key: each for key, each in self.ended.items() if each.node != node}
+        return owed - {duty.experiment for each in self.ended.values() for duty in each.duties}
 
     def heirs(self) -> list[str]:
         """The live streams that can pay for one that has ended."""

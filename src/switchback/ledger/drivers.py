@@ -172,12 +172,21 @@ class Drivers(msgspec.Struct, array_like=True):
     def place_of(self, stream: str) -> str:
         return driver.place if (driver := self.live.get(stream)) and driver.stands_alone else ""
 
-    def retire(self, node: str, plans: Sequence[BlockPlan], at_us: int) -> None:
-        """What it drove serves nothing from now on, or else another name drives that."""
+    def retire(self, node: str, plans: Sequence[BlockPlan], at_us: int, forgiven: set[str]) -> None:
+        """What it drove serves nothing from now on, or else another name drives that.
+
+        If it was the last to owe an experiment that no driver has called for, that needs none from now on.
+        """
+        presumed = forgiven.intersection(self.presumed)
+        for plan in plans:
+            if plan.experiment in presumed and (plan.experiment, True) in self.record.driven:
+                self.record.add(plan, (plan.start_us, at_us))
         if driver := self.absent.pop(node, None):
             for plan in plans:
                 if self._is_missed(driver, plan.experiment):
                     self.record.add(plan, (driver.until_us, at_us))
+        self.presumed = [each for each in self.presumed if each not in presumed]
+        self.record.driven = [each for each in self.record.driven if each[0] not in presumed]
 
     def missed(self, experiment: str) -> list[_Driver]:
         """The caches' drivers whose absence excludes the experiment."""
