@@ -24,15 +24,31 @@ def test_a_driver_that_stands_alone_for_a_moment_leaves_a_free_place_free(shared
     assert cluster.doubts() == [(70, 120)]
 
 
-@known_issue("only a driver that has made a call leaves a place")
-def test_a_driver_with_no_name_that_ends_just_before_its_first_experiment_is_missed():
-    cluster = Cluster()
+def two_caches_of_which_one_ends_before_the_start(shared=True):
+    cluster, said = Cluster(), {"stands_alone": True, "shared": shared, "named": False}
     for machine, stream in enumerate("ab"):
-        cluster.report(stream, (40, 55), at=60, machine=machine, stands_alone=True)
-    cluster.report("a", (55, 57), at=60, machine=0, stands_alone=True, owed=False, finished=True)
+        cluster.report(stream, (40, 55), at=60, name=f"host:{stream}", machine=machine, **said)
+    cluster.report("a", (55, 57), at=60, machine=0, owed=False, finished=True, **said)
     cluster.apply(Leave("a", None))
-    cluster.report("b", (55, 125), (60, 125), stands_alone=True)
+    return cluster
+
+
+@pytest.mark.parametrize("shared", [True, pytest.param(False, marks=known_issue("it has made no call"))])
+def test_a_driver_with_no_name_that_ends_just_before_its_first_experiment_is_missed(shared):
+    cluster = two_caches_of_which_one_ends_before_the_start(shared)
+    cluster.report("b", (55, 125), (60, 125), stands_alone=True, shared=shared)
     assert cluster.doubts() == [(60, 120)]
+
+
+@pytest.mark.parametrize("remedy", ["successor", "mark"])
+def test_a_driver_that_is_replaced_or_marked_before_its_first_experiment_excludes_nothing(remedy):
+    cluster = two_caches_of_which_one_ends_before_the_start()
+    if remedy == "mark":
+        cluster.apply(Mark("host:a", True, "operator"))
+    else:
+        cluster.report("a again", (58, 125), (60, 125), stands_alone=True)
+    cluster.report("b", (55, 125), (60, 125), stands_alone=True)
+    assert cluster.doubts() == []
 
 
 @known_issue("a newcomer takes the only free place, whoever it came to replace")

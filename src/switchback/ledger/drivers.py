@@ -60,6 +60,8 @@ class _Driver(msgspec.Struct, array_like=True):
     """If it came while no place was free, and has taken none since."""
     place: str = ""
     """If it stands alone, the stream that first had its place."""
+    has_owed: bool = False
+    """Whether it has been granted an experiment, though that may not have begun."""
 
 
 class Drivers(msgspec.Struct, array_like=True):
@@ -103,6 +105,7 @@ class Drivers(msgspec.Struct, array_like=True):
             if not before and has_older_cache(driver.until_us - (0 if is_under_way else OVERLAP_US)):
                 driver.spare_from_us = driver.until_us
         driver.machine, driver.stands_alone = report.machine, report.stands_alone
+        driver.has_owed |= any(duty.owed for duty in report.duties)
         if before:
             driver.until_us, driver.drove = min(driver.until_us, before.until_us), before.drove
         called = {duty.experiment for duty in report.duties if duty.called_us or report.failure}
@@ -164,7 +167,9 @@ class Drivers(msgspec.Struct, array_like=True):
             self.live[stream] = msgspec.structs.replace(driver, lease_end_us=lease_end_us)
         if driver.named and not any(each.node == driver.node for each in self._on_roster()):
             self.absent[driver.node] = driver
-        leaves_place = driver.stands_alone and bool(driver.drove) and self._leave_place(driver, plans)
+        # One that is not shared, and has made no call, may only have been waiting to send its first token.
+        was_needed = bool(driver.drove) or (driver.shared and driver.has_owed)
+        leaves_place = driver.stands_alone and was_needed and self._leave_place(driver, plans)
         if len(self.absent) > _MAX_ABSENT:
             del self.absent[min(self.absent, key=lambda name: self.absent[name].is_cache)]
         return driver.place if leaves_place else ""
