@@ -5,13 +5,13 @@ Then 785 of 1,308 included rows had the wrong arm. The verdict was withheld ther
 
 ## Cause
 
-`Drivers._presume_no_more` takes any driver's word that it ignores the experiment for the dead one's.
+`Drivers._presume_no_more` took any driver's word that it ignores the experiment for the dead one's.
 
 ## Fix
 
-It is open, and no fix was tried, for lack of time. Only a driver of the same name or place should speak for a cache's. The cache cases of
-`test_a_driver_that_died_before_it_could_tell_is_missed_unless_another_ignores_the_experiment` assert today's rule, and must change with it.
+A cache's driver is now missed until it returns or is marked as gone, whatever others ignore. That excludes a cluster whose dead driver would have ignored the
+experiment too, and `status` names it. An older test asserted the bug for caches, and now asserts the exclusion. No tester has tried this fix.
 
 ## Tests
 
-`test_a_driver_of_other_settings_does_not_excuse_a_named_cache_that_was_killed` in `tests/ledger/test_driver_places.py` is expected to fail.
+`test_a_driver_of_other_settings_does_not_excuse_a_named_cache_that_was_killed` in `tests/ledger/test_driver_places.py`.

@@ -59,12 +59,13 @@ def test_an_overlapping_deploy_of_one_cache_s_driver_pays_nothing_for_another_s(
     assert cluster.debtors() == ["host:a"]
 
 
-@known_issue("any driver that ignores the experiment is taken to speak for the dead one")
 def test_a_driver_of_other_settings_does_not_excuse_a_named_cache_that_was_killed():
     (cluster := Cluster()).report("a", (40, 58), at=60, name="cache-a")
     cluster.at(70).apply(Mark("a", True, None))
     cluster.report("bystander", (40, 125), role="app", machine=2, owed=False, ignores=("e",))
     assert [each.node for each in cluster.state.caches.drivers.missed("e")] == ["cache-a"]
+    cluster.report("a again", (125, 130), name="cache-a", owed=False, ignores=("e",))
+    assert cluster.state.caches.drivers.missed("e") == []
 
 
 @pytest.mark.parametrize("named", [True, False])

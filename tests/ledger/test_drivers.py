@@ -230,12 +230,12 @@ def test_only_a_call_shows_that_a_driver_is_meant_for_an_experiment(failure, dou
 
 
 @pytest.mark.parametrize("said", [{"stands_alone": True}, {"role": "app"}, {"name": "cache-a"}])
-def test_a_driver_that_died_before_it_could_tell_is_missed_unless_another_ignores_the_experiment(said):
+def test_a_driver_that_died_before_it_could_tell_is_missed_and_only_an_app_s_is_excused_by_another(said):
     (cluster := Cluster()).report("a", (40, 58), at=60, **said)
     cluster.at(70).apply(Mark("a", True, None))
     assert cluster.doubts() == [(60, 120)]
     cluster.report("b", (75, 80), role="app", ignores=("e",))
-    assert cluster.doubts() == [(60, 70)]
+    assert cluster.doubts() == [(60, 70 if said.get("role") == "app" else 120)]
 
 
 def test_a_driver_that_died_before_it_heard_of_an_experiment_is_not_taken_to_drive_it():

@@ -262,11 +262,9 @@ class Drivers(msgspec.Struct, array_like=True):
         return True
 
     def _presume_no_more(self, experiment: str) -> None:
-        """The only driver that has tried it is not meant for it."""
+        """The only driver that has tried it is not meant for it. A cache's own is missed all the same."""
         self.presumed = [each for each in self.presumed if each != experiment]
         self.record.driven = [each for each in self.record.driven if each[0] != experiment]
-        for each in self.absent.values():
-            each.ignores += (experiment,) * (experiment in each.drove)
 
     def _on_roster(self) -> Iterator[_Driver]:
         return (each for each in self.live.values() if each.lease_end_us is None)
