@@ -78,6 +78,16 @@ helper.join()
     assert (breaks_in_vouching(platform, event), len(platform.streams)) == ([], 1)
 
 
+def test_a_forked_helper_that_idles_for_a_minute_excludes_nothing(platform):
+    event = """
+called.clear()
+helper = multiprocessing.get_context("fork").Process(target=called.wait, args=(60,))
+helper.start()
+helper.join()
+"""
+    assert breaks_in_vouching(platform, event) == []
+
+
 FOLLOWER = """
 import switchback.node.parent_calls
 switchback.node.parent_calls.TRUSTED_US = {trusted_s} * 10**6

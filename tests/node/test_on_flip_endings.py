@@ -267,6 +267,28 @@ loop.close()
     assert run(ON_THE_LOOP + program).stdout == "treatment control "
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asyncio.run cancels the task before the hook")
+def test_an_on_flip_that_needs_a_long_lived_task_of_the_app_s_loop_restores_control(platform):
+    program = """
+import asyncio, switchback.node.process
+switchback.node.process.EXIT_TIMEOUT_S = 1
+async def main():
+    loop, jobs = asyncio.get_running_loop(), asyncio.Queue()
+    async def work():
+        while True:
+            os.write(1, f"{await jobs.get()} ".encode())
+            jobs.task_done()
+    async def write(arm):
+        jobs.put_nowait(arm)
+        await jobs.join()
+    def on_flip(_, arm, __): asyncio.run_coroutine_threadsafe(write(arm), loop).result()
+    worker = asyncio.create_task(work())
+    assert await switchback.connect("cache-01", on_flip=on_flip).wait_ready_async(90)
+asyncio.run(main())
+"""
+    assert run(program).stdout == "treatment control "
+
+
 CHILD = """
 setting = {}
 def on_flip(experiment, arm, settings):
