@@ -284,6 +284,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A restart put an observed counter's whole past into one block](bug-observed-counter-counts-its-past.md)
 - [An ended experiment's control was applied over its successor's treatment](bug-old-control-over-next-treatment.md)
 - [An agent's old folder undid a value that had been shipped](bug-old-folder-beat-the-ledger.md)
+- [A callback that needed one of the loop's tasks left treatment on at exit](bug-on-flip-needs-a-cancelled-task.md)
 - [A driver's restart left apps' requests included as treatment](bug-on-flip-restart-mislabels-apps.md)
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](bug-one-bad-bit-ends-backups.md)
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
