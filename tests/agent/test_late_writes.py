@@ -11,7 +11,7 @@ from switchback.agent.cache.debt import Debt
 from switchback.agent.cache.left_behind import LeftBehind
 from switchback.agent.cache.observer import CacheObserver, Look
 from switchback.agent.cache.rollbacks import Handovers
-from tests.agent.rig import LFU, Agent, Cache
+from tests.agent.rig import LFU, LRU, Agent, Cache
 from tests.agent.test_halt_reach import POOLS, kill_with_its_watchdog
 from tests.agent.test_parts import S
 from tests.agent.test_sentinels import Sentinel
@@ -83,11 +83,16 @@ def test_the_agents_own_control_is_no_rollback_though_it_lands_late(rig):
 
 
 def test_an_overlapping_hand_over_is_no_rollback(rig, cache):
+    def readings():
+        return cache.client.info("commandstats")["cmdstat_config|get"]["calls"]
+
     own = "--cluster", rig.create(), "--name", "v", "--valkey", cache.url, "--poll", "100ms"
     old = Agent(rig, *own, "--state-dir", rig.folder / "old")
     until(lambda: cache.policy() == LFU)
     new = Agent(rig, *own, "--state-dir", rig.folder / "new")
-    until(lambda: LFU in new.said())
+    until(lambda: LRU in new.said() and cache.policy() == LFU)  # Either may be the one to set that again.
+    before = readings()
+    until(lambda: readings() > before + 20 and cache.policy() == LFU)
     old.process.terminate()
     old.process.wait(60)
     until(lambda: cache.policy() == LFU and not rig.troubles())
