@@ -2,6 +2,7 @@
 
 import json
 import signal
+import socket
 import sys
 import threading
 import time
@@ -110,6 +111,9 @@ def test_no_included_request_met_other_settings_under_restarts_edits_halts_and_a
     on_treatment("e", 8)
     other.terminate()
     other.wait()
+    rig.cli(
+        "mark", "a", f"{socket.gethostname()[:100]}:{other.pid}", "--gone"
+    )  # It may have had a cache of its own.
     driver.send_signal(signal.SIGSTOP)
     for_a_pair("e")
     driver.send_signal(signal.SIGCONT)
@@ -280,3 +284,20 @@ def test_the_driver_of_another_cache_does_not_answer_for_one_with_no_name(rig, f
     for block in blocks:
         pool = block["metrics"]["pool"]
         assert pool["sum"] == pool["count"] * (16 if block["arm"] == "treatment" else 4)
+
+
+def test_only_the_same_command_on_the_same_machine_pays_for_a_driver_with_no_name(rig, files):
+    driver = files.driver("")
+    assert rig.create(arms=SECOND, metrics=("pool",)) == "a"
+    until(lambda: files["pool"] == 16)
+    driver.kill()
+    driver.wait()
+    name = f"{socket.gethostname()[:100]}:{driver.pid}"
+    with switchback.connect("a", role="cache", spool_dir=rig.folder / "m1", on_flip=lambda *_: None):
+        until(lambda: name not in [each["node"] for each in rig.json("nodes", "a")])
+        halted = rig.cli("halt", "e", "--json", check=False)
+        assert [each["name"] for each in json.loads(halted.stdout)["exposures"]] == [name]
+        assert (halted.returncode, files["pool"]) == (1, 16)
+        files.driver("")
+        until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
+    assert files["pool"] == 4

@@ -8,7 +8,7 @@ from switchback.ledger.records import Deliver, Join, Leave, Mark, Upgrade
 from switchback.wire.batch import decode_batch, encode_batch
 from switchback.wire.node_report import Flips, NodeReport
 from switchback.wire.stamp import Arm
-from switchback.wire.vouch import CacheReport, DriverReport, Duty, Vouch
+from switchback.wire.vouch import CacheReport, DriverReport, Duty, Launch, Vouch
 from tests.ledger.driver import T0, Driver, S, plan
 
 
@@ -218,7 +218,7 @@ def test_a_named_cache_that_drove_an_earlier_experiment_is_missed_in_the_next():
 
 
 def test_a_cache_that_stamps_no_reply_in_its_short_life_is_not_missed_among_those_that_do():
-    (cluster := Cluster()).report("busy", (50, 65), shared=False, serves_others=False)
+    (cluster := Cluster()).report("busy", (50, 65), shared=False, serves_others=False, launch=Launch(0, 0))
     cluster.report("idle", (70, 80), (71, 80), shared=False, stands_alone=True, owed=False, finished=True)
     assert cluster.doubts() == [(70, 71)]
 
@@ -379,11 +379,3 @@ def test_a_free_place_counts_in_a_later_experiment_once_another_driver_drives_th
     report = DriverReport(1, True, True, us(65), later.end_us, (vouch,), stands_alone=True)
     drivers.take("b", "host:b", True, report, [later], bool)
     assert list(drivers.doubts(later)) == [(later.start_us, later.end_us)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reports just what a visitor does")
-def test_a_cache_that_has_just_been_added_is_missed_when_its_driver_with_no_name_ends():
-    (cluster := Caches()).end("the new cache's driver", 70, 80)
-    for stream in "ab":
-        cluster.drive(stream, 65, 125)
-    assert cluster.doubts() == [(80, 120)]

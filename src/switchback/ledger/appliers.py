@@ -15,32 +15,28 @@ def take_driver(state: State, stream_id: str, report: DriverReport, record: Deli
     report = replace(report, to_us=to_us, vouches=() if record.clock_in_doubt else report.vouches)
     left = state.debts.ended.get(stream_id) if stream.ended_us is not None else None
     if stream.ended_us is not None:  # It has left its place already, and another may have that.
-        report = replace(report, stands_alone=False)
+        report = replace(report, stands_alone=False, launch=None)
     drivers, is_cache = state.caches.drivers, stream.role == "cache"
-
-    def has_older_cache(before_us: int) -> bool:
-        others = (each for key, each in state.debts.live.items() if key != stream_id)
-        return any(each.is_cache and each.born_us < before_us for each in others)
-
-    drivers.take(stream_id, stream.node, is_cache, report, _plans(state), has_older_cache)
-    state.debts.take(stream_id, stream.node, is_cache, report, stream.born_us, drivers.place_of(stream_id))
+    drivers.take(stream_id, stream.node, is_cache, report, _plans(state), state.debts.hand_on, stream.born_us)
+    place = left.place if left else drivers.place_of(stream_id)
+    state.debts.take(stream_id, stream.node, is_cache, report, place)
     if report.finished or stream.ended_us is not None:  # If it came from a copy of a spool, no Close follows.
-        end_driver(state, stream_id, place=left.place if left else "")
+        end_driver(state, stream_id)
     if report.finished:  # Its process may live on for long, in its exit handlers.
         state.caches.restores.leave(stream_id)
 
 
-def end_driver(state: State, stream_id: str, mark: Mark | None = None, place: str = "") -> None:
+def end_driver(state: State, stream_id: str, mark: Mark | None = None) -> None:
     """Its stream has closed, or else is marked as gone. It does nothing for a node with no `on_flip`."""
     if (debtor := state.debts.live.get(stream_id)) is None:
         return
     restores = state.caches.restores
     lapse_us = restores.nodes[stream_id].said.lapse_us if mark and stream_id in restores.nodes else None
     owed = {duty.experiment for duty in debtor.owed}
-    left_place = state.caches.drivers.end(
-        stream_id, _plans(state), state.at_us, debtor.finished, lapse_us[1] if lapse_us else 0, owed
+    lease_end_us = lapse_us[1] if lapse_us else 0
+    state.caches.drivers.end(
+        stream_id, _plans(state), state.at_us, debtor.finished, lease_end_us, owed, state.debts.hand_on
     )
-    debtor.place = left_place or place
     state.caches.drivers.forget_before(min((plan.start_us for plan in _plans(state)), default=state.at_us))
     if debtor.shared and not debtor.finished:
         restores.assume_restore(state.at_us)
@@ -51,8 +47,10 @@ def end_driver(state: State, stream_id: str, mark: Mark | None = None, place: st
 
 def can_retire(state: State, node: str) -> bool:
     """Whether a node of that name has ended, and is still missed or still owes control."""
-    absent = state.caches.drivers.absent.get(node)
-    return bool(absent and absent.is_cache) or any(each.node == node for each in state.debts.ended.values())
+    missed = (each for each in state.caches.drivers.absent.values() if each.is_cache)
+    return any(each.node == node for each in missed) or any(
+        each.node == node for each in state.debts.ended.values()
+    )
 
 
 def retire(state: State, node: str) -> None:

@@ -27,9 +27,8 @@ class Debtor(msgspec.Struct, array_like=True):
     ended_us: int = 0
     is_cache: bool = False
     named: bool = False
-    born_us: int = 0
     place: str = ""
-    """Set if it may have a cache to itself. Only one that takes this place pays for it."""
+    """Set if it may have a cache to itself. Only one that holds this place pays for it."""
 
     @property
     def owed(self) -> list[Duty]:
@@ -65,16 +64,13 @@ class Debts(msgspec.Struct, array_like=True):
     changes: int = 0
     """Goes up whenever a live node may have a dead one's debt to pay."""
 
-    def take(
-        self, stream: str, node: str, is_cache: bool, report: DriverReport, born_us: int, place: str
-    ) -> None:
+    def take(self, stream: str, node: str, is_cache: bool, report: DriverReport, place: str) -> None:
         self.ended.pop(stream, None)
         self.changes += bool(self.ended) and (stream not in self.live or self.live[stream].place != place)
         debtor = self.live[stream] = Debtor(
             node, report.machine, report.shared, report.duties, report.failure, report.finished, report.to_us
         )
-        debtor.is_cache, debtor.named, debtor.born_us = is_cache, report.named, born_us
-        debtor.place = place
+        debtor.is_cache, debtor.named, debtor.place = is_cache, report.named, place
         for each in self.ended.values():
             each.be_paid_by(debtor)
         self.ended = {key: each for key, each in self.ended.items() if each.duties}
@@ -95,6 +91,13 @@ class Debts(msgspec.Struct, array_like=True):
             self.changes += 1
         if len(self.ended) > MAX_ENDED:
             self._make_room()
+
+    def hand_on(self, place: str, heir: str) -> None:
+        """Those that hold the second place may pay for the first from now on."""
+        for each in (*self.live.values(), *self.ended.values()):
+            if each.place == place:
+                each.place = heir
+                self.changes += 1
 
     def forgive(self, node: str) -> set[str]:
         """Returns the experiments that it owed, and no other that has ended does."""

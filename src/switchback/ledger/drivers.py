@@ -5,7 +5,7 @@ Those nodes stamp an arm that they cannot see. So, as with an agent's cache, dou
 1. A driver that lives must vouch. One that is silent may have restored control, so its silence is in doubt.
 2. Once an experiment has had shared drivers, one of them must vouch, unless an edit drops their setting.
 3. A cache's driver that was given a name stands for that cache, until it returns or is marked as gone.
-4. One with no name may stand for a cache too. So it is missed until another takes its place, or it is marked.
+4. One with no name may stand for a cache too. It is missed until its place is filled (`places`), or marked.
 
 A cache that is not shared needs none of this if it stamps its replies, but that shows only at its first. So
 what is held against such a driver stays with it, and is dropped if it turns out to.
@@ -15,17 +15,18 @@ from collections.abc import Callable, Container, Iterator, Sequence
 
 import msgspec
 
-from switchback.clock import SECOND_US
+from switchback.ledger.places import OVERLAP_US, Place
 from switchback.schedule.plan import BlockPlan
 from switchback.spans import Span, Spans, minus, union
 from switchback.wire.limits import MAX_GROUPS
-from switchback.wire.vouch import DriverReport
+from switchback.wire.vouch import DriverReport, Launch
 
 _MAX_SPANS = 1024
 """Of each kind, in one block. Past this, the rest of the block is in doubt."""
 _MAX_ABSENT = 1024
-OVERLAP_US = 120 * SECOND_US
-"""A deploy may start a driver this long before it stops the one that it replaces."""
+
+HandOn = Callable[[str, str], None]
+"""Told of a place that is no more, and of the one that answers for it, if that needs one."""
 
 
 class _Record(msgspec.Struct, array_like=True):
@@ -54,14 +55,8 @@ class _Driver(msgspec.Struct, array_like=True):
     """If it is not shared."""
     lease_end_us: int | None = None
     """Set once it is marked as gone. If it is only cut off, it may go on making calls until then."""
-    machine: int = 0
-    stands_alone: bool = False
-    spare_from_us: int | None = None
-    """If it came while no place was free, and has taken none since."""
     place: str = ""
-    """If it stands alone, the stream that first had its place."""
-    has_owed: bool = False
-    """Whether it has been granted an experiment, though that may not have begun."""
+    """If it stands alone. Its key in `places`."""
 
 
 class Drivers(msgspec.Struct, array_like=True):
@@ -71,11 +66,14 @@ class Drivers(msgspec.Struct, array_like=True):
     vouched: dict[str, tuple[Spans, Spans]] = {}
     """By open block: by some driver that is not shared, and by some that is."""
     absent: dict[str, _Driver] = {}
-    """By name, those that have ended and may be missed. Its successor answers for the time between."""
+    """By name or place, those that have ended and may be missed. A successor answers for the time between."""
     undriven: dict[str, dict[int, bool]] = {}
     """By experiment and version: whether an earlier version's driver ignores it, and no other has vouched."""
     presumed: list[str] = []
     """Experiments that count as driven only since a driver died before it could tell."""
+    places: dict[str, Place] = {}
+    tokens_us: dict[int, int] = {}
+    """By command, when a cache with no name last said that it sends tokens."""
 
     def take(
         self,
@@ -84,28 +82,21 @@ class Drivers(msgspec.Struct, array_like=True):
         is_cache: bool,
         report: DriverReport,
         plans: Sequence[BlockPlan],
-        has_older_cache: Callable[[int], bool],
+        hand_on: HandOn,
+        born_us: int = 0,
     ) -> None:
-        """`has_older_cache` tells whether another cache's driver that lives was born before that time."""
-        driver, before = self.live.pop(stream, None), self.absent.get(node)
-        if before and (before.named or (driver and driver.stands_alone and report.stands_alone)):
-            del self.absent[node]
-        else:
-            before = None
-        if not report.serves_others:
-            return
+        driver, before = self.live.pop(stream, None), self.absent.pop(node, None)
         if driver is None:
             own = None if report.shared else _Record()
             driver = _Driver(node, report.shared, report.named, is_cache, report.from_us, own=own)
-        if report.stands_alone and not driver.stands_alone:
-            before = self._take_place(report.machine)
-            driver.place = before.place if before else stream
-            # Before an experiment, those that start together are a fleet, and replace nobody.
-            is_under_way = any(plan.start_us < driver.until_us for plan in plans)
-            if not before and has_older_cache(driver.until_us - (0 if is_under_way else OVERLAP_US)):
-                driver.spare_from_us = driver.until_us
-        driver.machine, driver.stands_alone = report.machine, report.stands_alone
-        driver.has_owed |= any(duty.owed for duty in report.duties)
+        if report.stands_alone:
+            before = self._hold_place(stream, driver, report, plans, hand_on, born_us) or before
+        elif report.launch:
+            self._note_tokens(stream, driver, report.launch, report.to_us, hand_on)
+        else:
+            driver.place = ""
+        if not report.serves_others:
+            return
         if before:
             driver.until_us, driver.drove = min(driver.until_us, before.until_us), before.drove
         called = {duty.experiment for duty in report.duties if duty.called_us or report.failure}
@@ -145,13 +136,11 @@ class Drivers(msgspec.Struct, array_like=True):
         in_order: bool,
         lease_end_us: int = 0,
         owed: Container[str] = (),
-    ) -> str:
-        """Unless it has said that its last call was over, it may have made one at any time since.
-
-        Returns the place that it leaves to a successor, if it leaves one.
-        """
+        hand_on: HandOn = lambda *_: None,
+    ) -> None:
+        """Unless it has said that its last call was over, it may have made one at any time since."""
         if (driver := self.live.pop(stream, None)) is None:
-            return ""
+            return
         for plan in plans:
             if not (in_order or plan.experiment in driver.ignores):
                 (driver.own or self.record).add(plan, (driver.until_us, at_us))
@@ -167,15 +156,12 @@ class Drivers(msgspec.Struct, array_like=True):
             self.live[stream] = msgspec.structs.replace(driver, lease_end_us=lease_end_us)
         if driver.named and not any(each.node == driver.node for each in self._on_roster()):
             self.absent[driver.node] = driver
-        # One that is not shared, and has made no call, may only have been waiting to send its first token.
-        was_needed = bool(driver.drove) or (driver.shared and driver.has_owed)
-        leaves_place = driver.stands_alone and was_needed and self._leave_place(driver, plans)
+        self._leave_place(stream, driver, plans, hand_on)
         if len(self.absent) > _MAX_ABSENT:
-            del self.absent[min(self.absent, key=lambda name: self.absent[name].is_cache)]
-        return driver.place if leaves_place else ""
+            self._drop_absent(min(self.absent, key=lambda key: self.absent[key].is_cache))
 
     def place_of(self, stream: str) -> str:
-        return driver.place if (driver := self.live.get(stream)) and driver.stands_alone else ""
+        return driver.place if (driver := self.live.get(stream)) else ""
 
     def retire(self, node: str, plans: Sequence[BlockPlan], at_us: int, forgiven: set[str]) -> None:
         """What it drove serves nothing from now on, or else another name drives that.
@@ -186,7 +172,8 @@ class Drivers(msgspec.Struct, array_like=True):
         for plan in plans:
             if plan.experiment in presumed and (plan.experiment, True) in self.record.driven:
                 self.record.add(plan, (plan.start_us, at_us))
-        if driver := self.absent.pop(node, None):
+        for key in [key for key, each in self.absent.items() if each.node == node]:
+            driver = self._drop_absent(key)
             for plan in plans:
                 if self._is_missed(driver, plan.experiment):
                     self.record.add(plan, (driver.until_us, at_us))
@@ -229,6 +216,7 @@ class Drivers(msgspec.Struct, array_like=True):
         self.live = {
             key: each for key, each in self.live.items() if (each.lease_end_us or time_us) >= time_us
         }
+        self.tokens_us = {key: at_us for key, at_us in self.tokens_us.items() if at_us > time_us - OVERLAP_US}
 
     def _is_missed(self, driver: _Driver, experiment: str) -> bool:
         """It may have ended before the experiment, and so never have said that it ignores it."""
@@ -239,27 +227,88 @@ class Drivers(msgspec.Struct, array_like=True):
         records = self.record, *(each.own for each in self.live.values() if each.own)
         return any((experiment, driver.shared) in each.driven for each in records)
 
-    def _take_place(self, machine: int) -> _Driver | None:
-        if not (free := [each for each in self.absent.values() if each.stands_alone]):
+    def _hold_place(
+        self,
+        stream: str,
+        driver: _Driver,
+        report: DriverReport,
+        plans: Sequence[BlockPlan],
+        hand_on: HandOn,
+        born_us: int,
+    ) -> _Driver | None:
+        """Returns the one that has ended, if this one answers for it from now on."""
+        launch = report.launch or Launch(0, 0)
+        key = driver.place = _place_key(stream, launch)
+        if place := self.places.get(key):
+            place.holders += [] if stream in place.holders else [stream]
+            place.free_from_us = None
+            return self.absent.pop(key, None)
+        is_early = not any(plan.start_us < report.from_us for plan in plans)
+        place = self.places[key] = Place(
+            launch.command, launch.host, report.machine, born_us, report.from_us, is_early, [stream]
+        )
+        free = [each for each in self.absent if each in self.places and place.is_one_with(self.places[each])]
+        if not free:
             return None
-        return self.absent.pop(max(free, key=lambda each: (each.machine == machine, each.until_us)).node)
+        filled = max(free, key=lambda each: self.absent[each].until_us)
+        place.absorb(self.places[filled])
+        hand_on(filled, key)
+        return self._drop_absent(filled)
 
-    def _leave_place(self, driver: _Driver, plans: Sequence[BlockPlan]) -> bool:
-        lately_us = driver.until_us - OVERLAP_US
-        if (driver.spare_from_us or 0) > lately_us:
-            return False
-        spares = [
-            each for each in self._on_roster() if each.stands_alone and (each.spare_from_us or 0) > lately_us
-        ]
-        if not spares:
-            self.absent[driver.node] = driver
-            return True
-        heir = min(spares, key=lambda each: each.machine != driver.machine)
+    def _leave_place(self, stream: str, driver: _Driver, plans: Sequence[BlockPlan], hand_on: HandOn) -> None:
+        if (place := self.places.get(key := driver.place)) is None or stream not in place.holders:
+            return
+        place.holders.remove(stream)
+        if place.holders:
+            return self._pass_on(driver, key)
+        self.absent[key], place.free_from_us = driver, driver.until_us
+        if place.sends_tokens or self._awaited_a_request(key):
+            self._drop_absent(key)
+            return hand_on(key, "")
+        others = {name: each for name, each in self.places.items() if name != key and place.is_one_with(each)}
+        if not others:
+            return
+        # The very next to have come, since a later one may be needed for that one in turn.
+        heir = min(others, key=lambda name: (others[name].from_us < place.from_us, others[name].from_us))
+        if heir in self.absent and self.absent[heir].until_us < driver.until_us:
+            key, heir = heir, key
+        self.places[heir].absorb(self._fill(key, heir, plans))
+        hand_on(key, heir)
+
+    def _fill(self, key: str, heir: str, plans: Sequence[BlockPlan]) -> Place:
+        place, driver = self.places[key], self._drop_absent(key)
         for plan in plans:
             if self._is_missed(driver, plan.experiment):
-                self.record.add(plan, (driver.until_us, heir.spare_from_us or 0))
-        heir.spare_from_us, heir.place, heir.drove = None, driver.place, heir.drove or driver.drove
-        return True
+                self.record.add(plan, (driver.until_us, self.places[heir].from_us))
+        self._pass_on(driver, heir)
+        return place
+
+    def _pass_on(self, driver: _Driver, key: str) -> None:
+        for heir in filter(None, [self.absent.get(key), *map(self.live.get, self.places[key].holders)]):
+            heir.drove = list(dict.fromkeys([*driver.drove, *heir.drove]))[-MAX_GROUPS:]
+
+    def _note_tokens(self, stream: str, driver: _Driver, launch: Launch, at_us: int, hand_on: HandOn) -> None:
+        self.tokens_us[launch.command], driver.place = at_us, ""
+        if place := self.places.get(key := _place_key(stream, launch)):
+            place.holders, place.sends_tokens = [each for each in place.holders if each != stream], True
+            if not place.holders:
+                del self.places[key]
+                self.absent.pop(key, None)
+                hand_on(key, "")
+        for key in [each for each in self.absent if each in self.places and self._awaited_a_request(each)]:
+            self._drop_absent(key)
+            hand_on(key, "")
+
+    def _awaited_a_request(self, key: str) -> bool:
+        """Whether one that has ended was new or unused, and of a command that sends tokens."""
+        place, driver = self.places[key], self.absent[key]
+        lately_us = driver.until_us - OVERLAP_US
+        is_new = not place.came_before_start and place.from_us > lately_us
+        return self.tokens_us.get(place.command, lately_us) > lately_us and (is_new or not driver.drove)
+
+    def _drop_absent(self, key: str) -> _Driver:
+        self.places.pop(key, None)
+        return self.absent.pop(key)
 
     def _presume_no_more(self, experiment: str) -> None:
         """The only driver that has tried it is not meant for it. A cache's own is missed all the same."""
@@ -275,6 +324,11 @@ class Drivers(msgspec.Struct, array_like=True):
             driven.append((experiment, driver.shared))
         if experiment not in driver.drove:
             driver.drove = [*driver.drove[-MAX_GROUPS:], experiment]
+
+
+def _place_key(stream: str, launch: Launch) -> str:
+    """The space keeps it apart from the names in `absent`."""
+    return f" {launch.forked_from or stream}"
 
 
 def _within(span: Span, plan: BlockPlan) -> Span:

@@ -8,7 +8,7 @@ from switchback.node.asks import Asks
 from switchback.node.flipper import Flipper
 from switchback.wire.messages import Grant
 from switchback.wire.node_report import NodeReport
-from switchback.wire.vouch import CacheReport, DriverReport
+from switchback.wire.vouch import CacheReport, DriverReport, Launch
 
 
 class Reach(NamedTuple):
@@ -19,6 +19,7 @@ class Reach(NamedTuple):
     """Other machines may drive the same thing."""
     is_cache: bool = False
     named: bool = False
+    launch: Launch | None = None
 
 
 class Driver:
@@ -44,7 +45,7 @@ class Driver:
             self._flipper.hear_of_restore(grant.restored_us or 0)
 
     def report(self, fix: Fix, now_us: int, interval_us: int, gives_tokens: bool, asks: Asks) -> CacheReport:
-        flipper, (machine, shared, is_cache, named) = self._flipper, self._reach
+        flipper, (machine, shared, is_cache, named, launch) = self._flipper, self._reach
         granted = [grant.name for grant in flipper.granted]
         unapplied = flipper.ignored.keys() | {name for name, ever in flipper.treated.items() if not ever}
         asks.names = {*asks.names, *granted} - unapplied
@@ -55,7 +56,6 @@ class Driver:
         if self._granted_us is None:
             return CacheReport(node=node)
         flipper.review(now_us)
-        has_parent = bool(flipper.parent and flipper.parent.is_driving) or flipper.handed_over
         driver = DriverReport(
             machine,
             shared,
@@ -68,7 +68,8 @@ class Driver:
             finished=flipper.finished,
             named=named,
             ignores=tuple(flipper.ignored),
-            stands_alone=is_cache and not (named or gives_tokens or has_parent),
+            stands_alone=is_cache and not (named or gives_tokens),
+            launch=launch,
         )
         return CacheReport(node=node, driver=driver)
 

@@ -6,6 +6,7 @@ import hashlib
 import logging
 import os
 import socket
+import sys
 from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
@@ -30,6 +31,7 @@ from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
 from switchback.node.stream import GOODBYE_SHARE, Stream
 from switchback.wire.limits import new_stream_id
+from switchback.wire.vouch import Launch
 
 _log = logging.getLogger("switchback")
 
@@ -46,6 +48,20 @@ class NodeOptions(NamedTuple):
     clock: Clock
     shared: bool = True
     read_token: Callable[[], str] | None = None
+    launch: Launch | None = None
+
+
+def this_launch(spool_root: Path) -> Launch:
+    """The program's folder is left out, since a deploy may put each release in a new one."""
+    program, *arguments = getattr(sys, "argv", None) or [""]
+    command = os.path.basename(program), arguments
+    return Launch(
+        _digest(ascii(command).encode()), _digest(ascii((socket.gethostname(), spool_root)).encode())
+    )
+
+
+def _digest(name: bytes) -> int:
+    return int.from_bytes(hashlib.sha256(name).digest()[:6])
 
 
 def _machine(spools: Path | None) -> int:
@@ -55,7 +71,7 @@ def _machine(spools: Path | None) -> int:
         if spools and (boot := boot_id()):
             found = spools.parent.stat()
             name = f"{boot} {found.st_dev} {found.st_ino}".encode()
-    return int.from_bytes(hashlib.sha256(name).digest()[:6])
+    return _digest(name)
 
 
 class RunningStream:
@@ -80,9 +96,8 @@ class RunningStream:
         self._callbacks = CallbackThread(on_flip, AppLoops(self._before_app_loop_ends)) if on_flip else None
         apply = self._callbacks.apply if self._callbacks else None
         notices = RestoreNotices(self._spools) if on_flip and isinstance(spool.folder, DiskFolder) else None
-        reach = (
-            Reach(_machine(self._spools if notices else None), shared, is_cache, named) if on_flip else None
-        )
+        machine = _machine(self._spools if notices else None)
+        reach = Reach(machine, shared, is_cache, named, options.launch) if on_flip else None
         self.stream = Stream(self._link_config, spool, source, self._call_soon, apply, notices, reach)
 
     def start(self) -> None:

@@ -22,7 +22,7 @@ from switchback.node.exits import EXIT_TIMEOUT_S
 from switchback.node.parent_calls import ParentCalls
 from switchback.node.process import is_forked_worker, process
 from switchback.node.request import RequestSource, StampSet
-from switchback.node.running import NodeOptions, RunningStream
+from switchback.node.running import NodeOptions, RunningStream, this_launch
 from switchback.node.runtime import OnFlip
 from switchback.node.spool.orphans import spool_root
 from switchback.node.spool.recorder import RowSink
@@ -90,7 +90,8 @@ def connect(
     options = NodeOptions(
         cluster, config, name, role, spool_root(spool_dir), spool_bytes, float32, on_flip, clock
     )
-    node = Node(options._replace(shared=shared, read_token=read_token), labels)
+    launch = this_launch(options.spool_root) if on_flip and role == "cache" and name is None else None
+    node = Node(options._replace(shared=shared, read_token=read_token, launch=launch), labels)
     if on_flip:
         process.restore_before_pools_end()
     if first and is_forked_worker():  # It may serve only a few requests, and has no parent's node to ask.
@@ -158,6 +159,9 @@ class Node(RequestSource):
             if running and (flipper := running.stream.flipper):
                 self._debts, self._parent = flipper.debts(), flipper.for_children
                 self._inherited_calls = flipper.steady_calls()
+            if running and (launch := self._options.launch) and not launch.forked_from:
+                launch = msgspec.structs.replace(launch, forked_from=running.stream.spool.origin.stream)
+                self._options = self._options._replace(launch=launch)
             self._started_itself, self._idle_until_us = False, None
             process.nodes.add(self)
             if not self._forked_by_callback:  # Or else each child's callback would fork another.

@@ -89,6 +89,17 @@ class Duty(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """When its last successful call for them began."""
 
 
+class Launch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How a cache's driver with no name was started, which is all that tells it from another cache's."""
+
+    command: Count
+    """A digest of its program's name and arguments."""
+    host: Count
+    """A digest of its host's name and its spool's path. Unlike `machine`, that outlasts a reboot."""
+    forked_from: Annotated[str, Meta(max_length=64)] = ""
+    """In a forked child, the stream of the process that called `connect`."""
+
+
 class DriverReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """From a node with `on_flip`. In [from_us, to_us), its arms were applied only where it vouches so."""
 
@@ -110,6 +121,8 @@ class DriverReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Experiments that its callback is not meant for."""
     stands_alone: bool = False
     """It has no name, and may be the only driver of a cache that serves on without it."""
+    launch: Launch | None = None
+    """From a cache with no name. If that does not stand alone, it sends tokens."""
 
 
 class CallId(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -104,8 +104,8 @@ def _driver_troubles(state: State) -> Iterator[str]:
     if missed := {each.node for name in running for each in drivers.missed(name)}:
         yield (
             f"{listed(missed)} of {state.cluster} drove a cache with on_flip, and has ended, so the "
-            f"cluster's measurements are excluded. Start it again, under its name if you gave it one, or run "
-            f"{retire} if it is gone for good."
+            f"cluster's measurements are excluded. Start it again, under its name or else with the same "
+            f"command on the same machine. Run {retire} if it is gone for good, or has moved."
         )
     elif undriven := [name for name in running if drivers.lacks_any(name)]:
         yield (
