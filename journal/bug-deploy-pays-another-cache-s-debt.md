@@ -9,9 +9,9 @@ A model tester of the fixes to `on_flip` found it. One cache's unnamed driver wa
 
 ## Fix
 
-It is open, and no fix was tried, for lack of time. The tester suggests that a newcomer stay a spare while a driver lives on its own machine, or that it pay for another
-machine's place only after two minutes in which no older driver ends. Drivers with names take no places.
+Only [the same command on the same machine](bug-unnamed-drivers-count-as-one.md) fills a place, and so pays its debt. It stays open for two caches that share both.
 
 ## Tests
 
-`test_an_overlapping_deploy_of_one_cache_s_driver_pays_nothing_for_another_s` in `tests/ledger/test_driver_places.py` is expected to fail.
+`test_an_overlapping_deploy_of_one_cache_s_driver_pays_nothing_for_another_s` in `tests/ledger/test_driver_places.py`, and
+`test_only_the_same_command_on_the_same_machine_pays_for_a_driver_with_no_name` in `tests/agent/test_true_settings.py`.

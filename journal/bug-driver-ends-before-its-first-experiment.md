@@ -9,12 +9,10 @@ Then 527 of 1,053 included rows had the wrong arm, and `status` was clean.
 
 ## Fix
 
-A shared driver now leaves a place if it has been granted an experiment. So scaling in such caches between `create` and the start needs `mark --gone`.
-No tester has tried this fix.
-
-It stays open with `shared=False`, and for a driver that ends before `create`. The first looks like a cache that has yet to send its first token, and the
-second like a job that has finished.
+Every driver now leaves its place free, as a named one does. That counts in any experiment that another driver drives, so one that has ended for good needs
+`mark --gone`. A cache that had yet to send its first token is excused by another run of its command that sends them.
 
 ## Tests
 
-`test_a_driver_with_no_name_that_ends_just_before_its_first_experiment_is_missed` in `tests/ledger/test_driver_places.py`. Its case that is not shared is expected to fail.
+`test_a_driver_with_no_name_that_ends_just_before_its_first_experiment_is_missed` and `test_a_driver_that_ends_before_any_experiment_is_created_is_missed`
+in `tests/ledger/test_driver_places.py`.

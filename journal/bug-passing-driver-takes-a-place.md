@@ -10,9 +10,8 @@ lasted 2 s, and a cache with tokens says so until its first.
 
 ## Fix
 
-It is open, and no fix was tried, for lack of time. The tester suggests giving the place back when the claim is withdrawn. That needs care: a cache with tokens that
-replaces one which never had a request would then free its own place for good.
+A forked child now holds its parent's place with it, and takes no other. A newcomer fills only the place of [its own command and machine](bug-unnamed-drivers-count-as-one.md).
 
 ## Tests
 
-`test_a_driver_that_stands_alone_for_a_moment_leaves_a_free_place_free` in `tests/ledger/test_driver_places.py` is expected to fail.
+`test_a_forked_child_fills_no_other_place` and `test_a_cache_that_has_yet_to_send_a_token_fills_no_other_place` in `tests/ledger/test_driver_places.py`.

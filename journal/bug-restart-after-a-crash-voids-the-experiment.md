@@ -9,9 +9,8 @@ The successor of a spare is no spare, so `Drivers._leave_place` finds no heir fo
 
 ## Fix
 
-It is open, and no fix was tried, for lack of time. The tester suggests that a successor inherit `spare_from_us` with the place. That field also lets a driver end
-without being missed, so a mistake there would include wrong rows, where this bug only excludes right ones.
+A place now remembers when its first driver came, through every restart, and is matched with the others when either is left.
 
 ## Tests
 
-`test_a_crashed_driver_is_not_missed_after_its_replacement_has_restarted` in `tests/ledger/test_driver_places.py` is expected to fail.
+`test_a_crashed_driver_is_not_missed_after_its_replacement_has_restarted` and `test_the_last_of_several_crashes_answers_for_them_all` in `tests/ledger/test_driver_places.py`.

@@ -15,22 +15,20 @@ Two drivers of one cache and of two send the same reports, and the ledger took t
 
 ## Fix
 
-It takes the safe side for `role="cache"`. Such a driver leaves a place that the next one with no name fills, and the cluster is excluded
-meanwhile. Only the one that fills it pays its debt. A deploy may start the successor first, so one that came within two
-minutes fills the place too. Caches that send tokens, and forked children of a live driver, leave none. Scaling in now needs `mark --gone`.
+It takes the safe side for `role="cache"`. Such a driver leaves a place, and the cluster is excluded until that is filled. Only the one that fills it pays its
+debt. A driver reports digests of its command and its host, and only one that matches in both fills a place. A deploy may start the successor first, so one that
+came within two minutes fills it too. Caches that send tokens leave none, and forked children hold their parent's.
 
-Knowing a cache by its machine was rejected: every reboot and every new pod would be another cache, and two on one machine would still be one.
+At first any newcomer filled any place, so that new pods would count. Model testers found four ways in which that let one cache's driver answer for another's.
+Now scaling in, and a deploy that changes the host or the arguments, need a name or `mark --gone`.
 
-A model tester of this fix showed that any later driver paid the debt, and that a free place was forgotten in the next experiment. It now
-counts in any that another driver drives.
+Letting every live driver of the same command answer was rejected: two caches on one machine may differ only in their environment.
 
 ## What is left
 
-A driver that is replaced before an experiment, within two minutes of its own start, leaves a place free, since a new fleet starts just so.
-A new cache's driver that ends within two minutes cannot be told from a deploy that was called off, and a third cache's new driver can fill a
-place. Drivers with the default role are still one, or else every app that scales in would be excluded. Names settle the first two.
+Two such caches can still be confused when one's driver starts, since that looks just like a restart of the other's. Drivers with the default role are still
+one, or else every app that scales in would be excluded. Names and `role="cache"` settle both.
 
 ## Test
 
-`test_the_driver_of_another_cache_does_not_answer_for_one_with_no_name` in `tests/agent/test_true_settings.py`, and the tests of drivers with
-no name in `tests/ledger/test_drivers.py`.
+`test_the_driver_of_another_cache_does_not_answer_for_one_with_no_name` in `tests/agent/test_true_settings.py`, and `tests/ledger/test_driver_places.py`.
