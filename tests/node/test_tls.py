@@ -24,10 +24,11 @@ def settings(tmp_path):
     return Install(tmp_path).bundle("s1").settings(tmp_path, "127.0.0.1")
 
 
+@pytest.mark.parametrize("timeout_s", [0.01, 0], ids=["while-it-waits", "before-it-waits"])
 @pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
-def test_what_arrives_while_the_loop_stalls_is_read_before_any_timeout(settings, monkeypatch, run):
-    monkeypatch.setattr(tls, "TCP_TIMEOUT_S", 0.01)
-    monkeypatch.setattr(tls, "HANDSHAKE_TIMEOUT_S", 0.01)
+def test_what_arrives_while_the_loop_stalls_is_read_before_any_timeout(settings, monkeypatch, run, timeout_s):
+    monkeypatch.setattr(tls, "TCP_TIMEOUT_S", timeout_s)
+    monkeypatch.setattr(tls, "HANDSHAKE_TIMEOUT_S", timeout_s)
     hello, answered, speak, spoken = (threading.Event() for _ in range(4))
     listener = socket.create_server(("127.0.0.1", 0))
 

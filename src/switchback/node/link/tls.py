@@ -85,7 +85,7 @@ class TlsConnection:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        began = False
+        began = is_late = False
         while True:
             try:
                 if began and self._is_queued():
@@ -97,9 +97,9 @@ class TlsConnection:
                 writing = isinstance(wanted, ssl.SSLWantWriteError)
             # ClientHello has gone. Finished will wait for the first write, and share its packet.
             self._cork(began := not writing)
-            if time.monotonic() >= end_s:
+            if is_late:
                 raise TimeoutError(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s")
-            await _until_ready(self._descriptor, end_s, writing=writing)
+            is_late = await _until_ready(self._descriptor, end_s, writing=writing)
 
     def _is_queued(self) -> bool:
         """Take the door's notice, which TLS must not see. Raises BlockingIOError if nothing has come."""
@@ -244,8 +244,8 @@ async def _look_up(host: str, port: int) -> list[Any]:
     return found
 
 
-async def _until_ready(descriptor: int, end_s: float, *, writing: bool) -> None:
-    """Or until `end_s`. The caller then tries the socket either way, since this loop may have stalled."""
+async def _until_ready(descriptor: int, end_s: float, *, writing: bool) -> bool:
+    """True if `end_s` has come. The caller tries the socket either way, since this loop may have stalled."""
     loop, ready = asyncio.get_running_loop(), asyncio.Event()
     timer = loop.call_later(end_s - time.monotonic(), ready.set)
     (loop.add_writer if writing else loop.add_reader)(descriptor, ready.set)
@@ -254,15 +254,16 @@ async def _until_ready(descriptor: int, end_s: float, *, writing: bool) -> None:
     finally:
         timer.cancel()
         (loop.remove_writer if writing else loop.remove_reader)(descriptor)
+    return time.monotonic() >= end_s
 
 
 async def _connect(plain: Socket, address: Any) -> None:
-    end_s = time.monotonic() + TCP_TIMEOUT_S
+    end_s, is_late = time.monotonic() + TCP_TIMEOUT_S, False
     delay_acknowledgements(plain)
     while (code := plain.connect_ex(address)) in (errno.EINPROGRESS, errno.EALREADY):
-        if time.monotonic() >= end_s:
+        if is_late:
             raise TimeoutError
-        await _until_ready(plain.fileno(), end_s, writing=True)
+        is_late = await _until_ready(plain.fileno(), end_s, writing=True)
     if code not in (0, errno.EISCONN):
         raise OSError(code, os.strerror(code))
 
