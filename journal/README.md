@@ -226,6 +226,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An orderly exit dropped requests that were served](bug-exit-drops-served-requests.md)
 - [`export` replaced the only copy of expired rows with an empty file](bug-export-destroys-earlier-rows.md)
 - [`export` failed for long names](bug-export-fails-on-long-names.md)
+- [A server that its Valkey cluster called failed went on serving under either label](bug-failed-cluster-server-still-serves.md)
 - [A commit whose last sync failed was acknowledged](bug-failed-sync-acknowledged.md)
 - [An `on_flip` that always failed got a verdict](bug-failing-on-flip-gets-a-verdict.md)
 - [Seven cases in existing metrics have the same bytes as their opposites](bug-faults-that-look-healthy.md)
@@ -272,6 +273,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One large page, or one small OTLP request, stopped the agent's loop](bug-large-page-kills-agent.md)
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
+- [An agent that left cleared the debt of the one that stayed](bug-leaving-agent-cleared-the-debt.md)
 - [A cluster that was left alone seemed to have carry-over](bug-lone-cluster-seemed-to-carry-over.md)
 - [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
 - [A long request across an agent's flip was included under the other arm](bug-long-request-across-a-flip.md)
@@ -290,6 +292,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
 - [A corrected clock, or one point dated ahead, moved requests under the other arm](bug-otlp-clock-moves-requests.md)
 - [An outage of etcd was taken for hung requests](bug-outage-taken-for-a-hang.md)
+- [Two agents of one name counted the same lookups twice](bug-overlapping-agents-count-twice.md)
 - [The page and `status` said things that were not so](bug-page-false-statements.md)
 - [The page and the first line said untrue things beside a verdict](bug-page-misstated-a-verdict.md)
 - [A partial halt was dated by one server's wall clock](bug-partial-halt-dated-by-wall-clock.md)
@@ -314,6 +317,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A leak shipped if a restart cut it short](bug-restart-hid-a-leak.md)
 - [A restarted agent forgot a write that had yet to land](bug-restarted-agent-forgot-a-write.md)
 - [An agent that was restarted with a new `--setting` never excluded anything again](bug-restarted-agent-never-excludes.md)
+- [A cache that only restarted as its agent stopped was retired](bug-restarting-cache-was-retired.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [After one bad bit in a checkpoint, a restore dropped all of a cluster's raw rows](bug-restore-drops-rows-behind-a-bad-state.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
@@ -343,6 +347,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The SDK missed broken responses, and dropped some numbers and labels](bug-small-losses-in-the-sdk.md)
 - [Deltas in a split export were answered with 200 and dropped](bug-split-deltas-dropped.md)
 - [A healthy process with a split export was named dead at every export](bug-split-export-taken-for-deaths.md)
+- [A node that stalled as it connected gave up on a server that had answered](bug-stall-before-a-wait-times-out.md)
 - [A standby exporter never took over from a dead one](bug-standby-exporter-never-takes-over.md)
 - [Fleet time was steered while blocks waited, and part of a late backlog was excluded](bug-steering-excludes-a-backlog.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)

@@ -54,6 +54,21 @@ def test_a_replica_that_is_stopped_with_its_agent_excludes_nothing(rig, cache, t
     assert rig.troubles() == {} and rig.json("audit", "e")["ok"]
 
 
+@pytest.mark.parametrize("order", ["cache first", "agent first"])
+def test_a_cache_that_only_restarts_as_its_agent_stops_is_not_retired(rig, cache, traffic, order):
+    agent = Agent(rig, "--cluster", "a", "--name", "v", "--valkey", cache.url)
+    until(lambda: next_block(rig)["included"])
+    if order == "cache first":
+        cache.kill()
+    agent.process.terminate()
+    agent.process.wait(60)
+    cache.kill()
+    until(lambda: rig.troubles() == {})
+    cache.start()
+    until(lambda: rig.troubles() == {"v": "unconfirmed"}, patience_s=20)
+    assert not next_block(rig)["included"]
+
+
 def test_an_idle_replica_excludes_nothing_until_it_is_read(rig, cache, traffic):
     replica, _ = replica_with_agent(rig, cache)
     replica.client.config_set("maxmemory-policy", "noeviction")

@@ -66,14 +66,16 @@ def test_the_absence_of_a_primary_that_served_meanwhile_is_in_doubt_once_it_retu
 
 
 @pytest.mark.parametrize(
-    ("instance", "hits", "excused"), [("same", 5, True), ("same", 6, False), ("restarted", 1, True)]
+    ("instance", "hits", "idle_until_s"),
+    [("same", 5, 38), ("same", 6, None), ("restarted", 0, 38), ("restarted", 1, 21)],
 )
-def test_only_more_lookups_in_the_same_process_show_that_it_served(instance, hits, excused):
+def test_a_server_that_returns_was_idle_only_while_its_lookups_show_that(instance, hits, idle_until_s):
     observer = CacheObserver(Command([], [], ["p"], 1), 2 * S, None)
     observer.note_absence(10 * S, 50 * S, 12 * S, Reading({}, instance="same", lookups=Lookups(5, 0)))
     assert observer.take().report.idle == ()
-    observer.see(Look(Reading({}, instance=instance, lookups=Lookups(hits, 0)), 51 * S, 51 * S, {}))
-    assert observer.take().report.idle == ((10 * S, 38 * S),) * excused
+    reading = Reading({}, instance=instance, uptime_us=30 * S, lookups=Lookups(hits, 0))
+    observer.see(Look(reading, 51 * S, 51 * S, {}))
+    assert observer.take().report.idle == (((10 * S, idle_until_s * S),) if idle_until_s else ())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="to the agent it is like a lost machine")

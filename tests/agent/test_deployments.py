@@ -22,6 +22,7 @@ def cluster_server(rig):
         f"cluster-port {bus}",
         f"cluster-config-file nodes-{bus}.conf",
         "cluster-node-timeout 2000",
+        "enable-debug-command local",
         "repl-diskless-sync-delay 0",
     )
 

@@ -13,6 +13,9 @@ from datetime import UTC, datetime
 
 import pytest
 
+from switchback.cli.client import Client
+from switchback.schedule.files import parse_experiment
+
 SECONDS = 32
 EXPERIMENT = """
 name = "{name}"
@@ -69,16 +72,6 @@ def test_each_mishap_gets_its_own_verdict(cli, tmp_path):
         nodes.append(subprocess.Popen(command, env=os.environ | {"SWITCHBACK_SPOOL": str(spool)}))
         return nodes[-1]
 
-    for name in ("deploys", "kills", "errors", "misspelt"):
-        text = EXPERIMENT.format(
-            name=name,
-            clusters=json.dumps([name, "off"] if name == "deploys" else [name]),
-            start=datetime.fromtimestamp(start, UTC).isoformat(),
-            seconds=SECONDS,
-            guardrail="erorr" if name == "misspelt" else "error",
-        )
-        (tmp_path / "file.toml").write_text(text)
-        cli("create", tmp_path / "file.toml")
     try:
         for name in ("deploys", "kills", "misspelt"):
             node(name)
@@ -89,6 +82,15 @@ def test_each_mishap_gets_its_own_verdict(cli, tmp_path):
         frozen = node("deploys", "freezes", 9)
         for pair in range(6):
             node("kills", "is killed", 4 * pair)
+        for name in ("deploys", "kills", "errors", "misspelt"):
+            text = EXPERIMENT.format(
+                name=name,
+                clusters=json.dumps([name, "off"] if name == "deploys" else [name]),
+                start=datetime.fromtimestamp(start, UTC).isoformat(),
+                seconds=SECONDS,
+                guardrail="erorr" if name == "misspelt" else "error",
+            )
+            Client().post("/v1/experiments", {"experiment": parse_experiment(text.encode(), name).experiment})
         time.sleep(end - time.time())
         frozen.send_signal(signal.SIGCONT)
         for each in nodes:

@@ -64,6 +64,10 @@ class AgentStream(GrantHolder):
     def has_committed(self, debt: bytes = b"", members: tuple[str, ...] = ()) -> bool:
         return (self.debt, self._members) == (debt, members) and self._committed_seq > self._debt_seq
 
+    def forget_debt(self) -> None:
+        """The next report's debt is then new, and has yet to be committed."""
+        self.debt = b""
+
     def cut(self, rows: Sequence[Rows], seen: Observations, watermark_us: int) -> None:
         """What the disk refuses waits in memory."""
         self.spool.log(self._batches_of([CallRows(None, None, [*rows, *seen.rows])], seen, watermark_us))

@@ -17,7 +17,7 @@ import msgspec
 from switchback.agent.cache.actuator import Reading
 from switchback.agent.cache.membership import Membership
 from switchback.agent.cache.observer import SERVES_NOTHING, CacheObserver, Look, digest_of
-from switchback.agent.cache.sentinels import SecondOpinions
+from switchback.agent.cache.second_opinions import SecondOpinions
 from switchback.agent.cache.targets import ValkeyTarget
 from switchback.agent.cache.topology import MAX_MEMBERS, Contact, Deployment, Topology
 from switchback.agent.state_dir import StateDir
@@ -70,14 +70,14 @@ class Follower:
         self._topology = known or self._written
         self._contacts = {each: Contact(deployment, each) for each in (None, *self._topology.contacts)}
         """The one that last answered comes first."""
-        self._opinions = SecondOpinions(deployment) if deployment.sentinel else None
+        self._opinions = SecondOpinions(deployment)
         self._stranger: Topology | None = None
         """What the seed said at this look, if that was of another deployment."""
         self._complete = True
         """No server can be serving but the topology's members."""
         self._drivers: dict[str, Membership] = {}
         self._left_as: dict[str, Reading] = {}
-        """The last reading of each server that the Sentinels have given up, oldest first."""
+        """The last reading of each server that the deployment has given up, oldest first."""
         self._recorded: tuple[str, ...] = ()
         """The servers that the ledger is sure to name to the next agent. No other may get treatment."""
         self._inherited = self._has_looked = False
@@ -158,10 +158,8 @@ class Follower:
             self._check_successor(topology_of_seed)
             winner, topology = addresses.index(None), topology_of_seed
         self._has_looked = True
-        if self._opinions:
-            members, self._complete = self._opinions.members(topology, self._topology.members)
-            topology = topology._replace(members=members)
-        self._topology = topology
+        members, self._complete = self._opinions.members(topology, self._topology.members)
+        self._topology = topology._replace(members=members)
         self._contacts = {
             address: self._contacts.get(address) or Contact(self._deployment, address)
             for address in (addresses[winner], None, *topology.contacts)
@@ -209,7 +207,7 @@ class Follower:
         finally:
             gone = self._drivers.pop(address)
             last = (gone.observer and gone.observer.last_reading) or gone.left_as
-            if last and self._deployment.sentinel:
+            if last:
                 self._left_as = dict([*self._left_as.items(), (address, last)][-MAX_MEMBERS:])
 
     def _follow(self, tasks: asyncio.TaskGroup) -> None:

@@ -18,7 +18,7 @@ class Membership:
     fellows: Collection["Membership"] = ()
     """Of every driver in its deployment."""
     left_as: Reading | None = None
-    """Its last reading, if Sentinels once gave it up. Clients that were cut off with it may have used it."""
+    """Its last reading, if its deployment once gave it up. Clients may have used it all the same."""
     listed: bool = True
     """Until its deployment and the ledger both list it, what it is owed is restored, and nothing else set."""
     left: bool = False

@@ -93,6 +93,8 @@ class CacheObserver:
         self.state: CacheState | None = None
         self.unreadable = self.down = False
         """At the last reading. A cache that was never read is not called down: its address may be wrong."""
+        self.has_namesake = False
+        """Another agent of its name may count the same lookups, or may not. So neither does."""
         self._actuator = actuator
         self._max_gap_us = max_gap_us
         self.hit_metric = hit_metric
@@ -148,7 +150,7 @@ class CacheObserver:
     ) -> None:
         """Its deployment did not list it then. It may have served for the last `unlisted_us` all the same.
 
-        With `left_as`, the first reading must show that the process has served nothing since that one.
+        With `left_as`, only so much of that counts as the first reading shows to have had no lookup.
         """
         if left_as:
             self._unproven_absence = left_as, (from_us, until_us, unlisted_us)
@@ -165,9 +167,12 @@ class CacheObserver:
             uptime_us = look.earliest_us if reading.uptime_us is None else reading.uptime_us
             self._serving_since_us = max(0, look.earliest_us - uptime_us)
             if self._unproven_absence:
-                left_as, absence = self._unproven_absence
-                if left_as.instance != reading.instance or left_as.lookups == reading.lookups:
-                    self.note_absence(*absence)
+                left_as, (from_us, until_us, unlisted_us) = self._unproven_absence
+                restarted = left_as.instance != reading.instance
+                if reading.lookups == ((0, 0) if restarted else left_as.lookups):
+                    self.note_absence(from_us, until_us, unlisted_us)
+                elif restarted:
+                    self.note_absence(from_us, min(until_us - unlisted_us, self._serving_since_us))
             if self._unlisted_us and reading.replica and reading.lookups == (0, 0):
                 self.note_absence(*self._unlisted_us)
         else:
@@ -246,7 +251,8 @@ class CacheObserver:
             before = Lookups(0, 0)
         hits, misses = after.hits - before.hits, after.misses - before.misses
         time_us = max(look.earliest_us - 1, self.settled_us)
-        if hits + misses + sum(len(times) for times, _ in self._lookups.values()) > MAX_WAITING_LOOKUPS:
+        waiting = hits + misses + sum(len(times) for times, _ in self._lookups.values())
+        if waiting > MAX_WAITING_LOOKUPS or (self.has_namesake and hits + misses):
             earlier = self._dropped or Dropped(self.settled_us, 0, 0)
             self._dropped = Dropped(earlier.from_us, time_us + 1, earlier.count + hits + misses)
         elif hits + misses:

@@ -160,6 +160,7 @@ class Reconciler:
         grant_state = self._stream.grant_state
         decisions, until_us = due(grant_state, ended_us)
         self._note_unaffected()
+        self._note_namesake()
         if self._stream.halted_here:
             self._troubles["A halt file on its agent's machine keeps it on control."] = "unconfirmed"
         if isinstance(reading, Reading):
@@ -280,6 +281,19 @@ class Reconciler:
             if debt != self._stream.debt or (worst, rolled_back) != (last.trouble, last.rolled_back):
                 self._stream.cut_wanted.set()
 
+    def _note_namesake(self) -> None:
+        has_namesake = bool((grant := self._stream.link.grant) and grant.has_namesake)
+        if (
+            self._observer.has_namesake and not has_namesake
+        ):  # It may have told the ledger that nothing is owed.
+            self._recorded, self._observer.state = Debt(), None
+            self._stream.forget_debt()
+        self._observer.has_namesake = has_namesake
+        if has_namesake and self._observer.hit_metric:
+            self._troubles["Another agent of its name is running, so its lookups are named as dropped."] = (
+                None
+            )
+
     def _note_unaffected(self) -> None:
         unaffected = unaffected_by(self._actuator, self._stream.grant_state)
         self._observer.follow(self._stream.grant_state, self._observer.hit_metric is not None)
@@ -316,9 +330,8 @@ class Reconciler:
                 rolled_back = rollbacks.after_change(
                     rolled_back, self._actuator, reading, held, grant, decisions
                 )
-        overlaps = bool((latest := self._stream.link.grant) and latest.has_namesake)
         new, now_us = rolled_back - self._rolled_back, self._clock.monotonic_us()
-        self._rolled_back = rolled_back - self._handovers.explain(new, overlaps, now_us)
+        self._rolled_back = rolled_back - self._handovers.explain(new, self._observer.has_namesake, now_us)
         if applied and not self._actuator.holds(reading, applied[1]):
             found = {name: reading.values[name] for name in applied[1]}
             debt = self._debt.adding({name: self._debt.control[name] for name in found}, [found])

@@ -1,7 +1,7 @@
 """Asking a Valkey cluster, or its Sentinels, which servers can be serving now. Calls block.
 
-A server is a member while clients can be sent to it. One that the deployment has given up is not, whether or
-not the agent can reach it: its address may by now be another deployment's.
+A server is a member while clients can be sent to it. One that the deployment has given up is only doubted,
+since its address may by now be another deployment's.
 """
 
 from typing import Any, NamedTuple
@@ -15,7 +15,7 @@ from switchback.errors import UnavailableError
 from switchback.wire.addresses import address_of
 
 MAX_MEMBERS = 128
-_GIVEN_UP = {"fail", "handshake", "noaddr"}
+_NO_ADDRESS = {"handshake", "noaddr"}
 _ENDPOINT = "cluster-preferred-endpoint-type"
 """How the cluster tells clients to reach its servers, and so what their certificates must cover."""
 
@@ -27,7 +27,7 @@ class Topology(NamedTuple):
     ids: frozenset[str]
     """A later answer that has none of these is about another deployment."""
     doubted: frozenset[tuple[str, str]] = frozenset()
-    """The address and run id of each server that the Sentinel which answered cannot reach."""
+    """The address and id of each server that the Sentinel which answered, or the cluster, cannot reach."""
     identity: str = ""
     """Everybody who asks at one time gets the same, and no other deployment has it."""
 
@@ -104,12 +104,19 @@ class Contact:
 
 def parse_cluster_nodes(text: str, asked_host: str, *, by_name: bool = False) -> Topology:
     """A failed primary is a member until its slots are another's. One that knows no peer gives no host."""
-    members, ids = set(), set()
+    members, ids, failed = set(), set(), set()
     for node_id, endpoint, flags, *rest in map(str.split, text.splitlines()):
         host, _, port = endpoint.partition("@")[0].rpartition(":")
         if by_name:
             host = endpoint.partition(",")[2].partition(",")[0] or host
         ids.add(node_id)
-        if int(port) and (rest[5:] or not _GIVEN_UP.intersection(flags.split(","))):
-            members.add(address_of(host or asked_host, int(port)))
-    return Topology(frozenset(members), tuple(sorted(members)), frozenset(ids), identity=min(ids, default=""))
+        has_slots, states = bool(rest[5:]), set(flags.split(","))
+        if not int(port) or (states & _NO_ADDRESS and not has_slots):
+            continue
+        address = address_of(host or asked_host, int(port))
+        if "fail" in states and not has_slots:
+            failed.add((address, node_id))
+        else:
+            members.add(address)
+    contacts = tuple(sorted(members))
+    return Topology(frozenset(members), contacts, frozenset(ids), frozenset(failed), min(ids, default=""))

@@ -32,6 +32,8 @@ from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheState
 
 LINGER_S = 8
 """A cache that stops this soon after its agent is retired. Docker gives a container 10 s to stop."""
+RESTART_S = 15
+"""One that answers again within this was only restarting, and is missed like any cache with no agent."""
 _RETRY_S = 0.25
 
 log = logging.getLogger("switchback")
@@ -198,18 +200,30 @@ class _Restorer:
 
     def linger(self, until_s: float) -> None:
         """A cache and its agent that are stopped together can end in either order."""
-        if self._down or not (self._reached and isinstance(self._orders.target, ValkeyTarget)):
+        if not (self._reached and isinstance(self._orders.target, ValkeyTarget)):
             return
+        if not self._down:
+            if not self._await_change(until_s):
+                return
+            self._tell(done=True)
+        if self._await_change(time.monotonic() + RESTART_S):
+            self._tell(done=True)
+            self.restore()
+
+    def _await_change(self, until_s: float) -> bool:
+        """True if the cache stops, or answers again, in time and before it has a new agent."""
+        was_down = self._down
         while time.monotonic() < until_s:
             try:
                 self._actuator.read()
+                self._down = False
             except ActuatorError as error:
-                self._down = isinstance(error, CacheDownError)
-            if self._down:
+                self._down |= isinstance(error, CacheDownError)
+            if self._down != was_down:
                 with self._turn() as ours:
-                    pass
-                return self._tell(done=True) if ours else None
+                    return ours
             time.sleep(_RETRY_S)
+        return False
 
     @contextlib.contextmanager
     def _turn(self) -> Iterator[bool]:

@@ -1,8 +1,8 @@
-"""Which replicas may be serving, given that `s_down` is only one Sentinel's opinion.
+"""Which servers may be serving, given that `s_down` and a Valkey cluster's `fail` are only others' opinions.
 
 Clients may ask any Sentinel, or none. So a replica is given up only when most Sentinels answer, none of them
-calls it up, and the agent cannot find that same process at its address either. These questions are asked in
-the background, since a silent Sentinel or replica takes a whole timeout.
+calls it up, and the agent cannot find that same server at its address either. In a Valkey cluster only the
+last applies. These questions are asked in the background, since silence takes a whole timeout.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ from switchback.agent.cache.valkey import client_of
 from switchback.errors import UnavailableError
 
 _Question = str | tuple[str, str]
-"""A Sentinel's address, or the address and run id of a replica that is in doubt."""
+"""A Sentinel's address, or the address and id of a server that is in doubt."""
 _Up = frozenset[str] | None
 """The servers that an answer shows to be up. None if there was no answer."""
 
@@ -31,14 +31,14 @@ class SecondOpinions:
 
     def members(self, topology: Topology, earlier: Collection[str]) -> tuple[frozenset[str], bool]:
         """The servers that may be serving, and whether no other can be. `earlier` were members until now."""
-        self._ask_again([*topology.contacts, *topology.doubted])
+        sentinels = topology.contacts if self._deployment.sentinel else ()
+        self._ask_again([*sentinels, *topology.doubted])
         answers = self._answers
-        sentinels_heard = all(each in answers for each in topology.contacts)
+        sentinels_heard = all(each in answers for each in sentinels)
         self._all_heard = complete = self._all_heard or sentinels_heard
         members = set(topology.members).union(*filter(None, answers.values()))
-        most_answer = 2 * sum(answers.get(each) is not None for each in topology.contacts) > len(
-            topology.contacts
-        )
+        answering = sum(answers.get(each) is not None for each in sentinels)
+        most_answer = not sentinels or 2 * answering > len(sentinels)
         for doubted in topology.doubted:
             address, decided = doubted[0], doubted in answers and self._all_heard
             if (not most_answer) if decided else address in earlier:
@@ -61,7 +61,10 @@ class SecondOpinions:
         if isinstance(question, str):
             return partial(_ask_sentinel, Contact(self._deployment, question))
         target = self._deployment.member(question[0])
-        return partial(_ask_replica, client_of(target.url, target.password, target.timeout_s), *question)
+        client = client_of(target.url, target.password, target.timeout_s)
+        return partial(
+            _ask_server, partial(_run_id if self._deployment.sentinel else _node_id, client), *question
+        )
 
 
 def _ask_sentinel(contact: Contact) -> _Up:
@@ -72,9 +75,20 @@ def _ask_sentinel(contact: Contact) -> _Up:
     return topology.members - {address for address, _ in topology.doubted}
 
 
-def _ask_replica(client: redis.Redis, address: str, run_id: str) -> _Up:
-    """Another process at its address may be another deployment's."""
+def _ask_server(identify: Callable[[], str], address: str, known_id: str) -> _Up:
+    """Another server at its address may be another deployment's."""
     try:
-        return frozenset([address] if client.info("server")["run_id"] == run_id else [])
+        return frozenset([address] if identify() == known_id else [])
     except redis.RedisError:
         return None
+
+
+def _run_id(client: redis.Redis) -> str:
+    return str(client.info("server")["run_id"])
+
+
+def _node_id(client: redis.Redis) -> str:
+    """The agent's user need not have the right to CLUSTER MYID."""
+    nodes = client.execute_command("CLUSTER", "NODES")  # type: ignore[no-untyped-call]
+    rows = map(str.split, nodes.splitlines())
+    return next((node_id for node_id, _, flags, *_ in rows if "myself" in flags.split(",")), "")

@@ -1,0 +1,11 @@
+# A cache that only restarted as its agent stopped was retired
+
+**Found by** a model tester of the clients and connectors.
+
+**How it showed.** Valkey restarted 5 s after its agent had died. It was retired, and 1,099 of 1,191 included treatment rows were then served on control.
+
+**Cause.** The watchdog retired the cache at its first refusal, and left.
+
+**Fix.** It still retires the cache at once, since its container may be about to end. But it watches for 15 s more, and takes the retirement back if the cache answers.
+
+**Test.** `test_a_cache_that_only_restarts_as_its_agent_stops_is_not_retired`, in `tests/agent/test_absent_caches.py`.

@@ -1,0 +1,46 @@
+"""One agent replaces another on the same server, and for a while both drive it."""
+
+import time
+
+from tests.agent.rig import LFU, Agent
+from tests.agent.test_halt_reach import kill_with_its_watchdog
+from tests.waiting import until
+
+
+def test_lookups_that_two_agents_read_are_named_and_not_counted_twice(rig, cache):
+    def look_up(times):
+        time.sleep(2)  # The agents hear of each other, and read the cache again.
+        cache.client.mget(["absent"] * times)
+        time.sleep(2)
+
+    rig.create(block="2s", clusters=("a",))
+    own = "--cluster", "a", "--valkey", cache.url, "--name", "cache", "--hits", "x", "--state-dir"
+    old = Agent(rig, *own, rig.folder / "old")
+    until(lambda: cache.policy() == LFU)
+    look_up(1)
+    new = Agent(rig, *own, rig.folder / "new")
+    until(lambda: all("Another agent" in each.said() for each in (old, new)))
+    look_up(10)
+    old.process.terminate()
+    old.process.wait(60)
+    look_up(100)
+    blocks = rig.sealed_past("e", "a", time.time())
+    assert sum(sum(block["counts"].values()) for block in blocks) == 101
+    missing = [gap for block in blocks for gap in block["missing"]]
+    assert [(gap["reason"], gap["count"]) for gap in missing] == [("dropped", 10)] * 2
+
+
+def test_the_agent_that_leaves_takes_no_debt_of_the_one_that_stays(rig, cache):
+    own = "--cluster", rig.create(), "--valkey", cache.url, "--name", "cache", "--hits", "y", "--state-dir"
+    old = Agent(rig, *own, rig.folder / "old")
+    until(lambda: cache.policy() == LFU)
+    new = Agent(rig, *own, rig.folder / "new")
+    until(lambda: all("Another agent" in each.said() for each in (old, new)))
+    time.sleep(3)  # So that neither takes what follows for the other's start.
+    until(lambda: cache.policy() == LFU)
+    old.process.terminate()
+    until(lambda: "for control" in old.said().rpartition("Another agent")[2] and cache.policy() == LFU)
+    kill_with_its_watchdog(new)
+    old.process.wait(60)
+    halted = rig.cli("halt", "e", check=False)
+    assert (halted.returncode, cache.policy()) == (1, LFU)
