@@ -154,3 +154,26 @@ def test_german_sums_on_both_sides_of_a_thousand_are_refused(run):
     assert "decimal or thousands" in run(sheet(lambda each: f"{each:,.0f}".replace(",", "."))).stderr
     assert run(sheet(lambda each: f"{each / 7:.3f}")).exit_code == 0
     assert run(sheet(lambda each: f"{each / 8:g}")).exit_code == 0
+
+
+def one_cluster(counts, sums, spell):
+    cells = (f"a,{b},{s},{'CT'[ARMS[b]]},{counts},{spell(each)}\n" for (b, s), each in np.ndenumerate(sums))
+    return HEADER + "".join(cells)
+
+
+@pytest.mark.parametrize("form", ["{:g}", "{:.3f}", "{!r}"])
+@pytest.mark.parametrize(("control", "treatment"), [(920, 1100), (990, 1300), (5, 3200), (900, 60_000)])
+def test_thousands_that_were_read_as_decimals_and_saved_again_are_refused(run, form, control, treatment):
+    noise = np.random.default_rng(0).normal(1, 0.03, COUNTS.shape[1:])
+    sums = (np.where(ARMS, treatment, control)[:, None] * noise).round()
+    assert run(one_cluster(50, sums, int)).stdout.startswith("Do not ship")
+    resaved = one_cluster(50, sums, lambda each: form.format(float(each / 1000 if each >= 1000 else each)))
+    assert "decimal or thousands" in run(resaved).stderr
+    assert "decimal or thousands" in run(resaved.replace(",", ";").replace(".", ",")).stderr
+
+
+@pytest.mark.parametrize(("step", "form"), [(0.1, "{:g}"), (0.01, "{:g}"), (0.1, "{:.1f}"), (0.5, "{:.4f}")])
+def test_small_sums_that_are_whole_now_and_then_are_read(answer, step, form):
+    sums = (5 * SUMS[0] / COUNTS[0] / step).round() * step
+    found = answer(one_cluster(5, sums, form.format))
+    assert found["verdict"] == "better" and found["metrics"][0]["control"] == pytest.approx(20, abs=1)

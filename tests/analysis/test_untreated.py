@@ -223,3 +223,52 @@ def test_requests_that_hang_only_in_holds_count_against_a_quantile(arms, outcome
     fields = {"coin": "staged", "hold_us": 24 * HOUR_US, "settles_within_us": 12 * HOUR_US}
     plan = experiment(1, 96, metrics={"latency_ms": Metric("lower", (0.999,))}, **fields)
     assert hanging(plan, arms, ms=200, every=3) == outcome
+
+
+def after_cold_starts(metrics, ms, hung, cold):
+    """`hung` requests a block wait for treatment's end. `cold` takes an arm, and gives those of its start."""
+    plan = experiment(1, 24, metrics={"latency_ms": Metric("lower")} | metrics)
+
+    def draw(random, seal):
+        latency_ms = random.normal(19 - 3 * seal.plan.arm, 2, (SLICES, 1000))
+        return {"latency_ms": latency_ms, "error": 0 * latency_ms + (np.arange(1000) < 2)}
+
+    sealed, stay, first = recorded(plan, draw), 0, np.arange(SLICES) == 0
+    for block in range(1, plan.blocks):
+        arm, stay, stuck, slow, usual = sealed[block].plan.arm, stay + 1, 0, 0, 5 + block % 3
+        if arm != sealed[block - 1].plan.arm:
+            stuck, slow, stay = hung * stay * (not arm), cold(arm, block), 0
+        sums = {"latency_ms": ms * (stuck + slow) + 19 * usual, "error": stuck + slow}
+        counts = ints((stuck + slow + usual) * first)
+        sealed[block] = replace(
+            sealed[block],
+            excluded={"mixed": ints((stuck + usual) * first), "applying": ints(slow * first)},
+            excluded_metrics={
+                name: ExcludedSummary(counts, ints(each * first)) for name, each in sums.items()
+            },
+        )
+    return answer(sealed, History.begin(plan))
+
+
+@pytest.mark.parametrize(
+    ("metrics", "ms"),
+    [
+        ({}, 3000),
+        ({"error": Metric("lower", margin=0.001)}, 19),
+        ({"latency_ms": Metric("lower", (0.999,))}, 100),
+    ],
+    ids=["primary", "guardrail", "quantile"],
+)
+@pytest.mark.parametrize(
+    "cold",
+    [
+        lambda arm, block: 600,
+        lambda arm, block: 200 + 40 * (block // 4 % 6) ** 2,
+        lambda arm, block: 100 * arm,
+    ],
+    ids=["equal", "erratic", "treatments"],
+)
+def test_a_cold_start_hides_no_hung_requests(metrics, ms, cold):
+    assert after_cold_starts(metrics, ms, 0, cold).verdict == "better"
+    found = after_cold_starts(metrics, ms, 30, cold)
+    assert found.verdict == "withheld" and "requests that outlast their block" in found.headline

@@ -6,12 +6,19 @@ import math
 from msgspec.structs import replace
 
 from switchback.analysis.checks.data_loss import BOUND_CHECKS, FLEET_CHECKS, DataLoss
-from switchback.analysis.guardrails import as_guardrail, conclude
+from switchback.analysis.guardrails import SHIPPABLE, as_guardrail, conclude
 from switchback.analysis.headline import announced
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import MetricResult, Results
-from switchback.analysis.rows import Trust, concluded, despite_loss, quantile_result
+from switchback.analysis.rows import (
+    Trust,
+    check_silenced_tail,
+    concluded,
+    despite_loss,
+    guardrail_despite_loss,
+    quantile_result,
+)
 from switchback.analysis.rule import decide
 from switchback.analysis.table import Table
 from switchback.analysis.verdict import mean_result, order_is_confounded
@@ -30,11 +37,12 @@ def analyze(table: Table) -> Results:
     statistics = sum(1 + len(series.metric.quantiles) for series in table.series.values())
     guardrail_look = Look(look.final, 1 / max(statistics - 1, 1))
     measure = Measure(table, table.primary)
-    (primary, *rows), covers_us = _metric(measure, table.primary_quantile, look, guardrail_look)
+    loss = DataLoss(measure)
+    (primary, *rows), covers_us = _metric(measure, loss, table.primary_quantile, look, guardrail_look)
     for name in table.series:
         if name != table.primary:
             other = Measure(table, name, len(table.series) - 1)
-            rows += _metric(other, None, guardrail_look, guardrail_look)[0]
+            rows += _metric(other, loss, None, guardrail_look, guardrail_look)[0]
     primary = replace(primary, primary=True, tolerated=None)
     guardrails = [as_guardrail(row, primary, look.final) for row in rows]
 
@@ -74,7 +82,7 @@ def analyze(table: Table) -> Results:
 
 
 def _metric(
-    measure: Measure, first: float | None, first_look: Look, other_look: Look
+    measure: Measure, primary: DataLoss, first: float | None, first_look: Look, other_look: Look
 ) -> tuple[list[MetricResult], int | None]:
     """A row for each statistic, and the time on treatment that they cover.
 
@@ -89,12 +97,13 @@ def _metric(
         margin=metric.margin_at(measure.control) if measure.enough else metric.margin,
         count=round(float(measure.counts.sum())),
     )
+    loss = DataLoss(measure) if measure.guardrails else primary
     if order_is_confounded(measure):
         first_look, other_look = first_look.unbounded(), other_look.unbounded()
     if measure.enough:
-        mean, trust = mean_result(measure, blank, first_look if first is None else other_look)
+        mean, trust = mean_result(measure, loss, blank, first_look if first is None else other_look)
     else:
-        trust = Trust(tuple(DataLoss(measure).checks()) if measure.table.pairs >= MIN_PAIRS else ())
+        trust = Trust(tuple(loss.checks()) if measure.table.pairs >= MIN_PAIRS else ())
         few = f"Numbers need {MIN_PAIRS} usable pairs of blocks. There are {measure.contrast.pairs}."
         if _never_recorded(measure):
             few += f" No valid, confirmed value of {name} was recorded after a washout."
@@ -105,18 +114,27 @@ def _metric(
             )
             blank = replace(blank, next_steps=(step,))
         mean = concluded(replace(blank, checks=trust.checks, reasons=(few,)), trust.checks)
-    others = [quantile_result(measure, blank, q, other_look, trust) for q in metric.quantiles if q != first]
-    leading = [] if first is None else [_primary_quantile(measure, blank, first, first_look, trust)]
-    return [*leading, mean, *others], trust.biases.covers_us if trust.biases else None
+    rows: dict[float | None, MetricResult] = {}
+    if first is not None:
+        rows[first] = _primary_quantile(measure, loss, blank, first, first_look, trust)
+    rows[None] = mean
+    rows |= {q: quantile_result(measure, blank, q, other_look, trust) for q in metric.quantiles if q != first}
+    for q, row in rows.items():
+        if measure.enough and (measure.guardrails or q != first):
+            hidden = loss.hidden_in_treatment(primary, None if q is None else row.control)
+            rows[q] = guardrail_despite_loss(measure, row, q, hidden, trust)
+    return list(rows.values()), trust.biases.covers_us if trust.biases else None
 
 
 def _primary_quantile(
-    measure: Measure, blank: MetricResult, q: float, look: Look, trust: Trust
+    measure: Measure, loss: DataLoss, blank: MetricResult, q: float, look: Look, trust: Trust
 ) -> MetricResult:
     """It takes the mean's checks, but what the lost data could hide is measured against its own interval."""
     trust = dataclasses.replace(trust, checks=tuple(c for c in trust.checks if c.name not in BOUND_CHECKS))
     row = quantile_result(measure, blank, q, look, trust)
-    row, bounds = despite_loss(DataLoss(measure), row)
+    row, bounds = despite_loss(loss, row)
+    if row.verdict in SHIPPABLE and all(check.status == "passed" for check in bounds):
+        bounds += filter(None, [check_silenced_tail(measure, row, q, loss.hidden_in_treatment(loss))])
     row = replace(row, checks=(*trust.checks, *row.checks, *bounds))
     return concluded(replace(row, reasons=(), next_steps=()), row.checks) if bounds else row
 

@@ -48,6 +48,11 @@ class Events:
             self._size = max(self._size, 1.0)
         self._are_counted = alike or shares or two_values
 
+    @property
+    def size(self) -> float:
+        """The mean if every trial were an event, as when all requests fail. 0 unless events are counted."""
+        return self._size * self._are_counted
+
     def least_error(self, blocks: Flags, axis: int | None = None) -> Floats:
         """Of an effect from these blocks. Along axis 1, it is by cluster."""
         control, treatment = ((self.trials * blocks * (self._arms == arm)).sum(axis=axis) for arm in (0, 1))

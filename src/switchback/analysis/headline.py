@@ -28,6 +28,7 @@ _CAUSES = {
     "deaths": "nodes die more often under one arm",
     "hidden_effect": "enough data was lost to change the answer",
     "silenced": "data was lost just when the fleet was under strain",
+    "silent_holds": "a cluster fell silent in a long hold on treatment",
     "contamination": "too many requests may have run the wrong arm",
     "traffic": "the two arms did not serve the same requests",
     "recorded": "treatment changes which requests record {}",

@@ -89,6 +89,11 @@ class Measure:
         """Its values are whole numbers from zero, as for errors, and less is better."""
         return self.series.metric.better == "lower" and self.events.never_negative and self.events.are_whole
 
+    @property
+    def harm_if_all_fail(self) -> float:
+        """For a rate of errors, however rare they are under control. 0 for any other metric."""
+        return max(self.events.size - self.control, 0.0) * (self.series.metric.better == "lower")
+
     @cached_property
     def never_negative(self) -> bool:
         histograms = self.series.histograms

@@ -21,7 +21,7 @@ from switchback.ledger.seal import CACHE_UNCONFIRMED, ExcludedSummary, MetricSum
 from switchback.schedule.plan import KEPT
 from switchback.wire.stamp import Arm, Status
 
-FORMAT = 4
+FORMAT = 5
 """Servers store parts, so a release that derives anything else from a seal must raise this."""
 
 SLICES_USED = KEPT.stop
@@ -64,6 +64,8 @@ class Tallies(NamedTuple):
     """With the washout. Every other number takes them to be confirmed."""
     mixed: Floats
     """Of the excluded."""
+    mixed_in_washout: Floats
+    mixed_in_guard: Floats
 
 
 SEAL_FIELDS = len(Tallies._fields) + len(Absences._fields)
@@ -210,8 +212,9 @@ class PartBuilder:
         off_arm = excluded if seal.plan.arm == Arm.TREATMENT else sum(by_reason.get(why, 0) for why in _STUCK)
         cause = self._causes.setdefault(_exclusion_cause(seal), len(self._causes))
         applied = self._causes.setdefault(msgspec.json.encode(seal.applied).decode(), len(self._causes))
-        mixed = by_reason.get(Status.MIXED.label, 0)
-        tallies = confirmed, excluded, off_arm, sum(seal.counts.values()), cause, applied, suspended, mixed
+        mixed_counts = seal.excluded.get(Status.MIXED.label, ())
+        mixed = (sum(mixed_counts[part]) for part in (KEPT, slice(KEPT.start), slice(KEPT.stop, None)))
+        tallies = confirmed, excluded, off_arm, sum(seal.counts.values()), cause, applied, suspended, *mixed
         self._rows.append(place, (*tallies, *absences_of(seal, confirmed + excluded)))
         self._digests += bytes.fromhex(digest)
         for name, summary in seal.metrics.items():

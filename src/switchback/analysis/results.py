@@ -37,7 +37,7 @@ from switchback.analysis.ratios import ratio_series
 from switchback.analysis.report import Conclusion, LateCounts, Results, SealsUsed, Verdict
 from switchback.analysis.set_aside import with_set_asides
 from switchback.analysis.suspended import despite_suspensions, suspended_pairs
-from switchback.analysis.table import NO_ARM, Flags, Round, Schedule, Series, Stage, Table, ratio
+from switchback.analysis.table import NO_ARM, Flags, Round, Schedule, Series, Stage, Table, next_block, ratio
 from switchback.analysis.unapplied import despite_unapplied
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
@@ -242,9 +242,11 @@ def read_run(
         deaths=tuple(each * kept for each in absences.deaths()),
         late=late * kept,
         mixed=tallies.mixed * kept,
+        outlasting=(tallies.mixed_in_guard + next_block(tallies.mixed_in_washout * kept)) * kept,
         exclusion_causes=panel.exclusion_causes(clusters, blocks),
         suspended=touched(history, clusters, blocks) | (tallies.suspended > 0),
         suspended_pairs=suspended,
+        kept=kept,
         first_block=start,
     )
     seals = SealsUsed(start, end - 1, *panel.seals(clusters, blocks)) if blocks else None

@@ -1,7 +1,7 @@
 """One statistic's interval and checks, turned into its verdict and the reasons for it."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,9 +12,10 @@ from switchback.analysis.checks import biases
 from switchback.analysis.checks.biases import Biases
 from switchback.analysis.checks.data_loss import DataLoss
 from switchback.analysis.checks.evidence import explain
-from switchback.analysis.checks.loss_under_load import FIND_THE_CAUSE
-from switchback.analysis.checks.outlasting import check_outlasting_tail
+from switchback.analysis.checks.loss_under_load import FIND_THE_CAUSE, Hidden
+from switchback.analysis.checks.outlasting import TAIL_SHARE, check_outlasting_tail
 from switchback.analysis.checks.tail import check_tail
+from switchback.analysis.guardrails import CLEARED
 from switchback.analysis.headline import amount
 from switchback.analysis.intervals import MIN_PAIRS, Look
 from switchback.analysis.measure import Measure
@@ -27,7 +28,7 @@ from switchback.analysis.quantiles import (
     value_step,
 )
 from switchback.analysis.report import Check, Interval, MetricResult
-from switchback.analysis.rule import decide, harm, is_large_regression, tolerated, verdict_of
+from switchback.analysis.rule import decide, guard_of, harm, is_large_regression, tolerated, verdict_of
 from switchback.wire.stamp import Arm
 
 
@@ -82,15 +83,49 @@ def despite_loss(loss: DataLoss, row: MetricResult) -> tuple[MetricResult, list[
     if row.low is None or not (silenced := loss.silenced(control)):
         return row, checks
     for arm, hidden in silenced.items():
-        move = hidden.size if (arm == Arm.TREATMENT) == (row.better == "lower") else -hidden.size
-        row = replace(row, launch=_stretched(row.launch, move), long_holds=_stretched(row.long_holds, move))
-        row = row.showing(_stretched(row.interval, move))
+        row = _allowing_for(row, hidden, arm)
     if any(check.name == "silenced" and check.status != "passed" for check in checks):
         return row, checks
     finding = " ".join(f"{hidden.finding}, which the interval allows for." for hidden in silenced.values())
     if decide(row.interval, row) == "undecided":
         return row, [*checks, Check("silenced", "suspect", finding, FIND_THE_CAUSE)]
     return row, [*checks, Check("silenced", "passed", finding, bears=True)]
+
+
+def guardrail_despite_loss(
+    measure: Measure, row: MetricResult, q: float | None, found: list[Hidden], trust: Trust
+) -> MetricResult:
+    """Its bound allows for what treatment's outages could hide. That proves no harm, and rules none out."""
+    if not found or row.low is None:
+        return row
+    hidden, final = max(found, key=lambda each: each.size), measure.table.stage == "planned_end"
+    wider = _allowing_for(row, hidden, Arm.TREATMENT)
+    if guard_of(row, final) not in CLEARED or row.verdict == "withheld":
+        return wider
+    check = check_silenced_tail(measure, row, q, found)
+    if not check and guard_of(wider, final) not in CLEARED:
+        finding = f"{hidden.finding}: more than the guardrail may leave open."
+        check = Check("silenced", measure.table.doubt, finding, FIND_THE_CAUSE)
+    check = check or Check("silenced", "passed", f"{hidden.finding}, which the interval allows for.")
+    wider = replace(wider, checks=(*row.checks, check), reasons=(), next_steps=())
+    return concluded(wider, (*trust.checks * (q is not None), *wider.checks))
+
+
+def check_silenced_tail(
+    measure: Measure, row: MetricResult, q: float | None, found: Iterable[Hidden]
+) -> Check | None:
+    """A disaster lies beyond any quantile, so enough such requests can take it anywhere."""
+    for hidden in found:
+        if q is not None and hidden.share > TAIL_SHARE * min(q, 1 - q):
+            finding = f"{hidden.sign} could put {hidden.share:.2%} more of its requests beyond {row.name}."
+            return Check("silenced", measure.table.doubt, finding, FIND_THE_CAUSE)
+    return None
+
+
+def _allowing_for(row: MetricResult, hidden: Hidden, arm: Arm) -> MetricResult:
+    move = hidden.size if (arm == Arm.TREATMENT) == (row.better == "lower") else -hidden.size
+    row = replace(row, launch=_stretched(row.launch, move), long_holds=_stretched(row.long_holds, move))
+    return row.showing(_stretched(row.interval, move))
 
 
 def _stretched(interval: Interval, move: float) -> Interval:

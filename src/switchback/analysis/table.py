@@ -215,12 +215,16 @@ class Table:
     """Measurements of the whole block that came after its seal. `missing` and `off_arm` allow for them."""
     mixed: Floats | None = None
     """Of the excluded, those that began in an earlier block."""
+    outlasting: Floats | None = None
+    """Requests that were `mixed` in the block's guard window, or in the next block's washout."""
     exclusion_causes: NDArray[np.object_] | None = None
     """The main one, as a clause."""
     suspended: Flags | None = None
     """A suspension touched the block, and so ended a stay on treatment."""
     suspended_pairs: frozenset[int] = frozenset()
     """These are left out, as if they had been set aside. Pair g is the experiment's blocks 2g and 2g + 1."""
+    kept: Flags | None = None
+    """By block: it is in none of those pairs, and was not set aside. The others look idle."""
     first_block: int = 0
     block_us: int | None = None
     washout_us: int | None = None
@@ -285,8 +289,10 @@ class Table:
             deaths=tuple(each[blocks] for each in self.deaths),
             late=cut(self.late),
             mixed=cut(self.mixed),
+            outlasting=cut(self.outlasting),
             exclusion_causes=cut(self.exclusion_causes),
             suspended=cut(self.suspended),
+            kept=None if self.kept is None else self.kept[: 2 * pairs],
             planned_pairs=self.planned_pairs or self.pairs,
         )
 
@@ -312,6 +318,11 @@ def ratio(top: NDArray[Any], bottom: NDArray[Any]) -> Floats:
     result = np.zeros(np.broadcast(top, bottom).shape)
     np.divide(top, bottom, out=result, where=bottom != 0)
     return result
+
+
+def next_block(array: Floats) -> Floats:
+    """By cluster and block: the value of the block after it, or zero."""
+    return np.concatenate([array[:, 1:], 0 * array[:, :1]], axis=1)
 
 
 def over_slices(array: NDArray[Any], slices: slice) -> Floats:

@@ -17,9 +17,11 @@ from switchback.analysis.rule import is_large_regression
 MIN_UNCONFOUNDED_PAIRS = 12
 
 
-def mean_result(measure: Measure, row: MetricResult, look: Look) -> tuple[MetricResult, Trust]:
+def mean_result(
+    measure: Measure, loss: DataLoss, row: MetricResult, look: Look
+) -> tuple[MetricResult, Trust]:
     """The trust leaves out the evidence for a launch, since each statistic needs its own."""
-    biases, loss = Biases(measure), DataLoss(measure)
+    biases = Biases(measure)
     answer = Answer(biases, measure.effect, biases.settled, look)
     row = replace(row, control=measure.control, relative=look.interval(measure.relative))
     row = answered(measure, row, answer, look.interval(measure.effect))

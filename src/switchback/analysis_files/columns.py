@@ -7,12 +7,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from switchback.analysis.table import Flags, Floats, Integers
+from switchback.analysis.table import Flags, Floats, Integers, ratio
 from switchback.errors import InputError
 
 TIME_COLUMNS = "time", "timestamp"
 """Each stands for `block`, or dates it if the table has both."""
 _SPACES = " '\u2019\u00a0\u202f"
+_FAR_LARGER = 30
+"""Halfway to a thousand times."""
 _STYLES = {
     # decimal mark: (a whole cell, the marks between thousands)
     ".": (rf"^[+-]?(\d*|[1-9]\d{{0,2}}([,{_SPACES}]\d{{3}})+)(\.\d*)?([eE][+-]?\d+)?$", f"[,{_SPACES}]"),
@@ -107,6 +109,28 @@ class Columns:
                 self.refuse(np.nan_to_num(point) != np.nan_to_num(comma), problem, name)
         return next(iter(readings.values()))
 
+    def refuse_thousands(self, name: str, values: Floats, per: Floats | float = 1.0) -> None:
+        """A program that read 923, 1.009 and 1.010 as decimals saves them as 923, 1.009 and 1.01.
+
+        Among real decimals, whole numbers are few, and of the same size as the rest for each of `per`.
+        """
+        sizes, text = np.abs(np.nan_to_num(values)), self._columns[name]
+        marked = sizes % 1 > 0
+        whole = (sizes > 0) & ~marked
+        if not (marked.any() and whole.any() and pa.types.is_string(text.type)):
+            return
+        if sizes.max() >= 1000 or sizes[marked].min() < 1 or _has(text, r"[.,]\d{4}|[eE]"):
+            return
+        logs = np.log(np.where(sizes * per > 0, ratio(sizes, np.asarray(per)), 1))
+        gap, noise = logs[whole].mean() - logs[marked].mean(), logs[marked].std() / np.sqrt(whole.sum())
+        stands_out = logs[whole].max() > logs[marked].max() + np.log(_FAR_LARGER)
+        if 2 * whole.sum() > marked.sum() or gap > max(np.log(2), 3 * noise) or stands_out:
+            problem = (
+                "could be a decimal or thousands, beside this column's whole numbers. Write thousands with "
+                "no mark, or decimals with four places"
+            )
+            self.refuse(marked, problem, name)
+
     def _fit(self, names: tuple[str, ...], mark: str) -> bool:
         return not any(_misfits(self._columns[name].cast(pa.string()), mark).any() for name in names)
 
@@ -128,11 +152,13 @@ def _has_a_point(column: Any) -> bool:
     return bool(pa.types.is_string(column.type) and _flags(pc.match_substring(column, ".")).any())
 
 
+def _has(column: Any, pattern: str) -> bool:
+    return bool(_flags(pc.match_substring_regex(column, pattern)).any())
+
+
 def _in_thousands(column: Any) -> bool:
     """As in 923 beside 1.009. Decimals with three places would give 923.000, or now and then 1.01."""
-    if not _has_a_point(column):
-        return False
-    return bool(_flags(pc.match_substring_regex(column, r"^[+-]?[1-9]\d{0,2}$")).any())
+    return _has_a_point(column) and _has(column, r"^[+-]?[1-9]\d{0,2}$")
 
 
 def _misfits(text: Any, mark: str) -> Flags:

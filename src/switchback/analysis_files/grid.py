@@ -104,6 +104,8 @@ def read_grid(path: Path, optional: tuple[str, ...] = (), by: str | None = None)
     part = columns.integers("slice") if "slice" in columns else np.zeros_like(block)
     count, total = columns.numbers("count", "sum")
     _check_values(columns, count, total)
+    columns.refuse_thousands("count", count)
+    columns.refuse_thousands("sum", total, count)
 
     first_slice = int(part.min())
     if first_slice not in (0, 1):

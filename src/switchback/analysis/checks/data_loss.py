@@ -15,6 +15,7 @@ import numpy as np
 from switchback.analysis.checks.by_arm import Lean, gap_by_arm
 from switchback.analysis.checks.loss_under_load import Hidden, LossUnderLoad, Outages
 from switchback.analysis.checks.outlasting import check_outlasting
+from switchback.analysis.checks.silent_holds import QUIET_COUNT, check_silent_holds
 from switchback.analysis.checks.traffic import check_recorded, check_traffic, harmless_share
 from switchback.analysis.checks.uncounted import check_uncounted
 from switchback.analysis.headline import amount
@@ -28,14 +29,13 @@ BLOCKS_ERROR = 0.01
 LOSER_BLOCKS_ERROR = 0.001
 """If it is the losing arm that lacks blocks, they are unlikely to have been its best."""
 MEASUREMENTS_ERROR = 0.005
-QUIET_COUNT = 10
 DILUTION = 4
 """Requests on the wrong arm cost up to this many times their share of the effect, through shared state."""
 REACH = 3
 """An unseen block may lie this many standard deviations from the seen ones."""
 FLEET_CHECKS = ("loss", "missing", "deaths", "exclusion", "contamination", "traffic")
 """What these find holds for every metric."""
-BOUND_CHECKS = ("hidden_effect", "silenced", "uncounted_harm", "outlasting")
+BOUND_CHECKS = ("hidden_effect", "silenced", "silent_holds", "uncounted_harm", "outlasting")
 _FIX_LOSS = "Find what loses the data, fix it, and run the experiment again."
 
 
@@ -83,16 +83,17 @@ class DataLoss:
         checks = [check_recorded(measure)]
         if self._invalid.any():
             checks.append(self._part_of_blocks("invalid", "Invalid values", self._invalid, step))
-        return [*filter(None, checks), *(self.check_left_out() if measure.enough else ())]
+        if measure.enough:
+            checks += *self.check_left_out(), check_silent_holds(measure, self._outages)
+        return list(filter(None, checks))
 
     def check_left_out(self) -> list[Check]:
         """Whether the requests that no estimate counts could take a guardrail past its margin."""
         measure = self._measure
         margin = harm_margin(measure.series.metric, measure.control)
         harm = measure.effect.value * (1 if measure.series.metric.better == "lower" else -1)
-        return list(
-            filter(None, [check_uncounted(measure, margin), check_outlasting(measure, margin - harm)])
-        )
+        left = min(margin, max(margin - harm, measure.effect.se))
+        return list(filter(None, [check_uncounted(measure, left), check_outlasting(measure, margin - harm)]))
 
     def check_bounds(self, interval: Interval, verdict: Verdict, control: float | None = None) -> list[Check]:
         """Whether what was not seen could take this verdict away. A quantile gives its own `control`."""
@@ -112,10 +113,12 @@ class DataLoss:
         outages, reach = self._outages, self._reach
         hidden = self._hidden_effect(outages.unseen, effect, room, reach)
         if hidden.status == "passed":
-            hidden = self._one_sided_outages(outages, favoured, edge, reach) or hidden
+            hidden = self._check_outages(favoured, edge) or hidden
         silenced = self._under_load.check(favoured, edge, reach)
-        uncounted = check_uncounted(measure, edge) if Arm.TREATMENT in favoured else None
-        return list(filter(None, (hidden, silenced, uncounted, check_outlasting(measure, edge, favoured))))
+        checks = [hidden, silenced]
+        if Arm.TREATMENT in favoured:
+            checks += check_silent_holds(measure, outages), check_uncounted(measure, edge)
+        return list(filter(None, (*checks, check_outlasting(measure, edge, favoured))))
 
     def silenced(self, control: float | None = None) -> dict[Arm, Hidden]:
         """The arms that seem to break under strain. A quantile gives its own `control`."""
@@ -123,7 +126,22 @@ class DataLoss:
             return {}
         found = {arm: self._under_load.hidden(arm, self._reach) for arm in Arm}
         to_mean = self._to_mean(control)
-        return {arm: each._replace(size=each.size / to_mean) for arm, each in found.items() if each}
+        return {arm: each._replace(harm=each.harm / to_mean) for arm, each in found.items() if each}
+
+    def hidden_in_treatment(self, primary: "DataLoss", control: float | None = None) -> list[Hidden]:
+        """The harm that treatment's outages could hide. The `primary` metric shows strain for all."""
+        found = []
+        for loss in dict.fromkeys((primary, self)):
+            if hidden := loss._strained_treatment:
+                found.append(hidden._replace(harm=self._under_load.disaster(self._reach)))
+        found += filter(None, [self._one_sided_outages(Arm.TREATMENT)])
+        return [each._replace(harm=each.harm / self._to_mean(control)) for each in found]
+
+    @cached_property
+    def _strained_treatment(self) -> Hidden | None:
+        if not (self._measure.enough and self._outages.only_in(Arm.TREATMENT).any()):
+            return None
+        return self._under_load.hidden(Arm.TREATMENT, self._reach)
 
     def _to_mean(self, control: float | None) -> float:
         return abs(self._measure.control / control) if control and self._measure.control else 1.0
@@ -161,22 +179,28 @@ class DataLoss:
             return Check("hidden_effect", "failed", f"{finding}: enough to change the verdict.", _FIX_LOSS)
         return Check("hidden_effect", "passed", f"{finding}: not enough to change the verdict.")
 
-    def _one_sided_outages(
-        self, outages: Outages, favoured: tuple[Arm, ...], edge: float, reach: float
-    ) -> Check | None:
-        """A handful of outages can never pass a strict test, yet each may have been a disaster."""
+    def _check_outages(self, favoured: tuple[Arm, ...], edge: float) -> Check | None:
         for arm in favoured:
-            lean = Lean.of(self._schedule, outages.onsets, arm, by_moment=True)
-            own, other = (self._share(outages.unseen * outages.begun_under(Arm(a))) for a in (arm, 1 - arm))
-            hidden = 2 * (own - other) * max(reach, abs(self._measure.control))
-            if lean.one_sided and hidden > edge:
-                finding = (
-                    f"Outages begin mostly under {arm.label}: {lean.own:,} times against {lean.other:,}. If "
-                    f"overload caused them, they could hide an effect of {amount(hidden)}: enough to "
-                    "change the verdict."
-                )
+            if (hidden := self._one_sided_outages(arm)) and hidden.size > edge:
+                finding = f"{hidden.finding}: enough to change the verdict."
                 return Check("hidden_effect", self._measure.table.doubt, finding, _FIX_LOSS)
         return None
+
+    def _one_sided_outages(self, arm: Arm) -> Hidden | None:
+        """A handful of outages can never pass a strict test, yet each may have been a disaster."""
+        measure, outages = self._measure, self._outages
+        if not outages.onsets.any():
+            return None
+        lean = Lean.of(self._schedule, outages.onsets, arm, by_moment=True)
+        own, other = (self._share(outages.unseen * outages.begun_under(Arm(a))) for a in (arm, 1 - arm))
+        if not (lean.one_sided and own > other):
+            return None
+        return Hidden(
+            2 * (own - other),
+            max(self._reach, abs(measure.control), measure.harm_if_all_fail),
+            f"Outages begin mostly under {arm.label}: {lean.own:,} times against {lean.other:,}. If overload "
+            "caused them, they",
+        )
 
     def _deaths(self) -> Check | None:
         """A node that dies loses little, but the arm that killed it may not win."""

@@ -15,7 +15,7 @@ import numpy as np
 
 from switchback.analysis.checks.by_arm import Lean
 from switchback.analysis.headline import amount
-from switchback.analysis.measure import Measure
+from switchback.analysis.measure import GUARDRAILS_SHARE, Measure
 from switchback.analysis.report import Check
 from switchback.analysis.table import Flags, Floats, Schedule, ratio
 from switchback.wire.stamp import Arm
@@ -31,7 +31,8 @@ LEAST_SHARE = 0.003
 LOAD_DISCOUNT = 3
 """The metric shows strain better than the load does, so a block must rank this much higher by load."""
 DISASTER = 10
-"""In a disaster a metric is this many times as high, as under timeouts, or zero if higher is better."""
+"""In a disaster a metric is this many times as high, as under timeouts, or zero if higher is better.
+If it counts errors, all requests fail."""
 _NEARBY = np.array([1, 4, 16, 0, 16, 4, 1], np.float64)
 """The weights of a block's neighbours."""
 FIND_THE_CAUSE = (
@@ -43,8 +44,19 @@ FIND_THE_CAUSE = (
 class Hidden(NamedTuple):
     """How much worse an arm may be than it seems."""
 
-    size: float
-    finding: str
+    share: float
+    """Of its requests, which may have been so much worse."""
+    harm: float
+    sign: str
+    """Why, up to the words "could hide"."""
+
+    @property
+    def size(self) -> float:
+        return self.share * self.harm
+
+    @property
+    def finding(self) -> str:
+        return f"{self.sign} could hide an effect of {amount(self.size)}"
 
 
 class Outages:
@@ -91,7 +103,7 @@ class LossUnderLoad:
         arm = max(arms, key=lambda each: self._shares[self._lost(each)].sum())
         if self.hidden(arm, reach):
             return None
-        return self._assumption(arm, self._lost(arm) | self._unlabelled, edge, self._disaster(reach))
+        return self._assumption(arm, self._lost(arm) | self._unlabelled, edge, self.disaster(reach))
 
     def hidden(self, arm: Arm, reach: float) -> Hidden | None:
         """None unless this arm seems to break under strain."""
@@ -100,20 +112,19 @@ class LossUnderLoad:
             return None
         # The tosses may have spared this arm more such moments than they showed: two standard errors.
         shares = self._shares[suspects]
-        size = (float(shares.sum()) + 2 * math.sqrt(shares @ shares)) * self._disaster(reach)
         return Hidden(
-            size,
+            float(shares.sum()) + 2 * math.sqrt(shares @ shares),
+            self.disaster(reach),
             f"{arm.label.capitalize()} lost much or all of {_count(suspects)} just when the cluster was at "
-            f"its worst or busiest. If {arm.label} breaks under strain, that could hide an effect of "
-            f"{amount(size)}",
+            f"its worst or busiest. If {arm.label} breaks under strain, that",
         )
 
     def _lost(self, arm: Arm) -> Flags:
         return np.asarray(self._blocks & (self._measure.table.schedule.arms == arm))
 
-    def _disaster(self, reach: float) -> float:
+    def disaster(self, reach: float) -> float:
         times = DISASTER - 1 if self._measure.series.metric.better == "lower" else 1
-        return max(reach, times * abs(self._measure.control))
+        return max(reach, times * abs(self._measure.control), self._measure.harm_if_all_fail)
 
     def _assumption(self, arm: Arm, blocks: Flags, edge: float, harm: float) -> Check | None:
         if not (share := float(self._shares[blocks].sum())):
@@ -143,6 +154,8 @@ class LossUnderLoad:
         # Clusters share the false alarms by their traffic. The other arm shows how common accidents are, and
         # the more there are, the more a block must stand out.
         rare = STRAINED * traffic / (1 + other.sum(axis=1))
+        if guardrails := self._measure.guardrails:
+            rare = rare * GUARDRAILS_SHARE / guardrails
         # Simes's rule: the second worst may stand out half as much, and so on.
         worst = np.sort(self._strain_ranks[own] / rare[own.nonzero()[0]])
         return own if (worst <= np.arange(1, len(worst) + 1)).any() else np.zeros_like(own)

@@ -4,6 +4,9 @@ They are excluded as `mixed` in the block where they end, whose arm need not be 
 are the slowest requests, and the estimate has lost them. A seal does not say which arm began them, so a
 verdict must stand whichever began those that end after the washout. Some requests end in every washout, so
 those are charged to the block before, with its own guard window, and count as far as the arms differ.
+
+Their totals also hold what else a flip excludes, such as a cold start. Their number does not. So where
+clearly more requests outlast one arm, nothing in the other arm's totals excuses it.
 """
 
 import math
@@ -15,7 +18,7 @@ from switchback.analysis.headline import amount
 from switchback.analysis.intervals import norm
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import Check, MetricResult
-from switchback.analysis.table import Floats, ratio
+from switchback.analysis.table import Floats, next_block, ratio
 from switchback.wire.stamp import Arm
 
 NAME = "outlasting"
@@ -25,6 +28,8 @@ TAIL_SHARE = 0.25
 """Of the requests beyond a quantile. So many more would move it."""
 FAR = 4
 """In distances from the mean to a quantile, for each root of their count. Usual requests add up to less."""
+MORE, CLEARLY_MORE = 0.1, 3
+"""So many more requests outlast an arm that holds them back: as a share, and in standard errors."""
 _STEP = "Run a new experiment, with a washout that is longer than the slowest request."
 
 
@@ -54,6 +59,8 @@ def check_outlasting_tail(measure: Measure, row: MetricResult, q: float) -> Chec
     repeats = np.count_nonzero((slow * (schedule.arms == Arm.TREATMENT)).any(axis=0)) > 1
     clear = repeats and _beyond_chance(measure, slow, Arm.TREATMENT)
     if share <= enough or not (clear or Lean.of(schedule, slow, Arm.TREATMENT).one_sided):
+        share = min(_surplus(measure, Arm.TREATMENT), _per_request(measure, slow, Arm.TREATMENT))
+    if share <= enough:
         return None
     return _held_back(measure, Arm.TREATMENT, f"could put {share:.2%} more of its requests beyond {row.name}")
 
@@ -68,20 +75,48 @@ def _at_most_beyond(counts: Floats, excess: Floats, reach: float) -> Floats:
 def _until_the_flip(measure: Measure, room: float, favoured: tuple[Arm, ...]) -> Check | None:
     """As when requests hang under one arm until the flip frees them."""
     harm = _around_the_end(measure)[1]
-    gap = _gap(measure, harm)
-    arm = Arm.TREATMENT if gap > 0 else Arm.CONTROL
-    if arm not in favoured or abs(gap) <= room or not _beyond_chance(measure, harm, arm):
-        return None
-    size = amount(abs(gap), measure.series.metric.unit)
-    return _held_back(measure, arm, f"make its {measure.name} worse by {size}")
+    for arm in favoured:
+        size = _gap(measure, harm) * (1 if arm == Arm.TREATMENT else -1)
+        if size <= room or not _beyond_chance(measure, harm, arm):
+            surplus = _surplus(measure, arm)
+            size = _per_request(measure, harm, arm) if surplus else 0.0
+            if measure.harm_if_all_fail > abs(measure.control) and not measure.ratio:
+                size = min(size, surplus * measure.harm_if_all_fail)  # A request can only fail once.
+        if size > room:
+            shown = amount(size, measure.series.metric.unit)
+            return _held_back(measure, arm, f"could make its {measure.name} worse by {shown}")
+    return None
+
+
+def _surplus(measure: Measure, arm: Arm) -> float:
+    """How many more requests outlast this arm than the other, for each of its own. 0 unless that is clear."""
+    counts, requests = measure.table.outlasting, _requests(measure)
+    if counts is None or not counts.any():
+        return 0.0
+    counts, own = counts * (requests > 0), measure.table.schedule.arms == arm
+    excess, error = _excess(measure, counts, arm)
+    total = float(counts[own].sum())
+    clear = excess > max(CLEARLY_MORE * max(error, math.sqrt(total)), MORE * (total - excess))
+    return excess / float(requests[own].sum()) if clear else 0.0
 
 
 def _beyond_chance(measure: Measure, totals: Floats, arm: Arm) -> bool:
-    """A hold's all end at once. Such spikes must not be their own error, so the other arm shows chance."""
-    requests, other = _requests(measure), measure.table.schedule.arms == 1 - arm
-    left = (totals - requests * ratio(totals[other].sum(), requests[other].sum())) * other
-    gap = abs(_gap(measure, totals)) * float(requests[other].sum())
-    return gap > CLEAR * math.sqrt(2) * norm(left.sum(axis=0))
+    excess, error = _excess(measure, totals, arm)
+    return excess > CLEAR * error
+
+
+def _excess(measure: Measure, totals: Floats, arm: Arm) -> tuple[float, float]:
+    """What this arm has beyond the other's like blocks, which are those that a flip ends or the rest.
+
+    A hold's all end at once. Such spikes must not be their own error, so that comes from the other arm.
+    """
+    requests, arms = _requests(measure), measure.table.schedule.arms
+    other, flips = arms == 1 - arm, np.diff(arms, axis=1, append=arms[:, -1:]) != 0
+    left = totals.astype(np.float64)
+    for kind in (flips, ~flips):
+        like = other & kind if requests[other & kind].any() else other
+        left -= kind * requests * ratio(totals[like].sum(), requests[like].sum())
+    return float(left[arms == arm].sum()), math.sqrt(2) * norm((left * other).sum(axis=0))
 
 
 def _around_the_end(measure: Measure) -> tuple[Floats, Floats]:
@@ -90,7 +125,7 @@ def _around_the_end(measure: Measure) -> tuple[Floats, Floats]:
     if not (series.carried and series.guard):
         return 0 * measure.counts, 0 * measure.counts
     counts, sums = (
-        (own + np.pad(later[:, 1:], ((0, 0), (0, 1)))) * (_requests(measure) > 0)
+        (own + next_block(later)) * (_requests(measure) > 0)
         for own, later in zip(series.guard, series.carried, strict=True)
     )
     worse = 1 if series.metric.better == "lower" else -1
@@ -113,9 +148,12 @@ def _requests(measure: Measure) -> Floats:
 
 def _gap(measure: Measure, totals: Floats) -> float:
     """For each request, under treatment less under control."""
-    requests, arms = _requests(measure), measure.table.schedule.arms
-    control, treatment = (float(ratio(totals[arms == arm].sum(), requests[arms == arm].sum())) for arm in Arm)
-    return treatment - control
+    return _per_request(measure, totals, Arm.TREATMENT) - _per_request(measure, totals, Arm.CONTROL)
+
+
+def _per_request(measure: Measure, totals: Floats, arm: Arm) -> float:
+    own = measure.table.schedule.arms == arm
+    return float(ratio(totals[own].sum(), _requests(measure)[own].sum()))
 
 
 def _held_back(measure: Measure, arm: Arm, harm: str) -> Check:

@@ -1,0 +1,21 @@
+# A treatment that silenced its clusters late in a hold shipped
+
+A model tester of verdicts found it. The whole fleet stopped reporting after 30 hours on treatment, and came back with control two days later.
+The verdict was "Ship it" in 11 of 12 runs. If the nodes hung and were not named missing, even silence in every hold shipped.
+
+## Cause
+
+Loss was compared between the arms, with the toss as the unit. A run has only a few holds, so one that is lost is never clear, and a gap under
+control evened it out. Two empty blocks with no missing node were taken for an idle cluster. The fit of the holds then bridged the gap.
+
+## Fix
+
+The check `silent_holds` asks of each metric whether each cluster came through each time on treatment, in most of the holds that got so far. Control's
+gaps excuse nothing. Only a lull that comes at that time of every day, or of every week, is expected.
+
+It withholds a sound run whose longest hold on treatment has an outage or a drain of five hours or more. That can be set aside. A run of under two weeks
+cannot know a weekend, if that has under a quarter of the usual traffic.
+
+## Tests
+
+Those of `tests/analysis/test_silences.py`, from `test_a_cluster_that_falls_silent_late_in_a_hold_is_not_shipped` on.

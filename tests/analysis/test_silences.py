@@ -1,0 +1,185 @@
+"""What treatment silenced clears no guardrail, and shows nothing about a long stay on treatment."""
+
+# ruff: noqa: F811
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from switchback.analysis.decision import analyze
+from switchback.analysis.table import Series
+from switchback.schedule.experiment import Metric
+from switchback.schedule.plan import SLICES
+from switchback.schedule.versions import History, SetAside
+from tests.analysis import test_results
+from tests.analysis.fleets import scaled
+from tests.analysis.test_file_lengths import UNDECLARED
+from tests.analysis.test_files import answer, as_csv, run  # noqa: F401
+from tests.analysis.test_guardrails import guarded, left_out
+from tests.analysis.test_loss_under_load import ARMS, CALM, PEAK, WAVE, block, world
+from tests.analysis.worlds import HOUR_US, World, experiment, keeping, recorded, seals
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+
+def doubts(found):
+    return {c.name for row in found.metrics for c in row.checks if c.status in ("failed", "suspect")}
+
+
+def beside(table, values, metric, shown=1.0):
+    """With a guardrail that has these values, by cluster and block, on the same requests."""
+    counts = table.series[table.primary].counts
+    confirmed, counts = counts[..., 6:].sum(axis=2), counts * np.asarray(shown)[..., None]
+    sums = counts * np.random.default_rng(0).normal(1, 0.001, counts.shape) * np.asarray(values)[..., None]
+    return replace(
+        table, confirmed=confirmed, series=table.series | {"guard": Series(counts, sums.round(), metric)}
+    )
+
+
+@pytest.mark.parametrize(
+    ("values", "metric"),
+    [
+        (5.0, Metric("lower", margin_percent=5)),
+        (0.001, Metric("lower", margin=0.002)),
+        (0.0, Metric("lower", margin=0.002)),
+        (0.999, Metric("higher", margin=0.002)),
+    ],
+)
+def test_a_gain_that_no_disaster_could_undo_clears_no_guardrail(values, metric):
+    def found(lost, **changes):
+        return analyze(replace(beside(keeping(world(-10), 1 - lost), values, metric), **changes))
+
+    assert {found(lost).verdict for lost in (0 * ARMS, block(CALM, 1), block(PEAK, 0))} == {"better"}
+    silenced = found(block(PEAK, 1))
+    assert (silenced.verdict, doubts(silenced)) == ("withheld", {"silenced"})
+    assert found(block(PEAK, 1), stage="running").verdict == "undecided"
+
+
+def test_a_guardrail_with_room_for_a_disaster_ships_and_its_bound_holds_it():
+    found = analyze(beside(keeping(world(-10), 1 - block(PEAK, 1)), 5.0, Metric("lower", margin_percent=50)))
+    assert found.verdict == "better" and found.metrics[1].launch.high > 5 * 9 / 100
+
+
+def test_harm_that_was_seen_stands_beside_a_silenced_block():
+    table = beside(keeping(world(-10), 1 - block(PEAK, 1)), 5.0 + ARMS, Metric("lower", margin_percent=5))
+    assert analyze(table).verdict == "harmful"
+
+
+def test_a_guardrail_shows_strain_of_its_own():
+    memory = 50 + 5 * np.roll(WAVE, CALM - PEAK)
+    table = beside(keeping(world(-10), 1 - block(CALM, 1)), memory, Metric("lower", margin_percent=5))
+    assert doubts(analyze(table)) == {"silenced"}
+
+
+def test_outages_that_begin_under_treatment_at_calm_times_clear_no_guardrail():
+    lost = sum(block(first, 1) for first in (110, 130, 150, 170))
+    table = keeping(world(-10), 1 - lost)
+    assert analyze(table).verdict == "better"
+    assert analyze(beside(table, 5.0, Metric("lower", margin_percent=2))).verdict == "withheld"
+
+
+@pytest.mark.parametrize("primary", ["latency_ms", "latency_ms.p99"])
+def test_a_silenced_block_could_put_a_tail_quantile_anywhere(primary):
+    plan = experiment(1, 100, primary=primary, metrics={"latency_ms": Metric("lower", (0.99,))})
+
+    def draw(random, seal):
+        return {
+            "latency_ms": random.normal(
+                20 + 2 * WAVE[0, seal.plan.block] - 12 * seal.plan.arm, 1, (SLICES, 50)
+            )
+        }
+
+    sealed = recorded(plan, draw)
+    assert test_results.answer(sealed, History.begin(plan)).verdict == "better"
+    at = PEAK + (not sealed[PEAK].plan.arm)
+    sealed[at] = scaled(sealed[at], 0)
+    assert "beyond latency_ms.p99" in " ".join(test_results.answer(sealed, History.begin(plan)).reasons)
+
+
+def test_harm_among_the_excluded_adds_to_a_guardrails_counted_harm():
+    def verdict(counted):
+        more = {"excluded": left_out(0.002, 1, 21), "washout": left_out(1, 1, 1)}
+        return guarded(1, counted, Metric("lower", margin_percent=5), **more).verdict
+
+    assert (verdict(1), verdict(1.04)) == ("better", "withheld")
+
+
+PLAN = experiment(4, 168, 3, coin="staged", settles_within_us=None)
+HELD = World(effect=-3).table(PLAN)
+HOURS = np.arange(336)
+FIRST = np.arange(4)[:, None] == 0
+
+
+def stay(arm):
+    return HOURS - np.maximum.accumulate(np.where(HELD.schedule.arms == arm, -1, HOURS), axis=1)
+
+
+def silent(blocks, named=False, left=0.0):
+    table = keeping(HELD, np.where(blocks, left, 1.0))
+    confirmed = table.series[table.primary].counts[..., 6:].sum(axis=2)
+    return replace(table, confirmed=confirmed, missing=(1 - left) * blocks * named)
+
+
+@pytest.mark.parametrize("named", [False, True])
+@pytest.mark.parametrize("left", [0, 0.1])
+@pytest.mark.parametrize(
+    "blocks",
+    [
+        stay(1) > 30,
+        FIRST & (stay(1) > 14),
+        FIRST & (stay(1) > 75),
+        (stay(1) > 30) | (stay(0) > 30),
+        (stay(1) > 30) & (stay(1) < 40),
+        (stay(1) > 30) & (HOURS % 4 > 0),
+    ],
+    ids=["fleet", "every-hold", "last-hours", "gap-under-control", "restarted", "flapping"],
+)
+def test_a_cluster_that_falls_silent_late_in_a_hold_is_not_shipped(blocks, named, left):
+    found = analyze(silent(blocks, named, left))
+    assert found.verdict == "withheld" and "silent_holds" in doubts(found)
+
+
+@pytest.mark.parametrize(
+    "blocks",
+    [
+        FIRST & (stay(0) > 30),
+        FIRST & (stay(1) > 40) & (stay(1) < 44),
+        FIRST & (stay(1) > 4) & (stay(1) < 16) & (HOURS < 66),
+        FIRST & (HOURS % 24 < 10),
+        FIRST & (HOURS // 24 % 7 == 2),
+        FIRST & (HOURS // 24 % 7 == 5),
+    ],
+    ids=["control", "brief", "one-hold-of-four", "nights", "wednesdays", "saturdays"],
+)
+def test_other_silences_leave_a_gain_standing(blocks):
+    assert analyze(silent(blocks)).verdict == "better"
+
+
+def test_a_gauge_that_alone_falls_silent_late_in_a_hold_is_not_cleared():
+    gauge = Metric("lower", margin_percent=5, gauge="mean")
+    assert analyze(beside(HELD, 5.0, gauge)).verdict == "better"
+    found = analyze(beside(HELD, 5.0, gauge, shown=stay(1) <= 30))
+    assert found.verdict == "withheld" and "a cluster fell silent in a long hold" in found.headline
+
+
+@pytest.mark.parametrize("for_good", [False, True])
+def test_a_file_has_no_rows_for_a_cluster_that_fell_silent(answer, for_good):
+    blocks = FIRST & (stay(1) > 30)
+    blocks = np.maximum.accumulate(blocks, axis=1) if for_good else blocks
+    found = answer(as_csv(silent(blocks)), *UNDECLARED, "--block", "1h")
+    assert found["verdict"] == "withheld" and "after 1d6h on treatment" in " ".join(found["reasons"])
+
+
+def test_an_outage_that_is_set_aside_is_no_silence():
+    plan = structs.replace(PLAN, weights={"cache-00": 1.0})
+    sealed = seals(plan, factor=0.7)
+    arms = np.array([seal.plan.arm for seal in sealed])
+    first = int(np.argmax(HOURS - np.maximum.accumulate(np.where(arms, -1, HOURS)) > 40)) // 2 * 2
+    sealed[first : first + 10] = [scaled(seal, 0) for seal in sealed[first : first + 10]]
+    history = structs.replace(History.begin(plan), horizon=plan.blocks)
+    assert test_results.answer(sealed, history).verdict == "withheld"
+    span = {"from_us": first * HOUR_US, "to_us": (first + 10) * HOUR_US, "created_us": plan.end_us}
+    history = structs.replace(history, set_asides=(SetAside(**span, reason="", author=""),))
+    assert test_results.answer(sealed, history).verdict == "better"
