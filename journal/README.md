@@ -200,6 +200,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`clock --accept` ran a finished experiment again](bug-clock-accept-reruns-finished-experiment.md)
 - [Fleet time jumped while blocks still waited for a node that was cut off](bug-clock-jump-excludes-backlog.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
+- [A cold start hid requests that hung until the flip](bug-cold-start-hid-hung-requests.md)
 - [Lost summaries, damage inside etcd, and other corners](bug-corners-of-the-servers.md)
 - [A counter named X_count had the counter X added to it](bug-count-selector-adds-a-counter.md)
 - [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
@@ -244,6 +245,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A good backup was replaced by a bad one](bug-good-backup-replaced.md)
 - [Accepted experiments made grants that every node rejected](bug-grants-that-no-node-accepts.md)
 - [Three servers that grew to five had no quorum after a stop of all](bug-grown-install-never-restarts.md)
+- [A guardrail was cleared without the blocks that treatment silenced](bug-guardrail-ignored-silenced-blocks.md)
 - [A harmed or doubted guardrail did not stand in the way](bug-guardrail-skipped.md)
 - [`halt` exited with 0 over a cache on treatment](bug-halt-over-a-cache-on-treatment.md)
 - [`halt` passed over a setting that no agent had handed to a successor](bug-halt-trusted-a-successor.md)
@@ -313,6 +315,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A refused connection was taken for a cache that serves nothing](bug-refusal-taken-for-a-stopped-cache.md)
 - [A release at the hour when holds flip gave verdicts on no effect](bug-releases-at-the-hour-of-a-flip.md)
 - [A new replica served before its Sentinel listed it](bug-replica-served-before-it-was-listed.md)
+- [analyze shipped harm from a German sheet that had been saved again](bug-resaved-thousands-shipped-harm.md)
 - [A restart after a crash voided the experiment](bug-restart-after-a-crash-voids-the-experiment.md)
 - [A leak shipped if a restart cut it short](bug-restart-hid-a-leak.md)
 - [A restarted agent forgot a write that had yet to land](bug-restarted-agent-forgot-a-write.md)
@@ -336,6 +339,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a clock was set back, caches and sources stayed in the future](bug-set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
 - [After a short pause of a server's machine, rows were included in the wrong block](bug-short-pause-misdates-rows.md)
+- [A treatment that silenced its clusters late in a hold shipped](bug-silent-holds-shipped.md)
 - [Correcting one server's clock excluded healthy nodes' rows](bug-slewed-server-excludes-the-fleet.md)
 - [Harm that heals slowly was never halted among ordinary incidents](bug-slow-harm-among-incidents.md)
 - [Harm that creeps or heals slowly runs for hours](bug-slow-harm.md)
