@@ -207,9 +207,9 @@ def test_no_standing_but_safe_or_bounded_lets_a_change_ship(guard, verdict, expe
 
 
 def test_a_guardrails_suspect_check_leaves_the_verdict_undecided():
-    broken = np.random.default_rng(0).uniform(0, 0.6, 40).repeat(2)[:, None] * TREATED
+    broken = np.random.default_rng(0).uniform(0, 0.24, 40).repeat(2)[:, None] * TREATED
     invalid, counts = (COUNTS * broken)[..., 6:].sum(axis=2), COUNTS * (1 - broken)
-    error = Series(counts, counts * 0.5, Metric("lower", margin=0.1), invalid=invalid)
+    error = Series(counts, counts * 0.5, Metric("lower", margin=0.04), invalid=invalid)
     table = replace(TABLE, confirmed=COUNTS[..., 6:].sum(axis=2), series=TABLE.series | {"error": error})
     looks = [analyze(table.first(pairs)) for pairs in range(6, 40)]
     doubted = [
