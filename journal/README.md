@@ -250,17 +250,21 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`halt` exited with 0 over a cache on treatment](bug-halt-over-a-cache-on-treatment.md)
 - [`halt` passed over a setting that no agent had handed to a successor](bug-halt-trusted-a-successor.md)
 - [`halt` exited with 0 while an `on_flip` setting stayed on treatment](bug-halt-trusts-on-flip-nodes.md)
+- [Grave harm in a washout passed for a cache that was warming up](bug-harm-in-a-washout-seemed-to-fade.md)
 - [The harm watch learned harm as the usual level](bug-harm-learned-as-usual.md)
 - [A cut link, a low disk or a dead node blinded the harm watch](bug-harm-watch-blind.md)
 - [A server that could not reach S3 stayed the harm watch](bug-harm-watch-without-s3.md)
 - [With no quorum, nothing stopped harm before the lease ended](bug-harm-without-a-quorum.md)
 - [Harmless experiments were halted for good as harmful](bug-harmless-halted-as-harmful.md)
+- [The headline did not tell of a suspension](bug-headline-ignored-a-suspension.md)
 - [`mark` showed a scrape URL's token in the history](bug-history-shows-scrape-token.md)
 - [`--hits` included another server's past, and named no gap](bug-hits-across-gaps.md)
 - [A hung target was not named, and a dead one went on counting in gauges](bug-hung-and-dead-targets.md)
 - [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
 - [A first retention deleted what young blocks needed](bug-idle-pins-expire-young-blocks.md)
 - [Importing a server's code turned `_created` off for the whole process](bug-import-turns-off-created.md)
+- [An incident before the start, or the harm itself, was taken for usual](bug-incident-before-the-start-was-usual.md)
+- [An incident on control gave later harm cover](bug-incident-covered-later-harm.md)
 - [An increase that began in a suspension was confirmed once that had lifted](bug-increase-across-a-suspension.md)
 - [An interrupted `remove` could not be run again](bug-interrupted-remove.md)
 - [An interrupted restore of a split cluster could not be run again](bug-interrupted-restore-of-split-cluster.md)
@@ -355,6 +359,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A standby exporter never took over from a dead one](bug-standby-exporter-never-takes-over.md)
 - [Fleet time was steered while blocks waited, and part of a late backlog was excluded](bug-steering-excludes-a-backlog.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
+- [Harm ran on when the watch changed servers](bug-takeover-lost-harm.md)
 - [Tests were eased, and the manual dropped promises, without a word](bug-tests-and-manual-were-eased.md)
 - [analyze counted a spreadsheet's total as a cluster](bug-total-counted-as-a-cluster.md)
 - [Two deployments under one name retired each other's servers](bug-two-deployments-one-name.md)

@@ -156,3 +156,27 @@ def test_half_a_hang_in_a_washout_is_suspended_though_it_began_with_silence():
         return 100 if age_s is None or second < 600 else 50 * (second >= 620)
 
     assert live(PLAIN, steady, 900, requests, every_s=5, washout_us=1800 * S).spans_s[0][0] < 720
+
+
+@pytest.mark.parametrize("worst", [lambda second: second < 650, lambda second: second % 400 < 240])
+def test_grave_harm_in_a_washout_is_suspended_once_it_has_stopped_falling(worst):
+    """It began with a spike, or another experiment's flips move it."""
+
+    def latency(second, age_s, _):
+        return 10 if age_s is None or second < 600 else 200 if worst(second) else 150
+
+    assert live(PLAIN, latency, 800, washout_us=1800 * S).spans_s
+
+
+def test_a_watch_that_takes_over_harm_suspends_at_its_second_report():
+    history = live(PLAIN, steady, 0).history
+    suspender = Suspender(history.versions[0], T0 + 600 * S)
+
+    def reading(count, mean):
+        parts = [[each.read({"x": (count, count * mean)}, 10) for each in suspender.signals]]
+        return np.array(parts, float).transpose(2, 0, 1)
+
+    suspender.monitor.recall(reading(1000, 20))
+    for second in 610, 620:
+        suspensions, _ = suspender.look(history, reading(1000, 80), T0 + second * S)
+    assert suspensions

@@ -61,3 +61,12 @@ def test_the_webhook_hears_of_a_suspension_once():
     told = Announced().after_suspension(history, WENT.from_us)
     assert [(event.event, event.trip) for event in told.undelivered] == [("suspended", WENT.trip)]
     assert told.after_suspension(history, WENT.from_us + 1) == told
+
+
+@pytest.mark.parametrize("blocks", [2, PLAN.blocks - 2])
+def test_the_headline_tells_of_a_suspension_that_is_in_force_and_ships_nothing(blocks):
+    """It is not suspect, as when it covers little of the traffic."""
+    sealed = [seal for seal in SEALS if seal.plan.block < blocks]
+    in_force = replace(WENT, until_us=None, recovered_us=None, suspect=False, clusters=(FIRST,))
+    found = answer(sealed, replace(BEGUN, suspensions=(in_force,)))
+    assert found.verdict == "undecided" and f"treatment is suspended on {FIRST}, because" in found.headline

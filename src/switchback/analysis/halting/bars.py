@@ -25,8 +25,8 @@ LIMIT_CLEARANCE = 0.1
 """A limit within this share of the usual level would be crossed by chance, so it moves by up to as much."""
 MOST_EVENTS = 10
 """However few requests a look has, it may be this many failures from usual, and be learned whole."""
-SLACK_PER_SPELL = 0.25
-"""Each recent bad spell that treatment did not cause adds this to the logarithm of the factor."""
+DOUBTED_S, BETTER_S = 1800, 30
+"""In its first half hour, control sets what is usual if it is twice as good for this long."""
 
 
 class Bars:
@@ -46,6 +46,11 @@ class Bars:
         """By signal: its bar stands half as far out, since harm may creep back. A limit stays."""
         self._only_treated = np.ones(clusters, bool)
         """All that has been learned of these clusters may be harm."""
+        self._untreated_s, self._better_s = np.zeros((2, *shape))
+        self._better = np.zeros((3, *shape))
+        """A reading of the time for which control has been far better than usual."""
+        self.lowered = np.zeros(shape, bool)
+        """What is usual rests on such a time, which may have been the odd one itself."""
 
     @property
     def learned(self) -> Flags:
@@ -70,7 +75,7 @@ class Bars:
         self.is_share &= cells.moved(old.is_share, True)
         self._signed |= cells.moved(old._signed, False)
 
-    def set_for(self, reading: Floats, treated: Flags, calm: Flags, spells: Floats, traffic: Traffic) -> None:
+    def set_for(self, reading: Floats, treated: Flags, calm: Flags, traffic: Traffic) -> None:
         """`treated` is by cluster."""
         self._note_kinds(reading)
         self._only_treated &= treated
@@ -79,7 +84,7 @@ class Bars:
         usual[:, self.traffic] = traffic.usual[:, None]
         noise = np.sqrt(np.maximum(squares, self.is_share * np.minimum(total, divisor - total).clip(1)))
         lenient = np.where(self.traffic, usual, usual + self.sign * 2 * over(noise, divisor))
-        self._factor = np.minimum(FACTOR * np.exp(SLACK_PER_SPELL * spells.clip(0, 100)), GRAVE_FACTOR)
+        self._factor[:] = FACTOR
         self._factor[:, self.traffic] = traffic.factor[:, None]
         self._factor[:, self.wary] **= 0.5
         usual, bar = self._against_peers(usual, self._times_as_bad(lenient.clip(0), self._factor))
@@ -93,9 +98,11 @@ class Bars:
 
     def accept(self, levels: Floats) -> None:
         """Until the next reading, those that are not NaN take the place of what is usual."""
-        raised = levels + self._times_as_bad(np.abs(levels), self._factor) - np.abs(levels)
-        unchanged = np.isnan(levels)
+        raised, unchanged = self._raised(levels, self._factor), np.isnan(levels)
         self._set(np.where(unchanged, self.usual, levels), np.where(unchanged, self.bar, raised))
+
+    def is_worse(self, levels: Floats, than: Floats, factor: float) -> Flags:
+        return np.asarray(self.sign * (levels - self._raised(than, factor)) > 0)
 
     def events_beyond(self, reading: Floats) -> Floats:
         """How far the reading is past the bar, in failed requests or what is worth as much in its noise."""
@@ -119,6 +126,21 @@ class Bars:
         fades = calm & (self._sums[2] > 10 * LEAST_MEASUREMENTS)
         self._sums = self._sums * np.where(fades, kept, 1) + self._pending * calm
         self._pending[:, calm] = 0
+
+    def reconsider(self, reading: Floats, untreated: Flags, passed_s: float) -> None:
+        """What was first taken for usual may have been an incident, or harm. Control then does far better."""
+        self._untreated_s += passed_s * untreated
+        doubted = untreated & (self._untreated_s <= DOUBTED_S) & ~self.traffic & np.isnan(self.limit)
+        heard = reading[1] > 0
+        better = doubted & (self.is_worse(over(*self._sums[:2]), over(*reading[:2]), FACTOR) | ~heard)
+        self._better_s = (self._better_s + passed_s) * (better & (self._better[2] > 0))
+        self._better = (self._better + reading) * better
+        lowered = heard & (self._better_s >= BETTER_S) & (self._better[2] >= 5 * LEAST_MEASUREMENTS)
+        self._sums[:3, lowered], self._sums[3, lowered] = self._better[:, lowered], 0
+        self.lowered = lowered | (self.lowered & (self._untreated_s <= DOUBTED_S))
+
+    def _raised(self, levels: Floats, factor: Floats | float) -> Floats:
+        return np.asarray(levels + self._times_as_bad(np.abs(levels), factor) - np.abs(levels))
 
     def _set(self, usual: Floats, bar: Floats) -> None:
         self.usual, self.bar = usual, bar

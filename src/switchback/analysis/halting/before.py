@@ -2,13 +2,15 @@
 
 import numpy as np
 
-from switchback.analysis.halting.bars import FACTOR, MOST_EVENTS
+from switchback.analysis.halting.bars import FACTOR, LEAST_MEASUREMENTS, MOST_EVENTS
 from switchback.analysis.halting.signals import REQUESTS, Flags, Floats, Signal, Totals, over
 from switchback.analysis.halting.traffic import BIN_S, KEPT_BINS
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
 
 LATEST_MINUTES = 10
+EARLIER_MINUTES = 50
+"""Before those, in bins of ten. They show whether the latest were an incident."""
 _MINUTES_A_BIN = BIN_S // 60
 _LEAST_S, _LEAST_REQUESTS = 10, 100
 """To know a rate from."""
@@ -24,7 +26,8 @@ class Before:
         """The time before the start in its own minute and the one before."""
         self.is_fresh = self._now - self._start < LATEST_MINUTES
         self.since_us = now_us - KEPT_BINS * BIN_S * SECOND_US
-        self._latest = np.zeros((3, clusters, len(signals), LATEST_MINUTES))
+        self._hour = np.zeros((3, clusters, len(signals), LATEST_MINUTES + EARLIER_MINUTES // LATEST_MINUTES))
+        self._latest = self._hour[..., :LATEST_MINUTES]
         self._requests = np.zeros((clusters, KEPT_BINS * _MINUTES_A_BIN))
         """The latest minute comes first in both."""
 
@@ -32,14 +35,17 @@ class Before:
         """`minute` counts from 1970. Each of a cluster's shards may have a part of it."""
         for column, signal in enumerate(self._signals):
             reading = signal.read({} if only_traffic and not signal.is_traffic else totals, 0)
-            if 0 <= self._start - minute < LATEST_MINUTES:
-                self._latest[:, row, column, self._start - minute] += reading
+            if 0 <= (age := self._start - minute) < LATEST_MINUTES + EARLIER_MINUTES:
+                self._hour[:, row, column, min(age, LATEST_MINUTES - 1 + age // LATEST_MINUTES)] += reading
             if signal.is_traffic and minute < self._start and self._now - minute < self._requests.shape[1]:
                 self._requests[row, self._now - minute] += reading[0]
 
     def typical(self) -> Floats:
         """By part, cluster and signal. A limit needs nothing usual."""
-        found = (self._latest * ~self._blips()).sum(axis=3)
+        worse, bursts = self._odd(self._hour)
+        odd = np.logical_or(*self._odd(self._latest)) | worse[..., :LATEST_MINUTES]
+        latest, hour = (self._latest * ~odd).sum(axis=3), (self._hour * ~(worse | bursts)).sum(axis=3)
+        found = np.where(latest[2] >= LEAST_MEASUREMENTS, latest, hour)
         for column, signal in enumerate(self._signals):
             if signal.is_traffic:
                 found[0, :, column], found[1:, :, column] = self._traffic(column)
@@ -66,22 +72,25 @@ class Before:
         young = enough & (earlier == 0) & (own * 60 > last * own_s)
         return np.where(young, own, own + last), np.where(young, own_s, self._last_two_s)
 
-    def _blips(self) -> Flags:
-        """The minutes that are far above the level of the lowest third of the measurements.
+    def _odd(self, minutes: Floats) -> tuple[Flags, Flags]:
+        """Those that are far worse than the best third of the measurements, and the bursts of a good thing.
 
-        A mean cannot fall as far as it can rise. So a share of successes is judged by its failures.
+        A mean cannot fall as far as it can rise. So a share of successes is judged by its failures, and any
+        other mean that should be high by its median.
         """
-        totals, divisors, counts = self._latest
+        totals, divisors, counts = minutes
         is_share = ((totals % 1 == 0) & (totals <= divisors)).all(axis=2, keepdims=True)
-        of_successes = np.array([each.sign < 0 for each in self._signals], bool)[:, None]
-        totals = np.where(is_share & of_successes, divisors - totals, totals)
+        falls = np.array([each.sign < 0 for each in self._signals], bool)[:, None]
+        totals, falls = np.where(is_share & falls, divisors - totals, totals), falls & ~is_share
         levels = over(totals, divisors)
         order = np.argsort(levels, axis=2)
         so_far = np.take_along_axis(divisors, order, axis=2).cumsum(axis=2)
-        third = np.argmax(so_far >= so_far[..., -1:] / 3, axis=2, keepdims=True)
-        low = np.take_along_axis(levels, np.take_along_axis(order, third, axis=2), axis=2)
-        by_chance = MOST_EVENTS * np.where(is_share, 1, low * over(divisors, counts))
-        return np.asarray(((low > 0) | is_share) & (totals - FACTOR * low * divisors > by_chance))
+        place = np.argmax(so_far >= so_far[..., -1:] / np.where(falls, 2, 3), axis=2, keepdims=True)
+        level = np.take_along_axis(levels, np.take_along_axis(order, place, axis=2), axis=2)
+        by_chance = MOST_EVENTS * np.where(is_share, 1, level * over(divisors, counts))
+        high = ((level > 0) | is_share) & (totals - FACTOR * level * divisors > by_chance)
+        low = (level > 0) & (level * divisors / FACTOR - totals > by_chance)
+        return np.where(falls, low, high), falls & high
 
     def _reporting(self) -> Flags:
         return np.asarray(self._latest[..., :2].any(axis=(0, 2, 3)))

@@ -105,6 +105,8 @@ def after_recovery(
     It counts for less where there have lately been `spells` of such harm that treatment did not cause.
     It had been growing for `crept_us` before it reached the bar.
     """
+    if block_us >= MINUTE_US and one.harmed_us < one.treated_us - BLUR_US:
+        return 0  # It was there before treatment was.
     spells += sum(
         not are_alike(one, each, block_us) and each.from_us > one.from_us - LATELY_US for each in earlier
     )

@@ -10,7 +10,7 @@ Arrays are by cluster and signal, and times are in seconds.
 
 import numpy as np
 
-from switchback.analysis.halting.bars import Bars
+from switchback.analysis.halting.bars import FACTOR, Bars
 from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.clockwork import Clockwork, Spell
@@ -31,7 +31,15 @@ SPELLS_S = 12 * 3600
 HABIT_SPELLS, HABIT_S, LONGEST_HABIT_S = 3, 6 * 3600, 240
 """This many short bad spells that passed by themselves, in this long, are a habit."""
 TESTED_S = 600
-"""A bad level that lasted this long without treatment is accepted until it ends. Any other, for this long."""
+"""A bad level is accepted once it has lasted this long without treatment."""
+LASTING_S = 6 * 3600
+"""A severe one must last this long, unless it hovers near a limit. So must any, to be learned as usual."""
+ACCEPTED_PER_AGE = 4
+"""Harm may take an incident's place unseen. So a level is accepted for this many times its age."""
+EASED_FACTOR = 1.5
+"""Or until it has fallen by this much."""
+FADING_S = 75
+"""Harm that has not fallen by a tenth in this long is not getting better."""
 FLICKER_S = 180
 """Harm that comes and goes is judged by its mean over about this much time on treatment."""
 LONG_S = 3600
@@ -63,9 +71,18 @@ class Monitor:
         """When it was last bad, or well on the way, with no treatment to blame."""
         self._level, self.worst = np.full(shape, np.nan), np.zeros(shape)
         """Of late, and at its furthest from usual in this spell."""
-        self._bad_untreated_s = np.zeros(shape)
-        self._accepted, self._accepted_from_s, self._accepted_until_s = np.full((3, *shape), np.nan)
-        """A level that was already bad when treatment began. Treatment is not blamed for it."""
+        self._lowest, self._fell_s = np.zeros(shape), np.full(shape, -np.inf)
+        """Since its worst, in steps of a tenth, and when it took the last."""
+        self._bad_untreated_s, self._bad_untreated = np.zeros(shape), np.zeros((3, *shape))
+        """For how long it has been bad without treatment, and a reading of the last minutes of that."""
+        self.found_bad = np.full(shape, takes_over)
+        """This watch has taken over, and has never seen it well. So nobody knows when its harm began."""
+        self._accepted, self._accepted_from_s = np.full((2, *shape), np.nan)
+        """A level that had long been bad when treatment began. Treatment is not blamed for it."""
+        self._accepted_s, self._tested_s = np.full(shape, -np.inf), np.zeros(shape)
+        """When a level was last accepted, and its age when it was last seen without treatment."""
+        self._excused_until_s = np.full(shape, -np.inf)
+        """Treatment began in a bad spell, and may yet end it."""
         self._passed = np.full((HABIT_SPELLS, 2, *shape), -np.inf)
         """The end and the length of the latest bad spells that passed by themselves."""
         self._clockwork, self._any_treated_s = Clockwork(), -np.inf
@@ -83,7 +100,8 @@ class Monitor:
     @property
     def still_bad(self) -> Flags:
         """Bad, with no sign of getting better."""
-        return np.asarray((self._score_s >= self._full_s) & (self._quiet_s <= SETTLED_S))
+        heard = (self._quiet_s <= SETTLED_S) & (self._looked_s >= self._excused_until_s)
+        return np.asarray((self._score_s >= self._full_s) & heard)
 
     @property
     def suffering(self) -> Flags:
@@ -96,8 +114,14 @@ class Monitor:
         return np.asarray(self._beyond(self.bars.grave_bar) > 0)
 
     @property
+    def severe(self) -> Flags:
+        """Grave, where what is usual is beyond doubt."""
+        return np.asarray(self.grave & self.bars.learned & ~self.bars.lowered)
+
+    @property
     def fading(self) -> Flags:
-        return np.asarray(self._beyond(self.bars.usual) < 0.9 * self.worst)
+        """It has fallen from its worst, and has not stopped falling."""
+        return np.asarray(self._fell_s > self._looked_s - FADING_S)
 
     @property
     def healing(self) -> Flags:
@@ -177,8 +201,9 @@ class Monitor:
         self._level = over(*self._recent)
         self._while_treated[:, treated] *= np.exp(-passed_s / FLICKER_S)
         self._while_treated[:, treated] += reading[:2, treated]
-        self.bars.set_for(reading, treated, self.calm, self.spells, self.traffic)
-        self._accept()
+        settled = (~treated & (now_s - flipped_s >= SETTLED_S))[:, None]
+        self.bars.set_for(reading, treated, self.calm, self.traffic)
+        self._accept(settled)
 
         requests, worked_s = self._of_traffic(reading[:2])
         self.traffic.hear(requests, worked_s)
@@ -190,11 +215,18 @@ class Monitor:
         self.last_bad_s[full & heard] = now_s
         self._note_ages(was_bad, treated[:, None], flipped_s[:, None])
         self._note_jobs(was_bad, treated)
-        self.worst = np.where(calm, 0, np.fmax(self.worst, self._beyond(self.bars.usual)))
+        self._note_course(calm)
+        self._bad_untreated_s = (self._bad_untreated_s + passed_s) * (self.bad & settled)
+        kept = np.exp(-2 * passed_s / TESTED_S)
+        self._bad_untreated = (self._bad_untreated * kept + reading) * (self.bad & settled)
+        self.found_bad &= ~(heard & calm & ~np.isnan(self.bars.bar))
         self._note_spells(was_bad, treated[:, None], flipped_s[:, None], passed_s)
         self.began_s[calm] = now_s
         self.left_usual_s[calm & ~was_bad & self.mended] = now_s
-        self.bars.learn(reading, treated, calm, self.bad, passed_s)
+        lasts = (self._tested_s >= LASTING_S) & np.isnan(self.bars.limit)
+        passing = ~np.isnan(self._accepted) & ~lasts
+        self.bars.learn(reading, treated, calm & ~passing, self.bad | passing, passed_s)
+        self.bars.reconsider(reading, settled & ~passing, passed_s)
         self.traffic.learn(requests, worked_s, passed_s, *self._of_traffic(np.array([calm, self.bad])) > 0)
 
     def _of_traffic(self, values: Floats | Flags) -> Floats:
@@ -216,9 +248,14 @@ class Monitor:
         credit_s = np.where(bars.traffic, missing_s, credit_s)
         return np.where(np.isnan(credit_s) | (reading[2] <= 0), 0, credit_s)
 
+    def _note_course(self, calm: Flags) -> None:
+        beyond = self._beyond(self.bars.usual)
+        anew, fell = calm | (beyond >= self.worst), beyond < 0.9 * self._lowest
+        self.worst = np.where(calm, 0, np.fmax(self.worst, beyond))
+        self._lowest = np.where(anew, self.worst, np.where(fell, beyond, self._lowest))
+        self._fell_s = np.where(anew, -np.inf, np.where(fell, self._looked_s, self._fell_s))
+
     def _note_spells(self, was_bad: Flags, treated: Flags, flipped_s: Floats, passed_s: float) -> None:
-        settled = ~treated & (self._looked_s - flipped_s >= SETTLED_S)
-        self._bad_untreated_s = (self._bad_untreated_s + passed_s) * (self.bad & settled)
         began_untreated = ~treated & (self.began_s >= flipped_s + MOST_CREDIT_S)
         treated_throughout = treated & (flipped_s <= self.began_s + MOST_CREDIT_S)
         never_treated = (self.treated_s == 0)[:, None]
@@ -252,20 +289,35 @@ class Monitor:
             self._passed[-1, 0, passed], self._passed[-1, 1, passed] = self._looked_s, lengths_s[passed]
 
     def _inherit(self, cells: Flags) -> None:
-        if cells.any():
-            for row, column in np.argwhere(cells).tolist():
-                began_s = self.began_s[cell := (row, column)]
-                self.tally.add(cell, Spell(began_s, self._looked_s - began_s, self.worst[cell]), np.nan)
-            tested = self._bad_untreated_s >= TESTED_S
-            self._accepted[cells], self._accepted_from_s[cells] = self._level[cells], self.began_s[cells]
-            self._accepted_until_s[cells] = np.where(tested[cells], np.inf, self._looked_s + TESTED_S)
-            self._accepted[relearned := cells & tested & self.bars.traffic] = np.nan
-            self.traffic.forget(relearned.any(axis=1))
-            self.bad[cells], self._score_s[cells], self.began_s[cells] = False, 0, self._looked_s
+        """Treatment has begun in a bad spell. Traffic comes and goes, so a lull is accepted untested."""
+        if not cells.any():
+            return
+        far = self.severe & self.bars.is_worse(self._level, self.bars.bar, FACTOR) & ~self.bars.traffic
+        tested = self._bad_untreated_s >= np.where(far, LASTING_S - TESTED_S, TESTED_S)
+        self._excused_until_s[cells & ~tested & ~self.bars.traffic] = self._looked_s + SETTLED_S
+        cells = cells & (tested | self.bars.traffic)
+        for row, column in np.argwhere(cells).tolist():
+            began_s = self.began_s[cell := (row, column)]
+            self.tally.add(cell, Spell(began_s, self._looked_s - began_s, self.worst[cell]), np.nan)
+        anew = cells & ((self.began_s > self._accepted_s + TESTED_S) | self.bars.traffic)
+        self._accepted[cells], self._accepted_from_s[anew] = self._level[cells], self.began_s[anew]
+        self._tested_s[cells] = self._looked_s - self._accepted_from_s[cells]
+        self._accepted[relearned := cells & tested & self.bars.traffic] = np.nan
+        self.traffic.forget(relearned.any(axis=1))
+        # Where nothing is usual now, the first looks at treatment would be, whatever it did.
+        unknown = self._bad_untreated * (relearned | (cells & np.isnan(self.bars.bar)))
+        self.recall(np.where(self.bars.is_share, unknown.round(), unknown))
+        self.bad[cells], self._score_s[cells], self.began_s[cells] = False, 0, self._looked_s
 
-    def _accept(self) -> None:
+    def _accept(self, settled: Flags) -> None:
         if (accepted := ~np.isnan(self._accepted)).any():
+            age_s, traffic = self._looked_s - self._accepted_from_s, self.bars.traffic
             ended = accepted & ~(self._beyond(self.bars.bar) > 0)
-            self._note_passed(ended, self._looked_s - self._accepted_from_s)
-            self._accepted[ended | (self._looked_s >= self._accepted_until_s)] = np.nan
+            self._note_passed(ended, age_s)
+            self._accepted_s[accepted] = self._looked_s
+            self._tested_s = np.where(accepted & settled & ~traffic, age_s, self._tested_s)
+            expired = age_s - self._tested_s >= np.where(traffic, TESTED_S, ACCEPTED_PER_AGE * self._tested_s)
+            # What is left of it may be treatment's.
+            eased = self.bars.is_worse(self._accepted, self._level, EASED_FACTOR) & ~traffic
+            self._accepted[ended | expired | eased] = np.nan
             self.bars.accept(self._accepted)

@@ -143,9 +143,8 @@ class Suspender:
             unrelated = monitor.on_time[cell] or self._rests_through(one, before, cell, now_us)
             return one if unrelated else replace(_refuted(one), until_us=now_us), False
         if monitor.bad[cell]:
-            grave = monitor.grave[cell] and monitor.bars.learned[cell]
             wait_us = LONGEST_HEALING_US if monitor.healing[cell] else LONGEST_WAIT_US
-            if now_us - one.from_us < (LONGEST_GRAVE_WAIT_US if grave else wait_us):
+            if now_us - one.from_us < (LONGEST_GRAVE_WAIT_US if monitor.severe[cell] else wait_us):
                 return one, False
             return replace(one, until_us=now_us, suspect=False), False
         earlier, share = self._earlier(before, one.trip, one.witness), self._share(one)
@@ -321,6 +320,8 @@ class Suspender:
         wait_us = evidence.patience_us(earlier, returned, flip_us, draw)
         habit_us = 1.5 * float(monitor.habit_s[cell]) * SECOND_US
         least_us = LEAST_HARM_US if reach >= MUCH_TRAFFIC else LEAST_LOCAL_HARM_US
+        if monitor.found_bad[cell]:
+            least_us = 0  # In a rolling restart, no watch may last for as long.
         in_washout = one.from_us < one.treated_us + washout_us
         if signal.is_traffic:
             least_us = max(least_us, SILENCE_S * SECOND_US)

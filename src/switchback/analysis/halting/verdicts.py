@@ -21,6 +21,8 @@ from switchback.schedule.plan import KEPT, SLICES
 from switchback.schedule.versions import History
 from switchback.wire.stamp import Status
 
+_LOOK = "`switchback history` lists the suspensions, and `switchback blocks` shows the blocks around them."
+
 
 def as_scheduled(seal: Seal) -> Seal:
     """With nothing excluded from the slices in which it was suspended."""
@@ -81,7 +83,13 @@ def touched(history: History, clusters: Sequence[str], blocks: range) -> Flags:
 
 
 def despite_suspicion(found: Results, history: History) -> Conclusion | None:
-    """What to say in place of a verdict that would clear treatment."""
+    """What to say in place of a verdict that would clear treatment, or not tell of a suspension in force."""
+    in_force = [one for one in history.suspensions if one.until_us is None and found.running]
+    if in_force and found.verdict in ("better", "no_difference", "undecided"):
+        cause = f"treatment is suspended on {in_force[-1].where}, because {in_force[-1].trip}"
+        remedy = "The experiment halts itself if treatment is the cause, and otherwise resumes."
+        steps = found.next_steps if found.verdict == "undecided" else ()
+        return Conclusion("undecided", cause, found.reasons, (_LOOK, *steps), remedy)
     if (one := history.suspicion()) is None or found.verdict not in ("better", "no_difference"):
         return None
     remedy = (
@@ -90,5 +98,4 @@ def despite_suspicion(found: Results, history: History) -> Conclusion | None:
         else "Find the cause, or run it again."
     )
     reason = f"Treatment was suspended on {one.where}, because {one}. Nothing has shown another cause."
-    step = "`switchback history` lists the suspensions, and `switchback blocks` shows the blocks around them."
-    return Conclusion("undecided", str(one), (reason, *found.reasons), (remedy, step), remedy)
+    return Conclusion("undecided", str(one), (reason, *found.reasons), (remedy, _LOOK), remedy)

@@ -1,4 +1,4 @@
-"""What each cluster has reported inside blocks in the last few minutes, by when the watch saw it.
+"""What each cluster has reported inside blocks in the last hour, by when the watch saw it.
 
 The stored totals by the minute cover only the time outside every block. With these, an experiment that
 begins while another runs knows what is usual too.
@@ -8,11 +8,14 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from switchback.analysis.halting.before import LATEST_MINUTES
+from switchback.analysis.halting.before import EARLIER_MINUTES, LATEST_MINUTES
 from switchback.analysis.halting.evidence import BLUR_US
 from switchback.analysis.halting.signals import Totals
 from switchback.schedule.experiment import MINUTE_US
 from switchback.server.halting.growth import Growth
+
+_EARLIER_ONE_IN = 5
+"""Of the minutes before the latest, a sample is enough."""
 
 
 class Seen(NamedTuple):
@@ -37,9 +40,7 @@ class Lately:
             self._treated_us[cluster][name] = now_us
         for cluster, (grown, _) in growth.items():
             lately = {name: us for name, us in self._treated_us[cluster].items() if us >= now_us - BLUR_US}
-            kept = {
-                key: its for key, its in self._totals[cluster].items() if minute - key[0] < LATEST_MINUTES
-            }
+            kept = {key: its for key, its in self._totals[cluster].items() if _is_kept(key[0], minute)}
             totals = dict(kept.get(key := (minute, frozenset(lately)), {}))
             for name, (count, total) in grown.items():
                 if count:
@@ -54,3 +55,7 @@ class Lately:
             any_current = any(totals and treated <= running for (_, treated), totals in its.items())
             for (minute, treated), totals in its.items():
                 yield Seen(cluster, minute, totals, any_current and not treated <= running)
+
+
+def _is_kept(minute: int, now: int) -> bool:
+    return now - minute < LATEST_MINUTES + EARLIER_MINUTES * (minute % _EARLIER_ONE_IN == 0)

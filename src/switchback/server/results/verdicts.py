@@ -13,4 +13,5 @@ async def basis_of(history: History, reader: Reader) -> Basis:
         history.set_asides
     )
     key += " suspected" * bool(history.suspicion())
+    key += "".join(f" suspended {one.from_us}" for one in history.suspensions if one.until_us is None)
     return Basis(key, bool(recent.sealed_until), end == history.blocks)

@@ -1,0 +1,20 @@
+# An incident before the start, or the harm itself, was taken for usual
+
+**Found by** model testers of the harm watch.
+
+**How it showed.** A fourfold slowdown was never suspended if an incident had filled most of the ten minutes before the start, or if an edit added the
+metric while treatment was slowing it. For a mean that should be high, four bad minutes of the ten were enough.
+
+**Cause.** Those ten minutes were all that was known. What was usual then moved only as an hour's mean does. And high minutes were left out as blips,
+even where high is good.
+
+**Fix.** The ten minutes are also judged against the hour before the start, which stands in if none of them is left. A mean that should be high is judged
+by its median. And in the first half hour on control, 30 s that are twice as good as usual replace it.
+
+That better time may be the odd one, as when an outage fails requests quickly. So harm against such a level does not count as severe, and costs 15 minutes and not six hours.
+
+**What lost.** Letting treatment correct it too: a change that halves a metric would make control look harmed. Judging by the smoothed level: one burst of a good thing held it up for minutes.
+
+**Cost.** A metric that has doubled for good in the 40 minutes before the start gets a suspension of 15 minutes. The reader keeps twenty minutes of totals for each cluster, where it kept ten.
+
+**Tests.** The four on the time before the start and the first control block, in `tests/halting/test_after_incidents.py`.

@@ -1,0 +1,139 @@
+"""An incident, before the start or on control, gives later harm no cover."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from switchback.analysis.halting.before import Before
+from switchback.analysis.halting.signals import signals_of
+from switchback.server.halting.harm_watch import HarmWatch
+from tests.halting.test_suspending import LIMITED, PLAIN
+from tests.halting.watch_rig import Rig, plan
+from tests.schedule.world import T0, S, experiment
+
+
+async def beside_another(mean, metric=PLAIN, start_s=120, block_s=86400, **changes):
+    """`mean` takes the second and whether treatment runs. It may give a count too."""
+
+    def serve(second, _, treated):
+        served = mean(second, "x" in treated)
+        return {"m": served if isinstance(served, tuple) else (100, served)}
+
+    rig = Rig(serve)
+    await rig.catalog.create(plan("other", 0, {"m": PLAIN}, first="C", auto_halt=False))
+    await rig.catalog.create(plan("x", start_s, {"m": metric}, block_us=block_s * S, **changes))
+    return rig
+
+
+def suspensions(rig):
+    return rig.catalog.history("x").suspensions
+
+
+@pytest.mark.parametrize(
+    ("metric", "well", "incident", "harm"), [(LIMITED, 0.01, 0.5, 0.2), (PLAIN, 20.5, 100.5, 48.5)]
+)
+@pytest.mark.parametrize("span_s", [(200, 260), (800, 1050), (200, 990), (200, 1050)], ids=str)
+async def test_harm_after_an_incident_on_control_is_withdrawn(metric, well, incident, harm, span_s):
+    def mean(second, treated):
+        return incident if span_s[0] <= second < span_s[1] else harm if treated else well
+
+    rig = await beside_another(mean, metric, block_s=880, first="CT")
+    await rig.run_until(max(span_s[1], 1000) + 55)
+    assert suspensions(rig)
+
+
+async def test_harm_that_takes_an_incidents_place_unseen_is_tested_again():
+    rig = await beside_another(
+        lambda at, treated: 80.5 if 2450 <= at < 3200 or treated else 20.5, block_s=3000, first="CT"
+    )
+    await rig.run_until(5900)
+    (one, *_) = suspensions(rig)
+    assert one.from_us > T0 + 5000 * S, "a level that control had for ten minutes is accepted at first"
+
+
+async def test_a_long_incident_is_not_learned_as_usual():
+    def mean(second, treated):
+        return 150.5 if 200 <= second < 1400 else 60.5 if treated and second >= 1500 else 20.5
+
+    rig = await beside_another(mean, block_s=800, first="CT")
+    await rig.run_until(1545)
+    assert suspensions(rig)
+
+
+async def test_spells_on_control_do_not_raise_the_bar():
+    def mean(second, treated):
+        return 60.5 if treated or (second < 1000 and second % 200 >= 160) else 20.5
+
+    rig = await beside_another(mean, block_s=1000, first="CT")
+    await rig.run_until(1250)
+    assert suspensions(rig)
+
+
+async def test_a_treatment_that_mends_what_control_breaks_is_not_suspended():
+    def mean(second, treated):
+        return 0.3 if second > 200 and not treated else 0.01
+
+    rig = await beside_another(mean, LIMITED, block_s=203, first="CTCT")
+    await rig.run_until(900)
+    assert not suspensions(rig)
+
+
+async def test_the_end_of_harm_that_was_there_before_treatment_is_no_evidence():
+    rig = await beside_another(
+        lambda at, _: 0.5 if 200 <= at < 455 else 0.01, LIMITED, block_s=300, first="CT"
+    )
+    await rig.run_until(600)
+    (one,) = suspensions(rig)
+    assert one.until_us and not one.evidence and not one.suspect
+
+
+async def test_an_incident_in_the_last_ten_minutes_before_the_start_is_not_usual():
+    rig = await beside_another(
+        lambda at, treated: 100.5 if 2400 <= at < 3000 else 80.5 if treated else 20.5, start_s=3000
+    )
+    await rig.run_until(3045)
+    assert suspensions(rig)
+
+
+async def test_control_corrects_what_an_incident_made_usual():
+    def mean(second, treated):
+        return 200.5 if second < 140 else 80.5 if treated else 20.5
+
+    rig = await beside_another(mean, block_s=120, first="CT")
+    await rig.run_until(285)
+    assert suspensions(rig)
+
+
+async def test_an_outage_that_fails_fast_on_the_first_control_block_costs_minutes_and_not_hours():
+    rig = await beside_another(lambda at, _: 1.5 if 150 <= at < 240 else 40.5, block_s=120, first="CTT")
+    await rig.run_until(1400)
+    assert all(one.until_us and not one.suspect for one in suspensions(rig))
+
+
+@pytest.mark.parametrize("bad_minutes", [range(4), range(12), range(25, 60)], ids=str)
+def test_a_fall_of_a_good_thing_before_the_start_is_not_usual(bad_minutes):
+    signals = signals_of(experiment(metrics={"x": replace(PLAIN, better="higher")}, primary="x"))
+    before = Before(1, signals, 6000 * S, 6000 * S)
+    for age in range(60):
+        before.add(0, 99 - age, {"x": (600, 6000.5 if age in bad_minutes else 30_000.5)})
+    total, divisor, _ = before.typical()
+    assert np.isclose(total[0, 0] / divisor[0, 0], 50, 0.05)
+
+
+@pytest.mark.parametrize("harmed", [(100, 80.5), (0, 20.5)], ids=["slow", "hangs"])
+async def test_a_watch_that_takes_over_a_suspension_and_knows_nothing_usual_learns_it_from_control(harmed):
+    rig = await beside_another(lambda _, treated: harmed if treated else (100, 20.5))
+    await rig.run_until(165)
+    assert len(suspensions(rig)) == 1
+    rig.watch = HarmWatch(rig.core, rig, rig.watch._reader)
+    await rig.run_until(1200)
+    assert len(suspensions(rig)) > 1
+
+
+@pytest.mark.xfail(strict=True, reason="only the old watch knew what was usual, and no block is sealed")
+async def test_harm_that_begins_as_the_watch_moves_in_a_first_block_is_withdrawn():
+    rig = await beside_another(lambda at, treated: 80.5 if treated and at >= 300 else 20.5)
+    await rig.run_until(305)
+    rig.watch = HarmWatch(rig.core, rig, rig.watch._reader)
+    await rig.run_until(450)
+    assert suspensions(rig)
