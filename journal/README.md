@@ -278,6 +278,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [In a large fleet, one cut link between servers got healthy nodes named](bug-large-fleet-named-for-a-cut-link.md)
 - [One large page, or one small OTLP request, stopped the agent's loop](bug-large-page-kills-agent.md)
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
+- [After a reboot, late Hellos set fleet time back](bug-late-hello-sets-time-back.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
 - [An agent that left cleared the debt of the one that stayed](bug-leaving-agent-cleared-the-debt.md)
 - [A cluster that was left alone seemed to have carry-over](bug-lone-cluster-seemed-to-carry-over.md)
@@ -315,6 +316,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A rare error was included where the successes beside it were washout](bug-rare-delta-starts-late.md)
 - [A ratio's effect by cluster had the wrong sign](bug-ratio-by-cluster-wrong-sign.md)
 - [A ratio was centred on blocks that its estimate left out](bug-ratio-centred-on-other-blocks.md)
+- [A server that rebooted beside a paused keeper set the whole fleet's time back](bug-reboot-beside-a-paused-keeper.md)
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
 - [A refused connection was taken for a cache that serves nothing](bug-refusal-taken-for-a-stopped-cache.md)
 - [A release at the hour when holds flip gave verdicts on no effect](bug-releases-at-the-hour-of-a-flip.md)
@@ -374,6 +376,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [What a ratio's upper series counted in the washout was included in the kept window](bug-washout-leaks-into-ratio.md)
 - [A watch that keeps restarting lifts no suspension, and found no harm](bug-watch-keeps-restarting.md)
 - [A withdrawal over 64 MiB stopped its shard for good](bug-withdrawal-too-large.md)
+- [Restarted servers took the time of one that had been paused, and sealed blocks ran again](bug-woken-server-runs-sealed-blocks-again.md)
 - [A server with `--work-dir` forgot that it had had data](bug-work-dir-forgets-data.md)
 - [The check of doors and owners lost 3,147 connections to a paused owner](bug-workers-check-lost-connections.md)
 - [Nodes that were a minute old hid the loss of half of traffic](bug-young-nodes-hid-a-hang.md)

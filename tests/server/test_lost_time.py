@@ -38,6 +38,73 @@ async def test_a_keeper_whose_clock_stood_still_sets_nobody_back(pause_s, seed):
     assert max(map(abs, errors_us(world))) < 50_000
 
 
+@pytest.mark.parametrize(("pause_s", "starts_s"), [(0.6, 0), (0.6, 0.6), (0.6, 0.9), (1.8, 2.1), (8, 8)])
+@pytest.mark.parametrize("seed", [1, 3])
+@simulated
+async def test_a_server_that_reboots_beside_such_a_keeper_sets_nobody_back(pause_s, starts_s, seed):
+    world = await serving(3, seed)
+    await asyncio.sleep(10 + world.random.random())
+    paused = world.install.machines[keeper(world)]
+    rebooted, steady = (machine for machine in world.install.machines.values() if machine is not paused)
+    rebooted.server.process.kill()
+    rebooted.clock.booted_us += 3600 * SECOND_US
+    asyncio.get_running_loop().call_later(starts_s, rebooted.start)
+    paused.server.process.pause()
+    await asyncio.sleep(pause_s)
+    paused.clock.hold_back(int(pause_s * SECOND_US))
+    paused.server.process.resume()
+    for _ in range(100):
+        await asyncio.sleep(0.1)
+        for machine in rebooted, steady:
+            assert (now := machine.server.core.time.now()) is None or true_us() - now.high_us < 50_000
+    assert max(map(abs, errors_us(world))) < 50_000
+
+
+@pytest.mark.parametrize("how", ["restart", "reboot", "reboot one"])
+@pytest.mark.parametrize("stops_wall", [False, True])
+@simulated
+async def test_servers_that_restart_as_another_wakes_run_no_sealed_block_again(how, stops_wall):
+    world = await serving(3, block_s=2, blocks=44)
+    paused, *others = world.install.machines.values()
+    paused.server.process.pause()
+    await asyncio.sleep(30)
+    for machine in others:
+        machine.server.process.kill()
+        machine.clock.booted_us += 77 * SECOND_US * (how != "restart")
+    await asyncio.sleep(10)
+    paused.clock.booted_us -= 40 * SECOND_US
+    paused.clock.wall_error_us -= 40 * SECOND_US * stops_wall
+    paused.server.process.resume()
+    await asyncio.sleep(1)
+    others[0].start()
+    await asyncio.sleep(12 * (how == "reboot one"))
+    others[1].start()
+    await asyncio.sleep(12)
+    assert max(map(abs, errors_us(world))) < 50_000
+    await world.settle()
+    assert_every_row_is_counted_or_late(world)
+
+
+def assert_every_row_is_counted_or_late(world):
+    log, ends_us = Stored(world.install).logs[CLUSTER], world.histories()[0].end_us
+    first_us = log.seals[0].plan.start_us
+    counted = sum(sum(seal.counts.values()) for seal in log.seals) + sum(note.count for note in log.late)
+    assert counted == sum(first_us <= row.time_us < ends_us for row in log.rows)
+
+
+@simulated
+async def test_an_owner_takes_no_step_while_its_time_is_behind_its_seals():
+    world = await serving(1, block_s=2, blocks=30)
+    await asyncio.sleep(22)
+    fleet_time = world.install.machines["s1"].server.core.time
+    for by_s in -20, 20:
+        fix = fleet_time.fix
+        fleet_time.fix = fix._replace(then=Interval(*(us + by_s * SECOND_US for us in fix.then)))
+        await asyncio.sleep(8)
+    await world.settle()
+    assert_every_row_is_counted_or_late(world)
+
+
 def test_a_servers_clock_ignores_a_slew_and_counts_sleep(monkeypatch):
     clocks_s = {time.CLOCK_MONOTONIC_RAW: 100, time.CLOCK_MONOTONIC: 90, time.CLOCK_BOOTTIME: 95}
     monkeypatch.setattr(time, "clock_gettime_ns", lambda which: clocks_s[which] * 10**9)

@@ -12,6 +12,7 @@ from tests.server.clients import CLUSTER, started
 from tests.server.test_fleet_time import errors_us, has_time, long_experiment, restart, worst_error_us
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
+from verification.simulation.network import Network
 from verification.simulation.rawlog import Stored
 
 HOUR_US = 3600 * SECOND_US
@@ -132,6 +133,24 @@ async def test_nodes_whose_word_came_slowly_do_not_set_time_back():
     await has_time(world)
     now = machine.server.core.time.now()
     assert now.low_us < true_us() - 70_000 and true_us() < now.high_us
+
+
+@pytest.mark.parametrize("servers", [1, 3])
+@simulated
+async def test_nor_do_hellos_that_a_lost_packet_holds_up_after_a_reboot(servers, monkeypatch):
+    world, connect = await serving(servers, block_s=2, blocks=20), Network.connect
+
+    async def late(network, caller, address):
+        socket = await connect(network, caller, address)
+        if address in world.install.addresses:
+            write, later = socket.write, asyncio.get_running_loop().call_later
+            socket.write = lambda data: later(0.4, write, data)
+        return socket
+
+    monkeypatch.setattr(Network, "connect", late)
+    await restart(world, 10, reboot=True)
+    await has_time(world)
+    assert max(map(abs, errors_us(world))) < 20_000
 
 
 @pytest.mark.parametrize("reboot", [False, True])

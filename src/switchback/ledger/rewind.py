@@ -26,6 +26,12 @@ def is_due(state: State, at_us: int) -> bool:
     return max(state.heard_us, state.sealed.until_us) > at_us + NEWBORN_WAIT_US
 
 
+def sealed_after(state: State, at_us: int) -> list[str]:
+    """The experiments whose sealed blocks would run again from then."""
+    spans = state.sealed.spans.items()
+    return [name for name, some in spans if some and some[-1].end_us > at_us + NEWBORN_WAIT_US]
+
+
 def rewind(state: State) -> None:
     at_us = state.at_us
     _clamp(state, at_us, _STATE_TIMES)

@@ -275,8 +275,8 @@ class ServerCore(Core):
         if read:
             self._catalog_reads.put_nowait(read)
         for report in self.workers.reports().values():
-            for stream, offset_us in report.witnesses.items():
-                self.time.witness(stream, offset_us)
+            for stream, (offset_us, delay_us) in report.witnesses.items():
+                self.time.witness(stream, offset_us, delay_us)
         self._brief(read)
 
     async def _read_catalog(self, read: CatalogRead) -> None:

@@ -13,7 +13,8 @@ But a majority can be wrong too, and one server is its own majority. A jump back
 and a jump forward would seal blocks empty, so neither happens across an experiment unless an operator
 accepts it. Fleet time that is off by a constant harms nobody.
 
-A keeper whose clock has stood still does not set it back either: see `time_checks`.
+A keeper whose clock has stood still does not set it back either: see `time_checks`. Nor does a server that
+restarts take a time from before it left off, unless its wall clock or a majority shows that time went back.
 
 After a restart of all the servers, each carries on by its monotonic clock. After a reboot of all, the nodes
 that ran through it say how long it took. Only without them must the keeper believe the wall clocks.
@@ -41,7 +42,7 @@ from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat import Bookmark
 from switchback.server.placement.membership import Membership
 from switchback.server.time_calls import ASK_EVERY_US, TURN_US, AskTime, Reading, TimeCalls
-from switchback.server.time_checks import HOLD_US, TimeChecks
+from switchback.server.time_checks import APART_US, HOLD_US, TimeChecks
 from switchback.timing import BATCH_INTERVAL_US, NEWBORN_WAIT_US
 
 __all__ = ["AskTime", "FleetTime", "Reading"]
@@ -105,7 +106,7 @@ class FleetTime:
         self._reached_us = 0
         """Fleet time at the last heartbeat of any server that knew it."""
         self._recalled: Bookmark | None = None
-        self._witnesses: dict[str, int] = {}
+        self._witnesses: dict[str, Interval] = {}
         """By stream: how far its node puts fleet time ahead of our monotonic clock."""
         self._waiting_since_us = inf
         self._accepted: Jump | None = None
@@ -115,6 +116,12 @@ class FleetTime:
         self._checks = TimeChecks()
         self._set_us = -inf
         """When this server last set fleet time, by a jump or a start."""
+        self._borrowed_us = -inf
+        """When it took another server's time, having none."""
+        self._stale: dict[str, bool] = {}
+        """The peers whose time is from before this server left off, and whether it is their own."""
+        self._has_outrun = False
+        """Whether there has been any."""
 
     def now(self) -> Interval | None:
         return self.fix.at(self._clock.monotonic_us()) if self.fix else None
@@ -123,14 +130,29 @@ class FleetTime:
         down = tuple(peer.name for peer in self._membership.peers() if not peer.live)
         alone = self._health.own() is Health.DOWN and all(self._health.contact.misses.values())
         now_us = self._clock.monotonic_us()
-        witnessed_us = {} if self.fix else {key: now_us + us for key, us in self._witnesses.items()}
-        return Reading(self._clock.wall_us(), self.now(), alone, down, witnessed_us, self._has_just_set())
+        witnesses = {} if self.fix else self._witnesses
+        witnessed_us = {key: now_us + each.low_us for key, each in witnesses.items()}
+        delays_us = {key: each.high_us - each.low_us for key, each in witnesses.items()}
+        return Reading(
+            self._clock.wall_us(),
+            self.now(),
+            alone,
+            down,
+            witnessed_us,
+            self._has_just_set(),
+            self._is_new(),
+            delays_us,
+        )
 
-    def witness(self, stream: str, offset_us: int) -> None:
-        """An admitted node's Hello has put fleet time this far ahead of this machine's monotonic clock."""
+    def witness(self, stream: str, offset_us: int, delay_us: int = 0) -> None:
+        """An admitted node's Hello has put fleet time this far ahead of this machine's monotonic clock.
+
+        It was on its way for at most `delay_us`, which can only make the time seem earlier.
+        """
         if self.fix is None and (stream in self._witnesses or len(self._witnesses) < MOST_WITNESSES):
-            # A message's delay can only make it seem earlier.
-            self._witnesses[stream] = max(offset_us, self._witnesses.get(stream, offset_us))
+            known = self._witnesses.get(stream, new := Interval(offset_us, offset_us + delay_us))
+            low_us = max(known.low_us, new.low_us)
+            self._witnesses[stream] = Interval(low_us, max(low_us, min(known.high_us, new.high_us)))
 
     def follow(self, fix: Fix | None) -> None:
         """For a worker, given its server's."""
@@ -158,6 +180,8 @@ class FleetTime:
     def read(self, outcome: Outcome) -> None:
         """Of a read of `TIME_KEYS`."""
         self._reached_us = int(outcome.entries[TIME].value) if TIME in outcome.entries else 0
+        if self.fix is None and self._reached_us and self._is_before_leaving_off(self._reached_us):
+            self._reached_us = self.left_off_us()  # A server whose clock stood still has written since.
         if accepted := outcome.entries.get(ACCEPTED_JUMP):
             self._accepted = msgspec.json.decode(accepted.value, type=Jump)
 
@@ -173,7 +197,7 @@ class FleetTime:
             while True:
                 if health.own() > Health.DOUBTED:
                     self._carry_on()
-                    if membership.assignment.time_keeper == membership.name:
+                    if membership.assignment.time_keeper == membership.name or (self._stale and not self.fix):
                         self._keep()
                 await asyncio.sleep((ASK_EVERY_US if self.fix else TURN_US) / SECOND_US)
 
@@ -217,22 +241,48 @@ class FleetTime:
         self._walls[name] = now_us, offset_us
         keeper_is_near = keeper in self._wall_offsets_us()
         if reading.fleet:
-            self._checks.hear(name, observe(None, sent_us, reading.fleet, now_us), reading.wall_us)
+            self._checks.hear(
+                name, observe(None, sent_us, reading.fleet, now_us), reading.wall_us, reading.is_new
+            )
+        else:
+            self._checks.forget(name)
+        self._stale.pop(name, None)
+        in_question = None if self._heard_keeper or reading.jumped else reading.fleet
+        if in_question and self._is_before_leaving_off(in_question.high_us + now_us - sent_us):
+            self._stale[name] = not reading.is_new
         if keeper == self._membership.name:
             self._make_up_lost_time(now_us)
         wanted = name == keeper or not (self.fix and keeper_is_near)
+        if reading.fleet and self.fix and self._is_new():  # It may have asked one whose clock stood still.
+            wanted |= self._checks.shows_lost_time(name, self.fix, now_us)
         if reading.fleet and wanted and self._believes(name, reading, now_us):
+            if self.fix is None:
+                self._borrowed_us = now_us
             known = self.fix if self._heard_keeper or name != keeper else None
             self.fix = observe(known, sent_us, reading.fleet, now_us)
             self._heard_keeper |= name == keeper
         for stream, fleet_us in reading.witnessed_us.items():
-            self.witness(stream, fleet_us - now_us)
+            self.witness(stream, fleet_us - now_us, reading.delays_us.get(stream, 0) + now_us - sent_us)
 
     def _has_just_set(self) -> bool:
         return self._clock.monotonic_us() - self._set_us < 2 * HOLD_US
 
+    def _is_before_leaving_off(self, time_us: int) -> bool:
+        """Fleet time goes back on purpose only to the wall clocks, and ours would then be nearer to it."""
+        if self._recalled is None:
+            return False
+        left_us = self._recalled.fleet_us - self._recalled.error_us
+        return time_us < left_us - APART_US and 2 * self._clock.wall_us() > time_us + left_us
+
+    def _is_new(self) -> bool:
+        return self._clock.monotonic_us() - self._borrowed_us < HOLD_US
+
     def _believes(self, name: str, reading: Reading, now_us: int) -> bool:
-        if self.fix is None or reading.jumped or not (self._heard_keeper or self._kept):
+        if name in self._stale:
+            self._has_outrun = True
+            return sum(self._stale.values()) > len(self._membership.servers) // 2
+        is_recalled = not (self._heard_keeper or self._kept or self._has_outrun or self._borrowed_us > -inf)
+        if self.fix is None or reading.jumped or is_recalled:
             return True
         return self._checks.follows(name, self.fix, now_us)
 
@@ -333,6 +383,9 @@ class FleetTime:
                 time_us = median_high(witnessed_us)
                 if abs(time_us - wall_us) <= _REBOOT_ERROR_US:
                     return _exactly(time_us)
+                latest_us = (now_us + each.high_us for each in self._witnesses.values())
+                if time_us < wall_us <= _REBOOT_ERROR_US + min(us for us in latest_us if us >= time_us):
+                    return _exactly(wall_us)  # Their word may have been that long on its way.
                 if len(witnessed_us) >= _ENOUGH_WITNESSES:  # A slow network makes all of them seem behind.
                     return (
                         Interval(time_us, wall_us)
@@ -357,7 +410,7 @@ class FleetTime:
     def _witnessed_us(self, now_us: int, wall_us: int) -> list[int]:
         """The nodes' times that could be right. If some agree with the wall clocks, only those."""
         latest_us = max(wall_us + JUMP_US, self._reached_us + LONGEST_OUTAGE_US)
-        times_us = [now_us + offset_us for offset_us in self._witnesses.values()]
+        times_us = [now_us + each.low_us for each in self._witnesses.values()]
         times_us = [time_us for time_us in times_us if self._reached_us <= time_us <= latest_us]
         for within_us in _REBOOT_ERROR_US, JUMP_US:
             if agreeing_us := [time_us for time_us in times_us if abs(time_us - wall_us) <= within_us]:

@@ -33,6 +33,10 @@ class Reading(msgspec.Struct, frozen=True):
     """While it has no fleet time: what some nodes take it to be, by stream."""
     jumped: bool = False
     """It keeps fleet time, and has just set it on purpose."""
+    is_new: bool = False
+    """It had no time until lately, so it only repeats another's."""
+    delays_us: dict[str, int] = {}
+    """For each of `witnessed_us`, the longest that the node's word can have been on its way."""
 
 
 AskTime = Callable[[Peer], Awaitable[Reading]]

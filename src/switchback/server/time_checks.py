@@ -2,7 +2,8 @@
 
 A paused virtual machine's monotonic clock does not count the pause, so that machine cannot see it. If it
 keeps fleet time, it would set the whole fleet back. So the others do not follow it back at once, and it takes
-the time from them instead.
+the time from them instead. A server that has just started may have its time from that very machine, so it is
+no witness for it.
 """
 
 from math import inf
@@ -20,6 +21,7 @@ _HEARD_LASTS_US = 2_500_000
 class _Heard(NamedTuple):
     fix: Fix
     wall_us: int
+    is_new: bool
 
 
 class TimeChecks:
@@ -27,8 +29,11 @@ class TimeChecks:
         self._heard: dict[str, _Heard] = {}
         self._holding_since_us = inf
 
-    def hear(self, name: str, fix: Fix, wall_us: int) -> None:
-        self._heard[name] = _Heard(fix, wall_us)
+    def hear(self, name: str, fix: Fix, wall_us: int, is_new: bool) -> None:
+        self._heard[name] = _Heard(fix, wall_us, is_new)
+
+    def forget(self, name: str) -> None:
+        self._heard.pop(name, None)
 
     def follows(self, name: str, mine: Fix, now_us: int) -> bool:
         """Whether to take the time from that server, which has just been heard."""
@@ -38,7 +43,12 @@ class TimeChecks:
                 self._holding_since_us = inf
             return True
         self._holding_since_us = min(self._holding_since_us, now_us)
-        return 2 * len(behind) > len(self._fresh(now_us)) + 1 or now_us - self._holding_since_us >= HOLD_US
+        witnesses = sum(peer == name or not self._heard[peer].is_new for peer in behind)
+        return 2 * witnesses > len(self._fresh(now_us)) + 1 or now_us - self._holding_since_us >= HOLD_US
+
+    def shows_lost_time(self, name: str, mine: Fix, now_us: int) -> bool:
+        """Whether that server, which has just been heard, is ahead, and its wall clock bears it out."""
+        return _ahead(self._heard[name].fix, mine, now_us) and _wall_agrees(self._heard[name], mine)
 
     def is_any_ahead(self, mine: Fix, now_us: int) -> bool:
         return any(_ahead(heard.fix, mine, now_us) for heard in self._fresh(now_us).values())
@@ -50,7 +60,8 @@ class TimeChecks:
         """
         fresh = self._fresh(now_us).values()
         ahead = [heard for heard in fresh if _ahead(heard.fix, mine, now_us)]
-        borne_out = len(ahead) == len(fresh) and all(_wall_agrees(heard, mine) for heard in ahead)
+        unopposed = all(heard in ahead or heard.is_new for heard in fresh)
+        borne_out = unopposed and all(_wall_agrees(heard, mine) for heard in ahead)
         if ahead and (len(ahead) > servers // 2 or borne_out):
             return min((heard.fix for heard in ahead), key=lambda fix: fix.offset_us)
         return None

@@ -78,7 +78,8 @@ class Connection(asyncio.Protocol):
         self.fell_silent = False
         self.holds_pongs = False
         self.refusal: Refuse | None = None
-        self.heard_us = door.clock.monotonic_us()
+        self.heard_us = self.opened_us = door.clock.monotonic_us()
+        """It opens before the handshake, and so before its Hello is written."""
         self.called_us = 0
         """When its Hello came, in fleet time."""
         self.unanswered: deque[Send | Close] = deque()

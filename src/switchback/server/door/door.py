@@ -82,7 +82,7 @@ class Door:
         """Nodes with no time of their own, and when each came. They could not tell if this machine had just
         been paused, so they get its time only once the server has checked that with the others."""
         self._send_report: Callable[[Report], None] = lambda _: None
-        self._witnesses: dict[str, int] = {}
+        self._witnesses: dict[str, tuple[int, int]] = {}
         self._feeds: dict[str, tuple[Feed, asyncio.Task[None]]] = {}
         """By address."""
         self._kept_out_us: dict[int, int] = {}
@@ -205,7 +205,8 @@ class Door:
             else:
                 self._early[connection] = None
                 if hello.fleet_us is not None and len(self._witnesses) < MOST_WITNESSES:
-                    self._witnesses[hello.stream] = hello.fleet_us - self.clock.monotonic_us()
+                    now_us = self.clock.monotonic_us()
+                    self._witnesses[hello.stream] = hello.fleet_us - now_us, now_us - connection.opened_us
 
     def await_time_check(self, connection: Connection) -> None:
         if len(self._assignment.servers) < 2:

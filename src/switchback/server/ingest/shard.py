@@ -48,6 +48,7 @@ ROUND_STEPS = 10
 """However far behind a shard is, every sender is answered within this many steps."""
 _UPKEEP_EVERY_US = 10 * SECOND_US
 _TRANSIT_US = 200_000
+_WAIT_FOR_TIME_US = 30 * SECOND_US
 """For a report to get here once it is cut."""
 _MARKED_GONE = Refuse("unavailable", "the stream was marked gone, and must register again")
 
@@ -110,6 +111,7 @@ class Shard:
         self._resumed = True
         self._owner_worked_us = 0
         self._upkeep_worked_us = 0
+        self._behind_since_us: int | None = None
 
     def resume(self) -> None:
         """The time since the last step was an outage."""
@@ -176,7 +178,7 @@ class Shard:
 
     def step(self, at_us: int, worked_us: int, budget_bytes: int, marks: Sequence[Mark]) -> Ready | None:
         """Do about `budget_bytes` of work. `worked_us` is how long this process has worked, in all."""
-        if (plans := self.plans_due(at_us)) is None:
+        if self._waits_for_time(at_us, worked_us) or (plans := self.plans_due(at_us)) is None:
             return None
         ledger, state = self.ledger, self.ledger.state
         unsealed = [*state.unsealed(), *plans]
@@ -222,6 +224,28 @@ class Shard:
         unfinished = self._seal(step) or self._senders.pending > 0
         must_log |= self._ready_blocks != self.log.head.ready
         return self._ready(step, state_before, unfinished, marked, acts, cost_bytes, share_bytes, must_log)
+
+    def _waits_for_time(self, at_us: int, worked_us: int) -> bool:
+        """Whether this server's time is behind the seals, though nobody has set it back through them.
+
+        Its clock has stood still, and rows for those blocks would be neither counted nor late. But an earlier
+        release leaves no note when it sets time back, so the wait has an end if the experiment seems not to
+        have begun.
+        """
+        state, histories = self.ledger.state, self._catalog.histories
+        starts_us = [
+            history.experiment.start_us
+            for name in (rewind.sealed_after(state, at_us) if state.format > 3 else ())
+            if (history := histories.get(name)) and history.repeated_from_us is None
+        ]
+        if not starts_us:
+            self._behind_since_us = None
+            return False
+        if self._behind_since_us is None:
+            self._behind_since_us = worked_us
+            log.warning("the shard of %s waits, as this server's time is behind its seals", self.log.shard)
+        self.resume()
+        return min(starts_us) <= at_us or worked_us - self._behind_since_us < _WAIT_FOR_TIME_US
 
     def split_step(self) -> Ready | None:
         """If the shard has outgrown a core: a step that gives half of its range to a new shard."""

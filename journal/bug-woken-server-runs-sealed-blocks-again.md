@@ -1,0 +1,19 @@
+# Restarted servers took the time of one that had been paused, and sealed blocks ran again
+
+**Found by** a model tester of the core.
+
+**How it showed.** One server's machine stood still for 40 s. The other two sealed on, and were restarted as it woke. Fleet time went back 40 s in a
+running experiment, and 2,924 of 9,206 acknowledged rows were in no seal, and not late. `audit` passed.
+
+**Cause.** A server with no time took any other's. An owner then took the earlier time for a jump that an operator had accepted, and forgot its seals.
+
+**Fix.** A server that restarts takes no time from before it left off, unless its wall clock is nearer to that time, or a majority has it of their own.
+It carries on or starts time by itself instead, and the woken one catches up with it.
+
+The woken one can store through the others before they have a time. So an owner also takes no step while its time is behind the seals of an experiment
+that no accepted jump has gone back through. An earlier release leaves no note of such a jump, so it waits only 30 s if the experiment seems not to have begun.
+
+**What we did not do.** The stored time is no floor for a server that runs. One clock that leapt ahead would then take the whole fleet with it.
+
+**Tests.** `test_servers_that_restart_as_another_wakes_run_no_sealed_block_again` and
+`test_an_owner_takes_no_step_while_its_time_is_behind_its_seals` in `tests/server/test_lost_time.py`.
