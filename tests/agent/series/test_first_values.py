@@ -127,6 +127,11 @@ def test_a_young_process_with_a_gauge_has_its_first_traffic_counted(values, time
     assert bench.stored["one"] == sum(values) and not bench.named("one")
 
 
+def same_bytes_as(what):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"It has the same bytes as {what}.")
+
+
+@same_bytes_as("an observed counter whose first export was lost")
 @pytest.mark.parametrize(("start_s", "has_gauge"), [(58, False), (25, True)])
 def test_a_first_burst_that_no_callback_explains_is_counted(start_s, has_gauge):
     bench = exported(Bench(ONE), start_s, [5000, 0], delta=False, has_gauge=has_gauge, times_s=(60, 70))
@@ -140,24 +145,45 @@ def after_a_lost_export(how, age_s, values):
     return exported(bench, 60 - age_s, values, delta=False, has_gauge=False, times_s=(60, 70, 80))
 
 
-def same_bytes_as(what):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"It has the same bytes as {what}.")
-
-
 @pytest.mark.parametrize(("age_s", "past"), [(7, 50_000), (33, 5_000_000)])
-@pytest.mark.parametrize(
-    "how", ["refused", "by a Collector", pytest.param("on the way", marks=same_bytes_as("a first burst"))]
-)
+@pytest.mark.parametrize("how", ["refused", "by a Collector", "on the way"])
 def test_an_observed_counter_brings_no_past_though_its_first_export_was_lost(how, age_s, past):
     bench = after_a_lost_export(how, age_s, [past, 100, 100])
     assert bench.stored["one"] == 200 and bench.named("one") == [(60 - age_s, 60)]
 
 
 @pytest.mark.parametrize("values", [[33_000, 10_000, 10_000], [900, 0, 0]], ids=["steady", "a small burst"])
-@pytest.mark.parametrize("how", ["refused", "by a Collector"])
+@pytest.mark.parametrize("how", ["refused", "by a Collector", "on the way"])
 def test_first_traffic_is_counted_though_an_export_may_have_been_lost(how, values):
     bench = after_a_lost_export(how, 33, values)
     assert bench.stored["one"] == sum(values) and not bench.named("one")
+
+
+@pytest.mark.parametrize("age_s", [7, 40])
+def test_a_job_that_exports_once_has_its_total_counted(age_s):
+    assert after_a_lost_export("never", age_s, [50_000]).stored["one"] == 50_000
+
+
+@same_bytes_as("a job that exports once")
+def test_an_observed_counter_brings_no_past_though_only_its_last_export_arrives():
+    assert not after_a_lost_export("on the way", 7, [50_000]).stored
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+@pytest.mark.parametrize("is_relayed", [False, True])
+@pytest.mark.parametrize("sdk", [PYTHON, NODE], ids=["python", "nodejs"])
+def test_a_later_series_brings_no_past_if_its_first_export_was_lost(sdk, is_relayed, is_lost):
+    """It begins after the export at second 40. Unless the next is lost, it is too old to be observed."""
+    bench = Bench(ONE)
+    bench.line = None if is_relayed else bench.line
+    for at_s in range(10, 90, 10):
+        if is_lost and at_s == 50:
+            bench.line = bench.line and object()
+            continue
+        found = [(49.999 if is_lost else 42, at_s, 50_000, {"server": "b"})] * (at_s > 40)
+        bench.export(counter("asked_total", (0, at_s, at_s), *found), **sdk)
+    assert bench.settle().stored["one"] == 80 + 50_000 * (not is_lost)
+    assert bench.named("one") == [(40, 60)] * is_lost
 
 
 @same_bytes_as("a server that a slow reporter finds")

@@ -173,7 +173,7 @@ def test_deltas_that_are_refused_while_no_server_answers_are_named(line, monkeyp
 
 @pytest.mark.parametrize("first_export", [None, "unheard", "refused", "unwanted"])
 def test_a_large_first_value_is_named_if_the_port_may_have_missed_an_export(line, monkeypatch, first_export):
-    """The series begins at second 14. Its first export is at second 15, or else at 25."""
+    """The series begins at second 14. It has an export at second 25, and may have had one at 15."""
     monkeypatch.setattr("switchback.agent.series.source.CLOSE_TIMEOUT_S", 0)
     headers = {"Content-Type": "application/json", "User-Agent": "OTel-OTLP-Exporter-Python"}
     posted = make_mocked_request("POST", "/v1/metrics", headers)
@@ -202,13 +202,12 @@ def test_a_large_first_value_is_named_if_the_port_may_have_missed_an_export(line
             line.now_s, body = 15, json.dumps(request(counter("asked_total", (14, 15, 50_000))))
             await port._take_all(body.encode(), True, None, False)
         line.grant(own, granted)
-        for at_s in 25, 35, 45:
-            await export(port, at_s)
+        await export(port, 25)
         port.stop()
         await running
 
     asyncio.run(run())
-    assert any(from_s <= 14 and to_s == 25 for from_s, to_s in line.named("one")) == bool(first_export)
+    assert any(from_s <= 14 and to_s >= 25 for from_s, to_s in line.named("one")) == bool(first_export)
 
 
 def exported_once(line, count):

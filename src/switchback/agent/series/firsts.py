@@ -5,7 +5,9 @@ scraped series with no `_created` has no date at all. So a first value that is t
 waits one reading, and counts only if its series goes on at a pace that would have made it.
 """
 
-from collections import OrderedDict, defaultdict
+import math
+import statistics
+from collections import OrderedDict, defaultdict, deque
 
 from switchback.agent.series.intervals import LATE, Doubt, First, Increase, Interval, earliest_us
 from switchback.agent.series.points import COLLECTION_US, Point, Reading, Series
@@ -23,7 +25,7 @@ _SLOW_US = SECOND_US
 _FASTER = 3
 _PACED_AFTER_US = SECOND_US
 """A sooner export may be that of a shutdown just after a flush, which shows no pace."""
-_NAMES_KEPT = 512
+_NAMES_KEPT, _GAPS_KEPT = 512, 8
 
 
 class Beginnings:
@@ -36,17 +38,27 @@ class Beginnings:
         self._round, self._shows_callbacks = 0, False
         self._deltas: dict[Series, tuple[object, First]] = {}
         """Python's that are yet to be decided, each with its line."""
-        self._unmissed_from_us = self._read_us = self._gap_us = 0
-        """The first is by the source's clock. The last is between its two latest exports."""
+        self._unmissed_from_us = self._read_us = 0
+        """The first is by the source's clock."""
+        self._gaps_us: deque[int] = deque(maxlen=_GAPS_KEPT)
+        """Between its latest exports."""
+        self._follows_a_loss = False
+        """The export before this one may have been lost on the way."""
         self._ages_us: dict[str, int] = {}
         """By name, the greatest at which a cumulative Python series was first exported on this line."""
 
     def see(self, reading: Reading, round_: int) -> None:
         if round_ != self._round:
             self._deltas = {series: each for series, each in self._deltas.items() if each[1].is_new is None}
-            self._gap_us, self._read_us = reading.low_us - self._read_us, reading.low_us
+            gap_us, usual_us = reading.low_us - self._read_us, statistics.median_low(self._gaps_us or [0])
+            self._gaps_us.extend([gap_us] if self._read_us else [])
+            self._follows_a_loss, self._read_us = (
+                not reading.line and 2 * gap_us > 3 * usual_us,
+                reading.low_us,
+            )
         if reading.line is not self._line:
             self._ages_us = {}
+            self._follows_a_loss |= all(line is not reading.line for line, _ in self._rounds)
         self._unmissed_from_us = reading.missed_us - reading.shifts_us[0]
         self._line, self._round, self._shows_callbacks = reading.line, round_, reading.page.shows_callbacks
         for name in () if reading.whole else {series.name for series, _ in reading.page.points}:
@@ -67,15 +79,17 @@ class Beginnings:
             return First(span_us, for_its_age)
         if series.shared.isdisjoint((_PYTHON, _NODE)):
             return First(span_us, _PLAUSIBLE_AT_START) if may_be_sdks_start else None
+        # An export that was lost leaves an observed series its past, at any age. A first one may always be.
+        may_follow_a_loss = not point.delta and (may_be_sdks_start or self._follows_a_loss)
         if _PYTHON in series.shared and not point.delta:
-            # An export that was lost leaves an observed series its past, at any age.
             if point.start_us < self._unmissed_from_us:
                 return First(span_us, _PLAUSIBLE_AT_START)
-            if may_be_sdks_start and not self._line:
-                return First(span_us, _PLAUSIBLE_AT_START, plausible_alone=for_its_age)
-            if not may_be_sdks_start and span_us >= _SLOW_US and self._is_added_to(series.name):
+            if not may_follow_a_loss and span_us >= _SLOW_US and self._is_added_to(series.name):
                 return None
             self._ages_us[series.name] = max(self._ages_us.get(series.name, 0), span_us)
+        if may_follow_a_loss:
+            is_old = _PYTHON in series.shared and self._line and span_us >= _PYTHONS_TIMEOUT_US
+            return First(span_us, _PLAUSIBLE_AT_START, plausible_alone=math.inf if is_old else for_its_age)
         if _PYTHON in series.shared and span_us >= _PYTHONS_TIMEOUT_US:
             return None
         if may_be_sdks_start and (self._shows_callbacks or _NODE in series.shared):
@@ -86,8 +100,8 @@ class Beginnings:
 
     def _is_added_to(self, name: str) -> bool:
         """One of its series began too long before its export to have begun in that collection."""
-        age_us = self._ages_us.get(name, 0)
-        is_an_interval = abs(age_us - self._gap_us) < self._gap_us // 10
+        age_us, gap_us = self._ages_us.get(name, 0), self._gaps_us[-1] if self._gaps_us else 0
+        is_an_interval = abs(age_us - gap_us) < gap_us // 10
         return bool(self._line) and (is_an_interval or age_us >= _PYTHONS_TIMEOUT_US)
 
     def first_delta(
