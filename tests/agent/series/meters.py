@@ -6,6 +6,7 @@ from collections import Counter, defaultdict, deque
 
 from switchback.agent.series.cadence import Cadence
 from switchback.agent.series.exposition import parse_exposition
+from switchback.agent.series.forks import Forks
 from switchback.agent.series.meter import Meter
 from switchback.agent.series.otlp import by_source, exports_of, parse_export
 from switchback.agent.series.points import Reading
@@ -75,13 +76,21 @@ def exports(body, wanted, at_s=0):
 
 class Bench:
     def __init__(
-        self, *its_rules, uncounted_from_s=-600, listings=UNLISTED, possible=None, opened_s=0, washout_s=0
+        self,
+        *its_rules,
+        uncounted_from_s=-600,
+        listings=UNLISTED,
+        possible=None,
+        opened_s=0,
+        washout_s=0,
+        forks=None,
     ):
         self.listings, self._washout_us = listings, washout_s * S
         self.line = object()
         """As if the exports came on one connection, straight from an SDK. None for any other way."""
         self.missed_us = 0
-        self.meter = Meter(us(uncounted_from_s), 0, set() if possible is None else possible, us(opened_s))
+        possible = set() if possible is None else possible
+        self.meter = Meter(us(uncounted_from_s), 0, possible, us(opened_s), forks or Forks())
         self.cadence, self._past = Cadence(deque()), Past()
         self.watermark_us, self._now_s, self._rules = 0, 0, its_rules
         self.values = defaultdict(lambda: defaultdict(list))

@@ -82,7 +82,7 @@ def test_excluded_ticks_do_not_lower_a_gauge(how, value):
 @pytest.mark.parametrize("value", [10, 0])
 def test_a_gauge_that_a_live_source_no_longer_exports_is_named_until_it_is_back(value):
     """One that is set on change still has its value, and one that is observed has gone. 0 is 0 either way."""
-    bench = Bench(MEMORY)
+    bench = Bench(MEMORY, uncounted_from_s=0)
     for at_s in range(0, 400, 5):
         set_now = at_s <= 10 or at_s >= 300
         bench.export(counter("other", (-9, at_s, 1)), *[level("memory.bytes", at_s, value)] * set_now)
@@ -96,7 +96,7 @@ def python(version):
 
 def queues(queues_at, resource, delta=None):
     """Each queue has a depth of 3. Unless `delta` is None, the exports have a counter too."""
-    bench = Bench(gauge("depth", "depth"))
+    bench = Bench(gauge("depth", "depth"), uncounted_from_s=0)
     for at_s in range(0, 400, 10):
         depth = level("depth", at_s, 3)
         (point,) = depth["gauge"]["dataPoints"]
@@ -136,7 +136,7 @@ def test_a_gauge_whose_callback_fails_is_named_while_any_of_its_series_is_absent
 
 
 def test_a_gauge_that_was_only_in_a_first_export_is_named():
-    bench = Bench(MEMORY)
+    bench = Bench(MEMORY, uncounted_from_s=0)
     for at_s in range(60):
         bench.export(counter("other", (-9, at_s, 1)), *[level("memory.bytes", at_s, 10)] * (at_s % 20 == 0))
     assert bench.settle().named("memory")[:2] == [(0, 20), (20, 40)]
@@ -182,3 +182,19 @@ def test_a_dead_server_behind_an_exporter_is_in_no_gauge_and_is_named(shown):
     for at_s in range(0, 100, 10):
         bench.scrape(at_s, f"cache_up 0\n{shown}" if 10 < at_s < 80 else "cache_up 1\ncache_bytes 5")
     assert bench.included("memory") == (21, 105) and bench.named("memory") == [(10, 80)] and bench.unread
+
+
+@pytest.mark.parametrize(("uncounted_from_s", "named"), [(-600, [(10, 30)]), (25, [(25, 30)]), (30, [])])
+def test_a_new_process_s_gauge_is_named_for_the_interval_before_its_first_export(uncounted_from_s, named):
+    bench = Bench(MEMORY, uncounted_from_s=uncounted_from_s, opened_s=30)
+    for at_s in 30, 50, 70:
+        bench.export(level("memory.bytes", at_s, 5))
+    assert bench.settle().named("memory") == named and not bench.unread and not bench.said("memory")
+    assert bench.included("memory") == (40, 200)
+
+
+def test_two_gauges_with_one_name_in_one_scope_add_up():
+    bench = Bench(MEMORY)
+    for at_s in 10, 20:
+        bench.export(*(level("memory.bytes", at_s, 5) | {"description": each} for each in "ab"))
+    assert bench.settle().included("memory") == (10, 100)

@@ -74,3 +74,11 @@ def test_a_connected_process_that_has_only_flushed_is_given_time_to_show_its_tim
     assert bench.cadence.patience_while_connected_us >= 3 * 60 * S
     bench.export(counter("asked_total", (-900, 16.1, 20)))
     assert bench.cadence.patience_while_connected_us == 55 * S
+
+
+@pytest.mark.parametrize("cuts", [["ab"], ["a", "b"], ["ab", "a", "b"], ["b", "ab", "ab"]], ids=str)
+def test_two_instruments_with_one_name_count_once_each_however_they_are_cut_and_repeated(cuts):
+    bench = Bench(ONE)
+    for cut in cuts:
+        bench.export(*(deltas("asked_total", 20, range(3)) | {"description": each} for each in cut))
+    assert bench.settle().stored["one"] == 6 and not bench.named("one")

@@ -1,9 +1,8 @@
 """Which of a source's deltas have come before, as an exporter's retries do. No I/O, and no clock."""
 
 from collections import OrderedDict
-from functools import lru_cache
 
-from switchback.agent.series.points import MAX_SERIES, Labels, Page, Point, Series
+from switchback.agent.series.points import MAX_SERIES, Page, Point, Series, identity_of
 
 FORGOTTEN = "has a delta that came too late to be told from a retry, so it is not counted"
 _LEAST_KEPT, _MOST_KEPT = 1024, 16 * MAX_SERIES
@@ -54,11 +53,4 @@ def starts_of(page: Page) -> dict[int, int]:
 
 
 def _mark(series: Series, point: Point) -> int:
-    own = series.name, series.labels, _scope_of(series.shared)
-    return hash((*own, point.start_us, point.end_us, point.count, repr(point.total)))
-
-
-@lru_cache(4096)
-def _scope_of(shared: Labels) -> Labels:
-    """A Collector may add to a resource's labels between a delta and its retry."""
-    return frozenset(pair for pair in shared if pair[0].startswith("otel_scope_"))
+    return hash((identity_of(series), point.start_us, point.end_us, point.count, repr(point.total)))

@@ -9,6 +9,7 @@ import math
 import statistics
 from collections import OrderedDict, defaultdict, deque
 
+from switchback.agent.series.forks import INHERITED, Heir
 from switchback.agent.series.intervals import LATE, Doubt, First, Increase, Interval, earliest_us
 from switchback.agent.series.points import COLLECTION_US, Point, Reading, Series
 from switchback.clock import SECOND_US
@@ -126,6 +127,7 @@ class Firsts:
         self.held: list[Interval] = []
         self._waiting: list[tuple[list[tuple[Increase, First]], int]] = []
         """The first values of one name in one reading, and its time."""
+        self._heirs: list[Heir] = []
 
     @property
     def held_from_us(self) -> int | None:
@@ -133,6 +135,13 @@ class Firsts:
 
     def weigh(self, increases: list[Increase], now_us: int, final: bool) -> None:
         """Those of one reading. They decide on the first values that wait."""
+        self._heirs = [
+            heir
+            for heir in (*self._heirs, *(each.heir for each in increases))
+            if heir and heir.is_own is None
+        ]
+        for heir in self._heirs:
+            heir.weigh(final)
         paces: dict[Series, float] = defaultdict(float)
         for each in increases if self._waiting else ():
             if not each.first:
@@ -164,13 +173,14 @@ class Firsts:
 
     def sift(self, interval: Interval) -> tuple[Interval, list[Doubt]]:
         """What counts of it now. It is `held` whole while it waits, so that a ratio keeps both its sides."""
-        if any(each.first and each.first.is_new is None for each in interval.increases):
+        if any(each.is_undecided for each in interval.increases):
             self.held.append(interval)
             return Interval([], set()), []
         doubts = [
-            Doubt(each.series, min(each.from_us, each.to_us - 1), each.to_us, LATE, each.point.count)
+            Doubt(each.series, min(each.from_us, each.to_us - 1), each.to_us, why, each.point.count)
             for each in interval.increases
             if each.is_unproven
+            for why in [INHERITED if each.may_be_inherited else LATE]
         ]
         counted = [each for each in interval.increases if not each.is_unproven]
         return Interval(counted, interval.invalid), doubts

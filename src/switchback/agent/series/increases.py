@@ -17,10 +17,12 @@ import msgspec
 
 from switchback.agent.series.deltas import FORGOTTEN, Deltas, starts_of
 from switchback.agent.series.firsts import PLAUSIBLE_UNDATED, Beginnings
+from switchback.agent.series.forks import Forks, Heir, Member
 from switchback.agent.series.intervals import DOWN, LATE, Doubt, First, Increase
 from switchback.agent.series.lives import Lives
 from switchback.agent.series.points import CLOCK_SLACK_US, MAX_SERIES, MEMORY, Page, Point, Reading, Series
 from switchback.agent.series.rules import Rules
+from switchback.agent.series.writers import Writers
 from switchback.clock import SECOND_US
 
 MAX_WAIT_US = 900 * SECOND_US
@@ -52,6 +54,7 @@ TURNS = (
     "keeps falling, so it is not counted. If several processes answer at this address, give each its own, or "
     'use the multiprocess mode of its client. If it is a gauge, add gauge = "mean"'
 )
+SHARED = "comes from several processes with one resource. Give each its own service.instance.id"
 TWICE = "has several series with the same labels. Keep the attribute that tells them apart"
 
 
@@ -73,6 +76,9 @@ class _Track(msgspec.Struct, gc=False):
     """From `base` to `last`."""
     first: First | None = None
     """Set if `base` is a zero that may be untrue."""
+    heir: Heir | None = None
+    """Set if it may be another process's."""
+    member: Member | None = None
     low_us: int = 0
     high_us: int = 0
     end_us: int = 0
@@ -112,7 +118,7 @@ def _outruns_its_past(track: _Track) -> bool:
 class Increases:
     """`see` each reading, and `settle` when a set of them is complete."""
 
-    def __init__(self, uncounted_from_us: int, listed_us: int = 0) -> None:
+    def __init__(self, uncounted_from_us: int, listed_us: int, forks: Forks) -> None:
         """Nobody has counted anything after the first time. Before the second, the source was not listed."""
         self.uncounted_from_us = uncounted_from_us
         self.read_us: int | None = None
@@ -132,6 +138,7 @@ class Increases:
         self._latest_starts_us: dict[Series, int] = {}
         self._fallen: set[Series | tuple[Series, int]] = set()
         self._deltas, self._beginnings = Deltas(), Beginnings()
+        self._forks, self.writers = forks, Writers()
         self._forgotten: set[Series] = set()
         """Scraped series whose tracks were dropped. They would not be new if they came back."""
         self._unclear_in = self._changed_in = 0
@@ -199,6 +206,8 @@ class Increases:
         page, whole, tracks = reading.page, reading.whole, self._tracks
         self._probe_if(self.read_us is None)
         self._beginnings.see(reading, self._round)
+        if not whole:
+            self.writers.see(reading, longest_us, bool(rules.gauges))
         if rules is not self._rules:
             self._rules, self._selected_us = rules, max(self._selected_us, self.read_us or 0)
         if change := self.lives.see(reading, self.read_us or 0):
@@ -218,6 +227,9 @@ class Increases:
             key = series if whole else (series, point.start_us)
             if (track := tracks.get(key)) is None:
                 track = tracks[key] = _Track(series, point, self._unseen_from_us(point, reading))
+                if not whole and point.end_us - point.start_us < MAX_WAIT_US:
+                    track.member = self._forks.join(series, point)
+                    track.heir = track.member.heir() if track.member and point else None
                 if not self._begin(track, point, reading, was_lacking=True) and point:
                     track.late_in = self._round
                 self._latest_starts_us[series] = max(self._latest_starts_us.get(series, 0), point.start_us)
@@ -231,6 +243,8 @@ class Increases:
                 continue
             else:
                 self._follow(key, track, point, reading)
+                if track.member:
+                    track.member.see(point)
             track.low_us, track.high_us = reading.span_of(point)
             track.end_us, track.heard_us = point.end_us, reading.high_us
             track.seen, track.absent = self._round, False
@@ -255,7 +269,7 @@ class Increases:
         if (reading := self._reading) is None:
             return [], []
         increases, doubts, round_ = self._increases, self._doubts, self._round
-        taking_turns = self._taking_turns()
+        taking_turns, shared = self._taking_turns(), self.writers.taking_turns
         self.complete_us, self.usual_us = reading.low_us, self._longest_us
         shown, gone, kept_count, self.may_be_mixed = set[str](), [], False, False
         for key, track in self._tracks.items():
@@ -263,6 +277,8 @@ class Increases:
                 if key in taking_turns or track.series.name in taking_turns:
                     track.base, track.why = None, TURNS
                     track.from_us = min(track.from_us, self._checked_us or track.from_us)
+                if key in shared:
+                    track.base, track.why = None, SHARED
                 kept_count = kept_count or bool(track.base and track.base.count > _REGROWN)
                 if not reading.whole and (track.falls or round_ - track.late_in <= _SOON):
                     self.may_be_mixed |= _outruns_its_past(track)
@@ -303,9 +319,8 @@ class Increases:
         series, track.moved = track.series, False
         if track.base is not None:
             if track.grown:
-                self._increases.append(
-                    Increase(series, track.grown, track.from_us, track.high_us, track.low_us, track.first)
-                )
+                times_us = track.from_us, track.high_us, track.low_us
+                self._increases.append(Increase(series, track.grown, *times_us, track.first, track.heir))
                 track.moved, track.moved_in = True, self._round
                 track.most = max(track.most, track.grown.count)
         elif track.last or track.why not in (LATE, HIDDEN):
@@ -315,7 +330,8 @@ class Increases:
         if track.base is not None and track.end_us:  # Its own pace may be slower than that of the readings.
             self.usual_us = max(self.usual_us, min(2 * track.gap_us, MAX_WAIT_US))
             track.gap_us = track.low_us - track.from_us
-        track.base, track.grown, track.first, track.from_us = track.last, None, None, track.low_us
+        track.base, track.from_us = track.last, track.low_us
+        track.grown = track.first = track.heir = None
 
     def _await(self, track: _Track, reading: Reading) -> None:
         """Blocks wait for the next sample of a series that has its own times, until it is overdue."""
@@ -470,9 +486,11 @@ class Increases:
         if not deltas.follows(series, point):
             first = self._beginnings.first_delta(series, point, not self.read_us, deltas.is_new(series))
         deltas.note(series, point)
+        member = self._forks.join(series, point)
         if point and from_us >= self.uncounted_from_us:
             if start_us:
                 from_us = min(from_us, max(start_us + reading.shifts_us[0], self.read_us or 0))
-            self._increases.append(Increase(series, point, from_us, high_us, low_us, first))
+            heir = member.heir() if member else None
+            self._increases.append(Increase(series, point, from_us, high_us, low_us, first, heir))
         elif point and low_us > self.uncounted_from_us:
             self._doubts.append(Doubt(series, self.uncounted_from_us, high_us, LATE, point.count))

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from switchback.agent.series.forks import Heir
 from switchback.agent.series.points import Point, Series
 
 LATE = "has a series that was first seen with a count of unknown age. It counts from then on"
@@ -35,10 +36,19 @@ class Increase(NamedTuple):
     low_us: int
     """The earliest that it can have ended."""
     first: First | None = None
+    heir: Heir | None = None
+
+    @property
+    def is_undecided(self) -> bool:
+        return bool((self.first and self.first.is_new is None) or (self.heir and self.heir.is_own is None))
+
+    @property
+    def may_be_inherited(self) -> bool:
+        return bool(self.heir and not self.heir.is_own)
 
     @property
     def is_unproven(self) -> bool:
-        return bool(self.first and not self.first.is_new)
+        return bool(self.first and not self.first.is_new) or self.may_be_inherited
 
 
 class Doubt(NamedTuple):

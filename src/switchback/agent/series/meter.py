@@ -11,6 +11,7 @@ from operator import sub
 from typing import NamedTuple
 
 from switchback.agent.series.firsts import Firsts
+from switchback.agent.series.forks import Forks
 from switchback.agent.series.increases import Increases
 from switchback.agent.series.intervals import Doubt, Increase, Interval
 from switchback.agent.series.levels import Level, Levels
@@ -40,7 +41,7 @@ TOLD_FOR_US = 300 * SECOND_US
 """How long `status` gives the cause of a doubt."""
 SLIGHT = 0.1
 """A ratio of what is known stands, if no more than this share of its measurements can be unknown."""
-SHARED = "Several processes answer at this address by turns. Give each its own"
+SHARED = "Several processes answer by turns. Give each its own address, or its own service.instance.id"
 UNREAD = "The source was not read for a while"
 _STALL_US = 3 * SECOND_US
 _MATCHED_EVERY = 16
@@ -63,11 +64,11 @@ class Settled:
 
 class Meter:
     def __init__(
-        self, uncounted_from_us: int, listed_us: int, possible: set[Selector], opened_us: int
+        self, uncounted_from_us: int, listed_us: int, possible: set[Selector], opened_us: int, forks: Forks
     ) -> None:
         """Its stream began at `opened_us`. The other two times are those of `Increases`."""
         self._opened_us = opened_us
-        self.increases = Increases(uncounted_from_us, listed_us)
+        self.increases = Increases(uncounted_from_us, listed_us, forks)
         self.is_settled = True
         self.complete_us = 0
         """Nothing that is still expected can be timed before this."""
@@ -85,6 +86,8 @@ class Meter:
         """Since when it has not answered, and from when an answer is too late for that to go unnamed."""
         self._unread: list[Span] = []
         self._unsettled = self._first_read_us = 0
+        self._first_export_us: int | None = None
+        """Until the next has shown for how long its process had lived. Then 0."""
 
     @property
     def series(self) -> int:
@@ -118,6 +121,8 @@ class Meter:
         self._levels.see(reading, rules, longest_us, self.increases.down)
         self._readings, page = self._readings + 1, reading.page
         self._first_read_us = self._first_read_us or reading.low_us
+        if self._first_export_us is None and not reading.whole:
+            self._first_export_us = reading.low_us
         self._unsettled += len(page.points) + len(page.refused)
         if self._readings % _MATCHED_EVERY == 0 or self._readings.bit_count() == 1:
             self._matched.clear()
@@ -149,11 +154,11 @@ class Meter:
         metrics = {rule.metric for at_us in span for rule in stamps.rules_at(at_us).rules}
         return [self._doubt(metric, span, why) for metric in sorted(metrics)]
 
-    def doubt_gauges(self, span: Span, stamps: Stamps) -> list[Uncertain]:
-        """For a time in which the source was idle. It gave no gauge, and so no `up`."""
+    def doubt_gauges(self, span: Span, stamps: Stamps, why: str = UNREAD) -> list[Uncertain]:
+        """For a time in which the source lived, and gave no gauge, and so no `up`."""
         rules = {rule for at_us in span for rule in stamps.rules_at(at_us).rules if rule.tick_us}
         metrics = sorted({rule.metric for rule in rules if self._levels.has_shown_any})
-        return [self._doubt(metric, span, UNREAD) for metric in metrics]
+        return [self._doubt(metric, span, why) for metric in metrics]
 
     def settle(self, stamps: Stamps, earliest_us: int, final: bool = False) -> Settled:
         """No row is timed before `earliest_us`. Nothing is held back from a `final` call."""
@@ -177,6 +182,7 @@ class Meter:
         self._causes |= {metric: (why, self._now_us) for metric, why in self._columns.problems.items()}
         self._columns.problems.clear()
         self._settle_gauges(stamps, earliest_us, read_us, settled)
+        self._name_gauges_before_first_export(stamps, read_us, settled)
         self.complete_us = min(complete_us, self._levels.complete_us)
         settled.watermark_us = min([self.complete_us, *self._held_from_us])
         return settled
@@ -297,10 +303,21 @@ class Meter:
             why = f"It counts over {MAX_ROWS:,} measurements between two readings, which is the limit"
             settled.uncertain.append(self._doubt(rule.metric, span, why))
 
+    def _name_gauges_before_first_export(self, stamps: Stamps, read_us: int | None, settled: Settled) -> None:
+        """An SDK first exports when its process has already lived for an interval."""
+        first_us, next_us = self._first_export_us, self.increases.read_us or 0
+        if first_us and read_us and next_us > read_us:
+            self._first_export_us, lived_us = 0, min(next_us - first_us, self._longest_us)
+            if (from_us := max(first_us - lived_us, self.increases.uncounted_from_us)) < first_us:
+                settled.uncertain += self.doubt_gauges((from_us, first_us), stamps, why="")
+
     def _settle_gauges(self, stamps: Stamps, earliest_us: int, read_us: int | None, settled: Settled) -> None:
         by_stamps: dict[tuple[str, tuple[Stamp, ...]], list[Level]] = defaultdict(list)
         levels = self._levels.settle(earliest_us, stamps.rules_at, stamps.period_at, stamps.ticks_us)
-        for each in () if self.increases.is_shared else levels:
+        is_shared = self.increases.is_shared or (
+            self.increases.writers.are_several and self._levels.has_shown_any
+        )
+        for each in () if is_shared else levels:
             by_stamps[
                 each.rule.metric, stamps.stamped((each.time_us, each.time_us), 0, each.sound)[0]
             ].append(each)
@@ -322,7 +339,7 @@ class Meter:
             settled.uncertain += spans * (not died)
         span = read_us or max(self._opened_us, self.increases.uncounted_from_us), self._now_us
         for rule in stamps.rules_at(self._now_us).rules:
-            if rule.tick_us and self.increases.is_shared:
+            if rule.tick_us and is_shared:
                 settled.uncertain.append(self._doubt(rule.metric, span, SHARED))
             elif rule.tick_us and span[1] - span[0] > (self._longest_us if read_us else rule.tick_us):
                 settled.uncertain.append(self._doubt(rule.metric, span, UNREAD))

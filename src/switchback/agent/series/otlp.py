@@ -39,7 +39,8 @@ from switchback.schedule.selectors import plain_name
 
 _INSTANCE_KEYS = "service_instance_id", "k8s_pod_name", "host_name"
 _DELTA, _CUMULATIVE = proto.AGGREGATION_TEMPORALITY_DELTA, proto.AGGREGATION_TEMPORALITY_CUMULATIVE
-_TIMES = "startTimeUnixNano", "timeUnixNano"
+_KEPT_FIELDS = "startTimeUnixNano", "timeUnixNano", "attributes"
+_UNWANTED_KEPT = 16
 _UNITS = {
     "s": "seconds",
     "ms": "milliseconds",
@@ -93,7 +94,7 @@ def parse_export(body: bytes, is_json: bool, names: frozenset[str]) -> ExportMet
 def _prune(fields: dict[str, Any], names: frozenset[str]) -> None:
     """The official JSON parser is written in Python, so it is spared what nobody wants.
 
-    One metric of each kind stays, with the times of its first point.
+    One metric of each kind stays, with the times and labels of its first point.
     """
     for resource in _objects(fields.get("resourceMetrics")):
         kinds = set()
@@ -106,7 +107,9 @@ def _prune(fields: dict[str, Any], names: frozenset[str]) -> None:
                     metric.clear()
                 kinds.add(kind)
                 first = _objects(data.get("dataPoints"))[:1]
-                data["dataPoints"] = [{key: each[key] for key in _TIMES if key in each} for each in first]
+                data["dataPoints"] = [
+                    {key: each[key] for key in _KEPT_FIELDS if key in each} for each in first
+                ]
 
 
 def _objects(value: Any) -> list[dict[str, Any]]:
@@ -172,6 +175,15 @@ def _export(resource: proto.ResourceMetrics, of_resource: Labels, rules: Rules, 
             if is_delta and 0 < (from_us := points[0].start_time_unix_nano // 1000) < at_us:
                 start_us = min(start_us or from_us, from_us)
         own, *others = _spellings(metric.name, metric.unit)
+        if (
+            rules.gauges
+            and kind != "gauge"
+            and len(page.unwanted) < _UNWANTED_KEPT
+            and own not in rules.counters
+        ):
+            series = Series(own, _labels(points[0].attributes), _scope_labels(scope))
+            times = Point(start_us=points[0].start_time_unix_nano // 1000, end_us=at_us, delta=is_delta)
+            page.unwanted.append((series, times))
         for name in rules.names.intersection((own, *(each for each in others if each not in names))):
             _add(page, Series(name, frozenset(), of_resource | _scope_labels(scope)), metric, rules, wall_us)
     end_us = latest_us(times_us + [point.end_us for _, point in page.points + page.levels], wall_us)
@@ -215,10 +227,12 @@ def _add(page: Page, family: Series, metric: proto.Metric, rules: Rules, wall_us
     temporality = getattr(data, "aggregation_temporality", _CUMULATIVE)
     points: dict[tuple[Series, int, int], Point] = {}
     repeated = []
+    adds_up = is_gauge or temporality == _DELTA
+    instrument = hash((metric.name, metric.unit, metric.description, kind)) if adds_up else 0
     for each in data.data_points:
         if each.flags & proto.DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK:
             continue
-        series = Series(name, _labels(each.attributes), family.shared)
+        series = Series(name, _labels(each.attributes), family.shared, instrument)
         try:
             point = _point(each, kind, is_gauge, temporality, wall_us)
         except InputError as error:
@@ -226,7 +240,7 @@ def _add(page: Page, family: Series, metric: proto.Metric, rules: Rules, wall_us
             continue
         if (first := points.setdefault(key := (series, point.start_us, point.end_us), point)) is point:
             continue
-        if point.delta or is_gauge:  # As when a Collector has dropped an attribute. These just add up.
+        if adds_up:  # As when a Collector has dropped an attribute. These just add up.
             points[key] = first.plus(point)
         else:
             repeated.append((series, point))

@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import Counter
 from dataclasses import dataclass, field, replace
+from functools import lru_cache
 from itertools import compress
 from operator import sub
 from typing import NamedTuple
@@ -30,6 +31,7 @@ Bucket = tuple[float, float]
 NO_BUCKETS: Bucket = float("-inf"), float("inf")
 """All that is known of a summary's observations."""
 Labels = frozenset[tuple[str, str]]
+_LANGUAGE = "telemetry_sdk_language"
 
 
 def is_timely(time_us: int, wall_us: int) -> bool:
@@ -41,6 +43,30 @@ class Series(msgspec.Struct, frozen=True, cache_hash=True, gc=False):
     labels: Labels
     shared: Labels = frozenset()
     """Those of an OTLP resource and scope."""
+    instrument: int = 0
+    """Tells apart the deltas or the gauges of two instruments that have one name in one scope."""
+
+
+def identity_of(series: Series) -> tuple[object, ...]:
+    """Without its resource, which a Collector or a fork may change."""
+    return series.name, series.labels, series.instrument, _scope_of(series.shared)
+
+
+@lru_cache(4096)
+def _scope_of(shared: Labels) -> Labels:
+    return frozenset(pair for pair in shared if pair[0].startswith("otel_scope_"))
+
+
+@lru_cache(4096)
+def language_of(shared: Labels) -> str | None:
+    """Of its SDK, if it says. None if a Collector has made it of spans, and gives many resources one time."""
+    labels = dict(shared)
+    return None if labels.get("otel_scope_name", "").endswith("connector") else labels.get(_LANGUAGE, "")
+
+
+def is_coarse(time_us: int) -> bool:
+    """It may be rounded, as in Node.js, so that processes share it by chance."""
+    return time_us % 1000 == 0
 
 
 UP = Series("up", frozenset())
@@ -115,6 +141,8 @@ class Page:
     """How the names begin of the series of a server that its exporter cannot reach."""
     shows_callbacks: bool = False
     """An export has a gauge, or a sum that has only just begun. So its SDK may have waited for a callback."""
+    unwanted: list[tuple[Series, Point]] = field(default_factory=list)
+    """The times of a few counters that no rule reads, which may show that several processes export."""
 
     def keep_within_limit(self) -> None:
         """By refusing the names that have the most series, so that the others are still read."""

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Literal, TypeVar
 
 from switchback.agent.cache.observer import Observations
+from switchback.agent.series.forks import Forks
 from switchback.agent.series.meter import Meter, Part, Settled
 from switchback.agent.series.points import MEMORY, Reading
 from switchback.agent.series.rules import UNLISTED, Rules
@@ -122,7 +123,7 @@ class Source(AgentStream):
         lease_us = min((each.lease_us for each in grant.experiments), default=FOREVER_US)
         self._owned_until_us = self.link.granted_us + lease_us - drift_us(lease_us)
         if self.spool.origin.role == "reader":
-            self.meter = self.meter or Meter(0, 0, set(), 0)
+            self.meter = self.meter or Meter(0, 0, set(), 0, Forks())
         elif grant.uncounted_from_us is None:
             self.meter = None
         elif lapsed:  # Another agent may have owned it in between.
@@ -191,7 +192,8 @@ class Source(AgentStream):
             uncounted_from_us = max(uncounted_from_us, self.meter.increases.read_us or 0)
             if span := self.meter.withheld:
                 self.doubt(span, "")
-        self.meter = Meter(uncounted_from_us, self.listed_us, self._sources.possible, self._born_us)
+        sources = self._sources
+        self.meter = Meter(uncounted_from_us, self.listed_us, sources.possible, self._born_us, sources.forks)
 
     async def until_ready(self, timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
@@ -435,6 +437,7 @@ class Sources:
         self.past = Past()
         self.possible: set[Selector] = set()
         """Those that some source has shown it could match."""
+        self.forks = Forks()
         self._spools = spools
         self._turn, self._large_turn = asyncio.Lock(), asyncio.Lock()
 
