@@ -26,9 +26,9 @@ A, B, C = "a" * 32, "b" * 32, "c" * 32
 
 
 class Story:
-    def __init__(self):
+    def __init__(self, washout_s=0):
         self.ledger = Ledger.empty("c")
-        plan = BlockPlan("e", 0, 1, Arm.CONTROL, START, START + 100 * S, 0, S, 1800 * S, ("x",))
+        plan = BlockPlan("e", 0, 1, Arm.CONTROL, START, START + 100 * S, washout_s * S, S, 1800 * S, ("x",))
         self.at(0, Upgrade(), Open(plan), Join(A, "t", "source", START), Join(B, "t", "source", START))
 
     def at(self, time_s, *records):
@@ -97,6 +97,24 @@ def test_a_doubt_reaches_as_far_as_an_interval_that_touched_it():
     story.report(100, C, CacheReport(tuple(sure)))
     (doubt,) = story.ledger.seal("e", 0).doubts
     assert (doubt.from_us, doubt.to_us) == (START + 20 * S, START + 31 * S)
+
+
+@pytest.mark.parametrize(
+    ("ticks_s", "doubts_s"),
+    [((50, 60), [(0, 1), (13, 28), (91, 100)]), ((100, 110), [(0, 1), (20, 21), (98, 99)])],
+    ids=["in the block", "in the next"],
+)
+def test_a_doubt_takes_in_the_ticks_that_a_gauge_s_sample_inside_it_can_fill(ticks_s, doubts_s):
+    story = Story(washout_s=5)
+    story.at(0, Join(C, "cache", "agent", START))
+    ticks = (*(START + each * S for each in ticks_s), 7 * S)
+    story.report(110, A, CacheReport(source=SourceReport(ticks=ticks)))
+    sure = (
+        Vouch("e", 1, Arm.CONTROL, START + a * S, START + b * S) for a, b in ((1, 20), (21, 98), (99, 100))
+    )
+    story.report(110, C, CacheReport(tuple(sure)))
+    doubts = story.ledger.seal("e", 0).doubts
+    assert [((each.from_us - START) / S, (each.to_us - START) / S) for each in doubts] == doubts_s
 
 
 def stopped_agent(joins_first=(), format=4):

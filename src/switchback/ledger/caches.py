@@ -68,10 +68,16 @@ class Caches(msgspec.Struct, array_like=True):
     a doubt lasts this much longer, and takes in every interval that touched it."""
     restores: Restores = msgspec.field(default_factory=Restores)
     drivers: Drivers = msgspec.field(default_factory=Drivers)
+    longest_reach_us: dict[str, int] = {}
+    """By open block. A gauge's sample fills the ticks on both sides of it, so a doubt in the kept window
+    begins this much sooner and ends this much later. Kept ticks are filled from the kept window's samples."""
 
     def note_interval(self, plan: BlockPlan, interval_us: int) -> None:
         if interval_us > self.longest_interval_us.get(_key(plan), 0):
             self.longest_interval_us[_key(plan)] = interval_us
+
+    def note_reach(self, plan: BlockPlan, reach_us: int) -> None:
+        self.longest_reach_us[_key(plan)] = max(reach_us, self.longest_reach_us.get(_key(plan), 0))
 
     def enrol(self, name: str, born_us: int) -> None:
         while name not in self.known and len(self.known) >= MAX_CACHES:
@@ -156,18 +162,27 @@ class Caches(msgspec.Struct, array_like=True):
                 self.restores.in_doubt(plan.start_us, plan.end_us), self.drivers.doubts(plan)
             )
         )
-        if not (longer_us := self.longest_interval_us.get(_key(plan))):
+        if not (self.longest_interval_us.get(_key(plan)) or self.longest_reach_us.get(_key(plan))):
             return doubts
         return tuple(
             Doubt(cache, *span)
             for cache, own in groupby(doubts, attrgetter("cache"))
-            for span in union((each.from_us, min(each.to_us + longer_us, plan.end_us)) for each in own)
+            for span in union(self._widened(each, plan) for each in own)
         )
+
+    def _widened(self, doubt: Doubt, plan: BlockPlan) -> Span:
+        is_kept = doubt.to_us > plan.start_us + plan.washout_us
+        reach_us = self.longest_reach_us.get(_key(plan), 0) * is_kept
+        longer_us = max(reach_us, self.longest_interval_us.get(_key(plan), 0))
+        from_us = doubt.from_us - reach_us
+        from_us -= from_us % self.tick_us if reach_us else 0
+        return max(from_us, plan.start_us), min(doubt.to_us + longer_us, plan.end_us)
 
     def forget(self, plan: BlockPlan) -> None:
         self.vouched.pop(_key(plan), None)
         self.drivers.forget(plan)
         self.longest_interval_us.pop(_key(plan), None)
+        self.longest_reach_us.pop(_key(plan), None)
 
     def _doubt_namesake(self, name: str, clash: Clash) -> None:
         if (known := self.known.get(name)) and clash.to_us <= (known.retired_us or 0):

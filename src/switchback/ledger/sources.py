@@ -182,6 +182,8 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
     for tally in state.tallies:
         if tally.plan.start_us <= report.time_us < tally.plan.end_us:
             state.caches.note_interval(tally.plan, report.interval_us)
+        if report.ticks and report.ticks[0] < tally.plan.end_us and tally.plan.start_us <= report.ticks[1]:
+            state.caches.note_reach(tally.plan, report.ticks[2])
 
 
 def _leave_open(state: State, stream_id: str, agent: str) -> None:

@@ -100,3 +100,5 @@ class SourceReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """None if it has not changed."""
     stood_by: Annotated[tuple[Uncertain, ...], Meta(max_length=MAX_GROUPS)] = ()
     """From a stream that is not the owner. They are named if the owner reads another process than it does."""
+    ticks: tuple[Instant, Instant, Count] | None = None
+    """The first and the last confirmed tick of a gauge, and how far from any of them its sample may lie."""

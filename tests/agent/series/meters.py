@@ -97,6 +97,7 @@ class Bench:
         """Of the confirmed rows, by metric and block."""
         self.is_suspended = False
         self.ticks_s = defaultdict(list)
+        self.reaches = []
         self.stored, self.unread, self.uncertain = Counter(), [], defaultdict(list)
 
     @property
@@ -146,6 +147,7 @@ class Bench:
                     assert stamp.arm == stamp.block % 2
                     self.values[metric][stamp.block] += values
                     self.ticks_s[metric] += [at_us / S - T for at_us in rows.times_us]
+        self.reaches += (part.ticks for part in settled.parts if part.ticks)
         self.watermark_us = max(self.watermark_us, settled.watermark_us)
         self.unread += settled.unread
         for span in settled.uncertain:

@@ -198,3 +198,12 @@ def test_two_gauges_with_one_name_in_one_scope_add_up():
     for at_s in 10, 20:
         bench.export(*(level("memory.bytes", at_s, 5) | {"description": each} for each in "ab"))
     assert bench.settle().included("memory") == (10, 100)
+
+
+def test_ticks_say_how_far_off_their_samples_were_taken():
+    """So that a cache's doubt can take in all the ticks that a sample from inside it fills."""
+    bench = Bench(MEMORY)
+    for at_s in 77, 87, 97, 107:
+        bench.scrape(at_s, "memory_bytes 5")
+    assert bench.reaches[0] == (us(77), us(86), 5_000_000)
+    assert bench.reaches[-1] == (us(97), us(106), 7_000_001), "a block begins with its own first sample"

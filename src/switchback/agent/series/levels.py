@@ -36,6 +36,8 @@ class Level(NamedTuple):
     value: float
     sound: bool
     """All its samples were taken in the blocks that it lies in."""
+    reach_us: int
+    """None of them was taken further from it than this."""
 
 
 @dataclass
@@ -184,6 +186,7 @@ class Levels:
             set[SeriesRule](),
             period_at(time_us),
         )
+        reaches_us = defaultdict[SeriesRule, int](int)
         for series, samples in self._samples.items():
             times_us = samples.times_us
             after = bisect_left(times_us, time_us + 1)
@@ -203,10 +206,14 @@ class Levels:
                 for at in (after - 1, after)
                 for ends in [(period_at(times_us[at]), period_at(samples.values[at][1]))]
             )
+            value, latest_us = samples.values[index]
+            taken_us = before_us if times_us[index] in samples.ends_us else times_us[index]
             for use in rules.gauge_uses(series):
                 if time_us % use.rule.tick_us == 0:
-                    values[use.rule].append(samples.values[index][0])
+                    values[use.rule].append(value)
+                    reaches_us[use.rule] = max(reaches_us[use.rule], time_us - taken_us, latest_us - time_us)
                     unsound |= {use.rule} if other_block else set()
         for rule, each in values.items():
             total = sum(each) * rule.scale
-            yield Level(rule, time_us, total if math.isfinite(total) else math.nan, rule not in unsound)
+            total = total if math.isfinite(total) else math.nan
+            yield Level(rule, time_us, total, rule not in unsound, reaches_us[rule])

@@ -52,6 +52,8 @@ class Part(NamedTuple):
     time_us: int
     interval_us: int
     """How long before that time a confirmed measurement of these may have finished."""
+    ticks: tuple[int, int, int] | None = None
+    """As in `SourceReport`."""
 
 
 @dataclass
@@ -327,7 +329,10 @@ class Meter:
         ]
         if rows:
             last = settled.parts.pop() if settled.parts else Part([], 0, 0)
-            settled.parts.append(last._replace(rows=last.rows + rows))
+            sound = [each for each in levels if each.sound]
+            reach_us = max((each.reach_us for each in sound), default=0)
+            ticks = (sound[0].time_us, sound[-1].time_us, reach_us) if sound else None
+            settled.parts.append(last._replace(rows=last.rows + rows, ticks=ticks))
         for series, from_us, to_us, why, _, died in self._levels.doubts():
             its_rules = stamps.rules_at(from_us), stamps.rules_at(to_us)
             if died:

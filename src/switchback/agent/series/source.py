@@ -416,7 +416,9 @@ class Source(AgentStream):
         for each in uncertain:
             by_metric[each.metric].append(each)
         named = tuple(reduce(Uncertain.joined, each) for each in by_metric.values())[:MAX_GROUPS]
-        report = SourceReport(part.interval_us, part.time_us, spans, named, self._new_state())
+        report = SourceReport(
+            part.interval_us, part.time_us, spans, named, self._new_state(), ticks=part.ticks
+        )
         self._watch_link()
         self._sent_us = max(self._sent_us, min(self._watermark_us, self._sure_until_us))
         if self._unsent is None:
