@@ -236,10 +236,13 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Errors that flickered were never halted, and could be left to run](bug-flickering-harm.md)
 - [A child that was forked under treatment kept the setting for good](bug-forked-child-keeps-treatment.md)
 - [A pool's workers kept the request that forked them](bug-forked-worker-keeps-its-request.md)
+- [Forked workers counted their parent's past again, or gave one gauge for all](bug-forked-workers-count-their-parent.md)
 - [Workers that were forked together were taken for one process](bug-forked-workers-taken-for-one.md)
 - [Tiny values broke results, and three edits gave false statements](bug-four-small-faults-in-results.md)
 - [A full backup disk could not free itself](bug-full-backup-disk-stays-full.md)
 - [A gain that a launch takes back could ship in a fifth of runs](bug-gain-taken-back-shipped.md)
+- [A new process was missing from a gauge until its first export, unnamed](bug-gauge-before-a-first-export.md)
+- [A gauge's sample from inside a cache's doubt filled included ticks](bug-gauge-sample-in-a-doubt.md)
 - [A gauge that is exported only when set dropped out of the sum, and NaN read as 0](bug-gauge-set-on-change.md)
 - [analyze read a German sheet a thousand times too large](bug-german-sheet-misread.md)
 - [A good backup was replaced by a bad one](bug-good-backup-replaced.md)
@@ -365,6 +368,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Tests were eased, and the manual dropped promises, without a word](bug-tests-and-manual-were-eased.md)
 - [analyze counted a spreadsheet's total as a cluster](bug-total-counted-as-a-cluster.md)
 - [Two deployments under one name retired each other's servers](bug-two-deployments-one-name.md)
+- [Two instruments with one name were counted as one](bug-two-instruments-with-one-name.md)
 - [An edit that was undone before it took effect broke results for good](bug-undone-edit-broke-results.md)
 - [Two caches' drivers with no names counted as one](bug-unnamed-drivers-count-as-one.md)
 - [An unreadable experiment's rows were acknowledged and discarded](bug-unreadable-experiment-drops-rows.md)
