@@ -251,6 +251,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A guardrail was cleared without the blocks that treatment silenced](bug-guardrail-ignored-silenced-blocks.md)
 - [A harmed or doubted guardrail did not stand in the way](bug-guardrail-skipped.md)
 - [`halt` exited with 0 over a cache on treatment](bug-halt-over-a-cache-on-treatment.md)
+- [`halt` through a server of 0.4.0 overlooked a killed driver](bug-halt-through-an-old-server.md)
 - [`halt` passed over a setting that no agent had handed to a successor](bug-halt-trusted-a-successor.md)
 - [`halt` exited with 0 while an `on_flip` setting stayed on treatment](bug-halt-trusts-on-flip-nodes.md)
 - [Grave harm in a washout passed for a cache that was warming up](bug-harm-in-a-washout-seemed-to-fade.md)
@@ -292,6 +293,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Many long cluster names crashed every server for good](bug-many-clusters-crash-the-assigner.md)
 - [Credentials within the limits crashed the workers for good](bug-many-credentials-kill-the-workers.md)
 - [`mark --gone` shut out a healthy node](bug-mark-gone-shuts-out-a-healthy-node.md)
+- [A mark had a healthy agent named missing](bug-mark-names-a-healthy-agent.md)
 - [One large response on a new route cost a healthy service a whole interval](bug-new-route-loses-an-interval.md)
 - [A restart put an observed counter's whole past into one block](bug-observed-counter-counts-its-past.md)
 - [An ended experiment's control was applied over its successor's treatment](bug-old-control-over-next-treatment.md)
@@ -332,6 +334,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cache that only restarted as its agent stopped was retired](bug-restarting-cache-was-retired.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [After one bad bit in a checkpoint, a restore dropped all of a cluster's raw rows](bug-restore-drops-rows-behind-a-bad-state.md)
+- [A restore onto servers of 0.4.0 succeeded, and no cluster could work](bug-restore-onto-old-servers.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
 - [A server that was made for a restore took no halt without a quorum](bug-restore-server-waits-before-listening.md)
 - [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)

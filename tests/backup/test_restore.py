@@ -6,8 +6,10 @@ import threading
 import time
 from contextlib import contextmanager
 
+import msgspec
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 import switchback
 from switchback.api.blocks import Story
@@ -18,6 +20,7 @@ from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.deploy.install import Install
 from switchback.errors import InputError, UnavailableError
+from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
 from tests.fleet.test_live import create
 from tests.server.test_workers import until
 
@@ -180,6 +183,18 @@ def test_damage_and_interruptions_change_nothing(one_server, other, cli, tmp_pat
     assert raw.read_bytes().startswith(whole[raw]) and kept.read_bytes() == whole[kept]
 
     transact = Target.transact
+
+    async def of_the_last_release(self, **call):
+        outcome = await transact(self, **call)
+        for key, entry in outcome.entries.items():
+            if key.startswith(SERVERS):
+                heartbeat = replace(decode_heartbeat(entry.value), reads_format=3)
+                outcome.entries[key] = type(entry)(msgspec.msgpack.encode(heartbeat), entry.revision)
+        return outcome
+
+    with monkeypatch.context() as patch, pytest.raises(InputError, match="s1 runs an earlier release"):
+        patch.setattr(Target, "transact", of_the_last_release)
+        restore(BackupFolder(folder), other, None, None, "me", print)
 
     async def cut_short(self, **call):
         outcome = await transact(self, **call)

@@ -5,7 +5,7 @@ import pytest
 
 from switchback.ledger import calls, sealing
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Deliver, Leave
+from switchback.ledger.records import Deliver, Leave, Mark
 from switchback.wire.batch import decode_batch, encode_batch
 from switchback.wire.node_report import NodeReport
 from switchback.wire.vouch import CacheReport, CallId
@@ -40,6 +40,18 @@ def test_a_block_waits_for_the_clients_of_an_agent_that_has_left(serves_apps, le
     driver.ledger = Ledger.restore(driver.ledger.checkpoint())
     assert driver.at(seals_s - 0.1).seal() == []
     assert sealing.next_step_us(driver.ledger.state, 0) == T0 + seals_s * S
+    assert len(driver.at(seals_s).seal()) == 1
+
+
+@pytest.mark.parametrize(("serves_apps", "seals_s"), [(True, 618), (False, 613)])
+def test_a_mark_waits_until_an_agent_with_clients_is_due_to_report(serves_apps, seals_s):
+    driver = Driver()
+    driver.open(0, block_us=600 * S)
+    driver.join(A)
+    last = batch_of(A, 599, CacheReport(node=NodeReport(serves_apps=serves_apps)))
+    driver.at(604).apply(Deliver(msgspec.msgpack.encode(last), 0, False))
+    driver.at(606).apply(Mark(A, False, "me"))
+    assert driver.at(seals_s - 0.1).seal() == []
     assert len(driver.at(seals_s).seal()) == 1
 
 

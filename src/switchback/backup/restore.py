@@ -29,6 +29,7 @@ from switchback.errors import FormatError, InputError, UnavailableError
 from switchback.ledger import lost
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Step
+from switchback.ledger.seal import LATEST_FORMAT
 from switchback.ledger.shards import FIRST, start_of
 from switchback.log.chain import HEADS, SPLITS, Head, LogWriter, decode_head
 from switchback.log.lanes import UNKNOWN_KEEPS_S, chapter_lane
@@ -44,6 +45,7 @@ from switchback.segments.bucket import Bucket
 from switchback.segments.store import PackGroup
 from switchback.server.catalog.catalog import CATALOG, CREDENTIALS, EXPERIMENTS, restoration_puts
 from switchback.server.catalog.restore_state import RESTORE, Restoration, restoration_in
+from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
 from switchback.spans import Spans, union
 
 OWNER = "(restore)"
@@ -131,6 +133,7 @@ async def _restore(
 ) -> Restored:
     async with contextlib.AsyncExitStack() as cleanup:
         target, snapshot = Target(install, cleanup), backup.snapshot
+        await _check_releases(target, install)
         begun = await _begin(target, backup)
         state, guard = restoration_in(begun), {RESTORE: begun.revision_of(RESTORE)}
         try:
@@ -170,6 +173,18 @@ async def _restore(
         if (loss := history.loss) and loss.restored_us == state.at_us
     ]
     return Restored(backup.id, snapshot.at_us, state.at_us, len(histories), ended)
+
+
+async def _check_releases(target: Target, install: Install) -> None:
+    """The ledgers that a restore writes are in the latest format."""
+    entries = (await target.transact(read=[SERVERS])).entries
+    for server in install.manifest().servers:
+        entry = entries.get(SERVERS + server.name)
+        if entry and decode_heartbeat(entry.value).reads_format < LATEST_FORMAT:
+            raise InputError(
+                f"{server.name} runs an earlier release, which could not read what this one restores. "
+                "Upgrade the servers, or run their own release's `restore`. Nothing was changed."
+            )
 
 
 async def _begin(target: Target, backup: Backup) -> Outcome:

@@ -91,7 +91,7 @@ def due(
 
 def awaited(state: State, plan: BlockPlan, queued: Container[str] = (), blind_us: float = 0) -> Iterator[str]:
     """The streams that the block must still wait for. Silence is normal until a report is overdue."""
-    early, end_us = state.at_us < _reported_us(plan) + AWAY_US, plan.end_us
+    early, end_us = state.at_us < _reported_us(plan) + _clients_us(state, plan) + AWAY_US, plan.end_us
     for stream_id, stream in state.roster.streams.items():
         if stream.watermark_us < end_us and stream.owes(plan):
             patience_us = AWAY_US if stream.marked else max(AWAY_US, plan.missing_after_us) + blind_us
@@ -180,10 +180,17 @@ def note_report(state: State, stream: RosterEntry, until_us: float, held_back_us
 
 
 def _soonest_us(state: State, plan: BlockPlan) -> int:
-    """An agent hands out stamps until its next report is due, and a request may end long after its stamp."""
+    return plan.end_us + _clients_us(state, plan) + NEWBORN_WAIT_US
+
+
+def _clients_us(state: State, plan: BlockPlan) -> int:
+    """The time that agents' clients have after the block, and by which those agents' reports lag.
+
+    An agent hands out stamps until its next report is due, and a request may end long after its stamp.
+    """
     since_us = plan.start_us - LONGEST_REQUEST_US - BATCH_INTERVAL_US
     has_clients = state.served_apps_us is not None and state.served_apps_us >= since_us
-    return plan.end_us + RECORD_WINDOW_US * has_clients + NEWBORN_WAIT_US
+    return RECORD_WINDOW_US * has_clients
 
 
 def _reported_us(plan: BlockPlan) -> int:

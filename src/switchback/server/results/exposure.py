@@ -51,13 +51,15 @@ class Reach(msgspec.Struct, frozen=True):
     cluster: str
     owing: list[Owing]
     flippers: list[str]
-    """The nodes with `on_flip` that are not connected, and whose release confirms nothing."""
+    """Nodes with `on_flip` that are not connected, and whose release confirms nothing. Then `repeated`."""
     away: int
     named: list[str]
     """How many other nodes that hand out arms are not connected, and the first few."""
     unconfirmed: list[Unconfirmed] = []
     driver_troubles: list[str] = []
     """For `status`."""
+    repeated: int = 0
+    """So many of `unconfirmed` end `flippers` too, which is all that a server of 0.4.0 reads."""
 
 
 def reach_of(shard: OwnedShard) -> Reach:
@@ -77,7 +79,11 @@ def reach_of(shard: OwnedShard) -> Reach:
             elif entry.role in ("app", "cache"):
                 others.append(entry.node)
     unconfirmed, troubles = list(_unconfirmed(state, shard.senders.by_stream)), list(_driver_troubles(state))
-    return Reach(state.cluster, owing, flippers, len(others), others[:NAMED_STREAMS], unconfirmed, troubles)
+    stuck = sorted({each.node for each in unconfirmed if each.failure or not each.connected})
+    named = others[:NAMED_STREAMS]
+    return Reach(
+        state.cluster, owing, flippers + stuck, len(others), named, unconfirmed, troubles, len(stuck)
+    )
 
 
 def _unconfirmed(state: State, connected: Collection[str]) -> Iterator[Unconfirmed]:
@@ -147,10 +153,8 @@ def exposures(
             handed_over = taken if owing.has_agent and not (owing.failure or owing.has_trouble) else set()
             if (ours - handed_over).intersection(owing.settings):
                 yield _of_cache(cluster, owing)
-        for each in [
-            *reach.unconfirmed,
-            *(Unconfirmed(n, history.name, 0, False, "") for n in reach.flippers),
-        ]:
+        flippers = reach.flippers[: len(reach.flippers) - reach.repeated]
+        for each in [*reach.unconfirmed, *(Unconfirmed(n, history.name, 0, False, "") for n in flippers)]:
             if each.experiment == history.name and not 0 < each.ended_us < history.experiment.start_us:
                 yield _of_node(cluster, each)
         if reach.away:
