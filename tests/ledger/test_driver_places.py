@@ -4,7 +4,8 @@ import itertools
 
 import pytest
 
-from switchback.ledger.records import Leave, Mark
+from switchback.ledger.lost import farewells
+from switchback.ledger.records import Join, Leave, Mark
 from switchback.wire.vouch import Launch
 from tests.ledger.driver import plan
 from tests.ledger.test_drivers import Caches, Cluster, us
@@ -233,4 +234,15 @@ def test_a_crashed_driver_is_not_missed_after_its_replacement_has_restarted():
     cluster.report("third", (196, 200), **said)
     cluster.apply(Mark("crashed", True, None))
     cluster.report("third", (200, 210), owed=False, called=205, **said)
+    assert (cluster.state.caches.drivers.missed("e"), cluster.debtors()) == ([], [])
+
+
+@pytest.mark.parametrize("said", [{"name": "a"}, {"stands_alone": True}], ids=["named", "unnamed"])
+def test_a_restore_forgives_no_driver(said):
+    (cluster := Cluster()).report("a", (50, 70), (60, 70), **said)
+    for record in farewells(cluster.ledger):
+        cluster.apply(record)
+    assert (len(cluster.state.caches.drivers.missed("e")), cluster.debtors()) == (1, ["a"])
+    cluster.apply(Join("a", "a", "cache", us(50)))
+    cluster.report("a", (70, 80), owed=False, **said)
     assert (cluster.state.caches.drivers.missed("e"), cluster.debtors()) == ([], [])

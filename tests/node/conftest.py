@@ -48,7 +48,13 @@ def platform(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Platfo
     context.load_cert_chain(tmp_path / "server.pem")
 
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        session = Session(platform, lambda data: writer.is_closing() or writer.write(data))
+        def write(data: bytes) -> None:
+            if threading.current_thread() is not thread:  # OpenSSL crashes if two threads write at once.
+                loop.call_soon_threadsafe(write, data)
+            elif not writer.is_closing():
+                writer.write(data)
+
+        session = Session(platform, write)
         with contextlib.suppress(OSError, asyncio.CancelledError):
             while data := await reader.read(1 << 16):
                 session.feed(data)

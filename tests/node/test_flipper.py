@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US as S
 from switchback.node.driver import Reach
+from switchback.node.flipper import OtherSettingError
 from switchback.wire import messages as wire
 from switchback.wire.batch import decode_batch
 from switchback.wire.stamp import Status
@@ -247,3 +248,20 @@ async def test_an_idle_parent_s_word_to_its_children_holds_until_it_ends():
             assert parent.agrees_with(calls)
         await node.stream.restore_control(1)
         assert not parent.is_driving
+
+
+@simulated
+async def test_the_control_that_follows_a_treatment_for_other_settings_undoes_no_other_experiment():
+    with World() as world:
+        ours, other = run(1, 0, [1] * 3, {"pool": 4}, {"pool": 8}), run(1, 0, [1], {"x": 0}, {"x": 1})
+        grant(world, ("ours", 0, (ours,), False), ("other", 5, (other,), False))
+        pools = []
+
+        async def apply(_, arm, settings):
+            if arm == "treatment" and "pool" not in settings:
+                raise OtherSettingError
+            pools.append(settings["pool"] if arm == "treatment" else 4)
+
+        await world.ready_node(apply=apply)
+        await asyncio.sleep(8)
+        assert pools[-2:] == [4, 8]

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from switchback.ledger.records import Deliver, Mark
+from switchback.ledger.records import RESTORE, Deliver, Mark
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
@@ -41,7 +41,7 @@ def end_driver(state: State, stream_id: str, mark: Mark | None = None) -> None:
     if debtor.shared and not debtor.finished:
         restores.assume_restore(state.at_us)
     state.debts.end(stream_id, state.at_us, is_dead=mark is None)
-    if mark and mark.by:
+    if mark and mark.by and mark.by != RESTORE:
         retire(state, debtor.node)
 
 

@@ -9,7 +9,7 @@ none that is on the roster is waited for.
 from collections.abc import Iterable
 
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Mark, Record, Upgrade
+from switchback.ledger.records import RESTORE, Mark, Record, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
@@ -47,7 +47,7 @@ def catch_up(ledger: Ledger, sealed: Iterable[BlockPlan]) -> None:
 def farewells(ledger: Ledger) -> list[Record]:
     """A stream that lives on is back on the roster as soon as it connects. Its dedupe mark stays."""
     roster = ledger.state.roster
-    marks = (Mark(stream, gone=True, by="restore") for stream in roster.streams if roster.active(stream))
+    marks = (Mark(stream, gone=True, by=RESTORE) for stream in roster.streams if roster.active(stream))
     return [Upgrade(LATEST_FORMAT), *marks]
 
 

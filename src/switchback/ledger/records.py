@@ -56,6 +56,10 @@ class Leave(_Record, frozen=True, tag=5):
     lost_until_us: int | None
 
 
+RESTORE = "restore"
+"""Who makes the marks of a restore. Unlike an operator, it answers for no node."""
+
+
 class Mark(_Record, frozen=True, tag=6):
     """Stop waiting for a stream until it is heard again. If it is gone, it also leaves the roster."""
 

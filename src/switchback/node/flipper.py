@@ -103,6 +103,8 @@ class Flipper:
         """The last call for each experiment, whatever became of it."""
         self._last_restore_us: int | None = None
         self._tried: set[str] = set()
+        self._on_treatment: set[str] = set()
+        """The experiments whose last call that succeeded was for treatment."""
         self._held_back = False
         """Its last report stopped short at `sure_us`, so a block may be waiting for the rest."""
         self._reviewed_us = 0
@@ -421,7 +423,7 @@ class Flipper:
         self._post()
         try:
             async with notices.announce() if notices else contextlib.nullcontext():
-                await self._apply(name, choice.arm.label, choice.settings)
+                await self._call(name, choice)
         except OtherSettingError as error:
             _log.warning("on_flip is taken not to drive %s: %s", name, error)
             self.ignored = dict([*self.ignored.items(), (name, set(choice.settings))][-MAX_EXPERIMENTS:])
@@ -454,6 +456,23 @@ class Flipper:
         if stopped or self.rests:  # A machine that is cut off may not have heard of it.
             self.note_restore(began_us)
             self.has_news |= name not in self._retries
+
+    async def _call(self, name: str, choice: Choice) -> None:
+        """A callback may act on the arm before it finds that it lacks a setting. So control comes last."""
+        try:
+            await self._apply(name, choice.arm.label, choice.settings)
+        except OtherSettingError as error:
+            if name in self._on_treatment:
+                raise RuntimeError(*error.args) from error
+            if choice.arm is Arm.TREATMENT:
+                for other in self._running:
+                    if isinstance(self._applied.get(other), Choice) and not self._is_stopped(other):
+                        self._set(other, Status.APPLYING)
+                await self._apply(name, Arm.CONTROL.label, self._controls[name].settings)
+            raise
+        self._on_treatment.discard(name)
+        if choice.arm is Arm.TREATMENT:
+            self._on_treatment.add(name)
 
     def _set(self, name: str, state: Choice | Status) -> None:
         self._applied[name] = state

@@ -8,12 +8,13 @@ its own copies of the sockets and locks, and keeps the rest for ever, untouched.
 import asyncio
 import contextlib
 import copy
+import inspect
 import os
 import selectors
 import ssl
 import threading
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from math import ceil, inf
 from pathlib import Path
 from time import monotonic
@@ -159,11 +160,23 @@ class Runtime:
             folder.release()
 
 
+_WHOLE_READS = frozenset(("keys", "values", "items", "copy", "pop", "popitem", "setdefault"))
+
+
 class _Watched(dict[str, Any]):
     """Settings that note what is asked of them."""
 
     was_read = False
     lacked: KeyError | None = None
+
+    def __getattribute__(self, name: str) -> Any:
+        if name in _WHOLE_READS and self:
+            self.was_read = True
+        return super().__getattribute__(name)
+
+    def __iter__(self) -> Iterator[str]:
+        """With this, `dict(settings)` and `**settings` ask for `keys` too."""
+        return iter(self.keys())
 
     def __getitem__(self, key: str) -> Any:
         self.was_read |= key in self
@@ -224,14 +237,21 @@ class CallbackThread:
         try:
             try:
                 with self._app_loops.watching():
-                    self._on_flip(experiment, arm, settings)
+                    _check_done(self._on_flip(experiment, arm, settings))
             except KeyError:  # Only a second call can tell whose, as the app is owed a plain dict at first.
-                self._on_flip(experiment, arm, watched)
+                _check_done(self._on_flip(experiment, arm, watched))
         except BaseException as error:
             kind = OtherSettingError if error is watched.lacked and not watched.was_read else RuntimeError
             failure = kind(f"on_flip raised {error!r}")
             failure.__cause__ = error
         done.get_loop().call_soon_threadsafe(_settle, done, failure)
+
+
+def _check_done(result: object) -> None:
+    if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+        if inspect.iscoroutine(result):
+            result.close()
+        raise TypeError(f"it returned a {type(result).__name__} instead of applying the settings")
 
 
 def _settle(done: asyncio.Future[None], failure: Exception | None) -> None:
