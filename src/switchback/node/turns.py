@@ -1,0 +1,50 @@
+"""Taking turns on a socket that `on_flip` uses, which a fork may have shared with other processes.
+
+They all call `on_flip` at the same flip, and would read each other's replies. A POSIX lock belongs to a
+process, so one on the socket itself keeps them apart, and never waits on a socket that is not shared.
+"""
+
+import contextlib
+import fcntl
+import os
+import socket
+import time
+
+LONGEST_WAIT_S = 3.0
+"""The holder may be stuck, and control must still be restored before an exit's time is up."""
+POLL_S = 0.002
+
+
+class Turns:
+    def __init__(self) -> None:
+        self._held: set[tuple[int, int]] = set()
+        """Descriptors, with their inodes."""
+
+    def before(self, function: object) -> None:
+        """For each function in C that the callback is about to call."""
+        owner = getattr(function, "__self__", None)
+        if issubclass(type(owner), socket.SocketType) and getattr(function, "__name__", "").startswith(
+            "send"
+        ):
+            with contextlib.suppress(OSError):
+                self._take(socket.SocketType.fileno(owner))  # type: ignore[arg-type]
+
+    def _take(self, descriptor: int) -> None:
+        if (held := (descriptor, os.fstat(descriptor).st_ino)) in self._held:
+            return
+        self._held.add(held)
+        end_s = time.monotonic() + LONGEST_WAIT_S
+        while time.monotonic() < end_s:
+            try:
+                fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return
+            except BlockingIOError:
+                time.sleep(POLL_S)
+
+    def end(self) -> None:
+        """A descriptor may have been closed since, and be another file's by now."""
+        while self._held:
+            descriptor, inode = self._held.pop()
+            with contextlib.suppress(OSError):
+                if os.fstat(descriptor).st_ino == inode:
+                    fcntl.lockf(descriptor, fcntl.LOCK_UN)
