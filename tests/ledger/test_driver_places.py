@@ -6,9 +6,12 @@ import pytest
 
 from switchback.ledger.lost import farewells
 from switchback.ledger.records import Join, Leave, Mark
+from switchback.schedule.changes import create, end_by_restore
+from switchback.server.ingest.owed import owed_controls
 from switchback.wire.vouch import Launch
 from tests.ledger.driver import plan
 from tests.ledger.test_drivers import Caches, Cluster, us
+from tests.schedule.world import experiment
 
 
 def known_issue(reason):
@@ -246,3 +249,15 @@ def test_a_restore_forgives_no_driver(said):
     cluster.apply(Join("a", "a", "cache", us(50)))
     cluster.report("a", (70, 80), owed=False, **said)
     assert (cluster.state.caches.drivers.missed("e"), cluster.debtors()) == ([], [])
+
+
+@pytest.mark.parametrize(("restored_s", "offered"), [(900, ["e"]), (1100, [])])
+def test_no_control_is_applied_for_an_experiment_that_ended_in_the_lost_history(restored_s, offered):
+    (cluster := Cluster()).report("a", (50, 70), (60, 70), name="cache-a")
+    for record in farewells(cluster.at(restored_s).ledger):
+        cluster.apply(record)
+    history = create({}, experiment(name="e", start_us=us(0)), us(-60), "", "")[0]
+    histories = {"e": end_by_restore(history, {}, us(restored_s))}
+    cluster.report("again", (1200, 1201), name="cache-a", owed=False)
+    assert [each.experiment for each in owed_controls(cluster.state, histories, "again")] == offered
+    assert cluster.debtors() == ["cache-a"]

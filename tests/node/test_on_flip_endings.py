@@ -363,3 +363,35 @@ os.wait()
 """
     stream = run(f"os.chdir({str(spools)!r})" + program).stdout.split()[0]
     assert [path.stat().st_uid for path in spools.glob(f"*/cache-01/*-{stream}")] == [65534]
+
+
+POOL = """
+import concurrent.futures, threading
+pool = concurrent.futures.ThreadPoolExecutor()
+def apply(arm): pool.submit(os.write, 1, f"{arm} ".encode()).result()
+def outlive():
+    while not concurrent.futures.thread._shutdown:
+        time.sleep(0.01)
+"""
+LOCK = """
+import threading
+lock = threading.Lock()
+def apply(arm):
+    with lock:
+        os.write(1, f"{arm} ".encode())
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="on_flip cannot run, or the SDK sees no exit")
+@pytest.mark.parametrize(
+    ("setup", "ending"),
+    [
+        (POOL, "threading.Thread(target=outlive).start()"),
+        (LOCK, "with lock: os._exit(0)"),
+        (PRINT + "from os import _exit\n", "_exit(0)"),
+    ],
+    ids=["a pool after the main thread", "os._exit under its lock", "_exit imported before connect"],
+)
+def test_an_exit_that_takes_away_what_on_flip_needs_restores_control(platform, setup, ending):
+    impatient = "import switchback.node.process\nswitchback.node.process.EXIT_TIMEOUT_S = 1\n"
+    assert run(impatient + setup + CONNECT + ending).stdout == "treatment control "

@@ -26,6 +26,8 @@ def _owed(state: State, histories: Mapping[str, History], stream: str) -> Iterat
             if key == stream and (history.halted_us is None or state.at_us < history.end_us):
                 continue
             grid = history.experiment
+            if history.loss and history.loss.restored_us == debtor.ended_us >= grid.end_us:
+                continue  # The lost history may have paid this, and shipped the treatment since.
             last_us = min(
                 history.stopped_us or history.halted_us or grid.end_us, debtor.ended_us or grid.end_us
             )
