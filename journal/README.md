@@ -225,6 +225,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Three orderly endings left the stream open](bug-ending-leaves-the-stream-open.md)
 - [The guard would have misread the log of etcd 3.7](bug-etcd-37-entries-misread.md)
 - [An orderly exit dropped requests that were served](bug-exit-drops-served-requests.md)
+- [Three kinds of exit leave treatment on](bug-exit-takes-away-what-on-flip-needs.md)
 - [`export` replaced the only copy of expired rows with an empty file](bug-export-destroys-earlier-rows.md)
 - [`export` failed for long names](bug-export-fails-on-long-names.md)
 - [A server that its Valkey cluster called failed went on serving under either label](bug-failed-cluster-server-still-serves.md)
@@ -265,7 +266,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`--hits` included another server's past, and named no gap](bug-hits-across-gaps.md)
 - [A hung target was not named, and a dead one went on counting in gauges](bug-hung-and-dead-targets.md)
 - [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
+- [An idle forked child took its parent's replies](bug-idle-child-takes-its-parent-s-replies.md)
 - [A first retention deleted what young blocks needed](bug-idle-pins-expire-young-blocks.md)
+- [A callback that had applied treatment was taken not to drive it](bug-ignored-callback-leaves-treatment-on.md)
 - [Importing a server's code turned `_created` off for the whole process](bug-import-turns-off-created.md)
 - [An incident before the start, or the harm itself, was taken for usual](bug-incident-before-the-start-was-usual.md)
 - [An incident on control gave later harm cover](bug-incident-covered-later-harm.md)
@@ -294,6 +297,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Credentials within the limits crashed the workers for good](bug-many-credentials-kill-the-workers.md)
 - [`mark --gone` shut out a healthy node](bug-mark-gone-shuts-out-a-healthy-node.md)
 - [A mark had a healthy agent named missing](bug-mark-names-a-healthy-agent.md)
+- [A neighbour's exit undid a machine's setting under included requests](bug-neighbour-s-exit-undoes-a-machine-s-setting.md)
 - [One large response on a new route cost a healthy service a whole interval](bug-new-route-loses-an-interval.md)
 - [A restart put an observed counter's whole past into one block](bug-observed-counter-counts-its-past.md)
 - [An ended experiment's control was applied over its successor's treatment](bug-old-control-over-next-treatment.md)
@@ -334,10 +338,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cache that only restarted as its agent stopped was retired](bug-restarting-cache-was-retired.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [After one bad bit in a checkpoint, a restore dropped all of a cluster's raw rows](bug-restore-drops-rows-behind-a-bad-state.md)
+- [A restore forgave every `on_flip` node](bug-restore-forgives-drivers.md)
 - [A restore onto servers of 0.4.0 succeeded, and no cluster could work](bug-restore-onto-old-servers.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
 - [A server that was made for a restore took no halt without a quorum](bug-restore-server-waits-before-listening.md)
 - [Raw rows were deleted long after retention was turned off](bug-retention-off-still-deletes.md)
+- [A callback that returned a coroutine counted as applied](bug-returned-coroutine-counts-as-applied.md)
 - [A reused seed address made the agent drive another deployment](bug-reused-seed-address.md)
 - [A record call that was written anew counted again at another agent](bug-rewritten-call-counts-twice.md)
 - [In a rolling upgrade, some clusters stopped sealing](bug-rolling-upgrade-stops-clusters.md)
