@@ -288,6 +288,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a reboot, late Hellos set fleet time back](bug-late-hello-sets-time-back.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
 - [An agent that left cleared the debt of the one that stayed](bug-leaving-agent-cleared-the-debt.md)
+- [Spells without treatment keep real harm from its final halt](bug-lesser-spells-keep-harm-from-its-halt.md)
 - [A cluster that was left alone seemed to have carry-over](bug-lone-cluster-seemed-to-carry-over.md)
 - [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
 - [A long request across an agent's flip was included under the other arm](bug-long-request-across-a-flip.md)
@@ -365,6 +366,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Requests that outlasted their block took their harm to the other arm](bug-slow-requests-charged-to-control.md)
 - [Slow disks or a slow store stopped writes and seals altogether](bug-slow-stores-stop-everything.md)
 - [A node on a slow uplink never delivered its backlog, and held every seal](bug-slow-uplink-holds-every-seal.md)
+- [In a washout, any slowdown excused a hang](bug-slowdown-excused-a-hang.md)
 - [Many quiet nodes on one crowded uplink never delivered their backlog](bug-small-batches-never-drain.md)
 - [The SDK missed broken responses, and dropped some numbers and labels](bug-small-losses-in-the-sdk.md)
 - [Deltas in a split export were answered with 200 and dropped](bug-split-deltas-dropped.md)

@@ -12,4 +12,5 @@ that had begun inside another's block, resumed treatment after 15 minutes and ne
 **What is left.** In an experiment's first blocks, what is usual may be only in the old watch's memory. That is so if it began inside another's block, or its nodes began with it. Harm that has not been
 suspended when the watch moves is then learned as usual, until the next block on control corrects that. The open block's own sums would not help, as they hold nothing from before the start.
 
-**Tests.** `test_a_watch_that_takes_over_harm_suspends_at_its_second_report`, and the last two in `tests/halting/test_after_incidents.py`, of which the last is expected to fail.
+**Tests.** `test_a_watch_that_takes_over_harm_suspends_at_its_second_report`, and `test_a_watch_that_takes_over_a_suspension_and_knows_nothing_usual_learns_it_from_control`.
+`test_harm_that_begins_as_the_watch_moves_in_a_first_block_is_withdrawn` is expected to fail.

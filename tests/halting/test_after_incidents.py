@@ -137,3 +137,23 @@ async def test_harm_that_begins_as_the_watch_moves_in_a_first_block_is_withdrawn
     rig.watch = HarmWatch(rig.core, rig, rig.watch._reader)
     await rig.run_until(450)
     assert suspensions(rig)
+
+
+async def beside_lesser_harm(metric, well, block_s, other_block_s, size):
+    """The other experiment makes it three times as bad, and is not watched."""
+    rig = Rig(lambda _, __, on: {"m": (100, well * (1 + 2 * ("other" in on)) * (size if "x" in on else 1))})
+    other = {"first": "CT", "auto_halt": False, "block_us": other_block_s * S, "blocks": 400}
+    await rig.catalog.create(plan("other", 0, {"m": PLAIN}, **other))
+    await rig.catalog.create(plan("x", 240, {"m": metric}, first="CT", block_us=block_s * S, blocks=400))
+    while not rig.trips and rig.second < 7200:
+        await rig.run_until(rig.second + 100)
+    return rig
+
+
+async def test_lesser_spells_without_treatment_do_not_keep_a_far_greater_harm_from_its_halt():
+    assert (await beside_lesser_harm(PLAIN, 20.5, 300, 120, 15)).trips
+
+
+@pytest.mark.xfail(strict=True, reason="the limit is also broken without treatment, so no recovery is proof")
+async def test_harm_is_halted_though_something_else_keeps_breaking_its_limit():
+    assert (await beside_lesser_harm(LIMITED, 0.02, 300, 120, 4)).trips

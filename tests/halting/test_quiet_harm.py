@@ -180,3 +180,13 @@ def test_a_watch_that_takes_over_harm_suspends_at_its_second_report():
     for second in 610, 620:
         suspensions, _ = suspender.look(history, reading(1000, 80), T0 + second * S)
     assert suspensions
+
+
+@pytest.mark.parametrize("every_s", [10, 30])
+@pytest.mark.parametrize(
+    ("slower", "left", "suspended"), [(1.9, 0.25, True), (1.9, 0.5, False), (3, 0.35, False)]
+)
+def test_a_slowdown_in_a_washout_excuses_only_the_traffic_that_it_explains(slower, left, suspended, every_s):
+    latency, requests = from_second(600, 10, 10 * slower), from_second(600, 100, 100 * left)
+    run = live(PLAIN, latency, 750, requests, every_s=every_s, washout_us=1800 * S)
+    assert bool(run.spans_s) == suspended

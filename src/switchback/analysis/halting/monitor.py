@@ -10,6 +10,7 @@ Arrays are by cluster and signal, and times are in seconds.
 
 import numpy as np
 
+from switchback.analysis.halting.background import Background
 from switchback.analysis.halting.bars import FACTOR, Bars
 from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.cells import Cells
@@ -64,6 +65,8 @@ class Monitor:
         self._full_s = np.full(shape, float(FULL_S))
         self._looked_s = now_s
         self._score_s, self._quiet_s = np.zeros(shape), np.full(shape, MOST_CREDIT_S, float)
+        self._unexplained_s = np.zeros(clusters)
+        """The score that traffic would have if its callers were not slowed."""
         self._recent = np.zeros((2, *shape))
         self._while_treated = np.zeros((2, *shape))
         """As `_recent`, but over `FLICKER_S`, and only of treatment."""
@@ -85,6 +88,7 @@ class Monitor:
         """Treatment began in a bad spell, and may yet end it."""
         self._passed = np.full((HABIT_SPELLS, 2, *shape), -np.inf)
         """The end and the length of the latest bad spells that passed by themselves."""
+        self._background = Background(shape)
         self._clockwork, self._any_treated_s = Clockwork(), -np.inf
         self.tally, self._age_s = Tally(), np.full(shape, np.nan)
         """The spells that have ended, and the time on treatment before the present one."""
@@ -129,9 +133,10 @@ class Monitor:
 
     @property
     def slowed(self) -> Flags:
-        """By cluster: something like a latency has risen as far as traffic must fall to be bad."""
-        risen = self._level > self.traffic.factor[:, None] * self.bars.usual
-        return np.asarray((risen & (self.bars.sign > 0) & ~self.bars.is_share).any(axis=1))
+        """By cluster: something like a latency has risen far enough to explain a bad loss of traffic."""
+        return np.asarray(
+            (self._slowdown() > self.traffic.factor) & (self._unexplained_s < self.traffic.score_s)
+        )
 
     @property
     def mended(self) -> Flags:
@@ -202,23 +207,27 @@ class Monitor:
         self._while_treated[:, treated] *= np.exp(-passed_s / FLICKER_S)
         self._while_treated[:, treated] += reading[:2, treated]
         settled = (~treated & (now_s - flipped_s >= SETTLED_S))[:, None]
-        self.bars.set_for(reading, treated, self.calm, self.traffic)
+        self.bars.set_for(reading, treated, self.calm, self._background.least_gap, self.traffic)
         self._accept(settled)
 
         requests, worked_s = self._of_traffic(reading[:2])
         self.traffic.hear(requests, worked_s)
         self._full_s = np.where(self.bars.traffic & ~self.bad, self.traffic.score_s[:, None], self._full_s)
         self._score_s = (self._score_s + self._credit_s(reading)).clip(0, self._full_s)
+        missing_s = worked_s - over(requests * self._slowdown(), self._of_traffic(self.bars.bar))
+        self._unexplained_s = (self._unexplained_s + np.nan_to_num(missing_s)).clip(0, self.traffic.score_s)
         self._quiet_s[heard] = 0
         full, calm, was_bad = self._score_s >= self._full_s, self.calm, self.bad
         self.bad = (was_bad | full) & ~calm
         self.last_bad_s[full & heard] = now_s
         self._note_ages(was_bad, treated[:, None], flipped_s[:, None])
         self._note_jobs(was_bad, treated)
+        self._background.note_ends(was_bad & ~self.bad, self.worst, self.spells, now_s)
         self._note_course(calm)
         self._bad_untreated_s = (self._bad_untreated_s + passed_s) * (self.bad & settled)
         kept = np.exp(-2 * passed_s / TESTED_S)
         self._bad_untreated = (self._bad_untreated * kept + reading) * (self.bad & settled)
+        self._background.hear(self.bars.sign * (over(*self._bad_untreated[:2]) - self.bars.usual), now_s)
         self.found_bad &= ~(heard & calm & ~np.isnan(self.bars.bar))
         self._note_spells(was_bad, treated[:, None], flipped_s[:, None], passed_s)
         self.began_s[calm] = now_s
@@ -232,6 +241,12 @@ class Monitor:
     def _of_traffic(self, values: Floats | Flags) -> Floats:
         """Its column, or zeros if it is not watched."""
         return np.asarray(values[..., self.bars.traffic].sum(axis=-1), float)
+
+    def _slowdown(self) -> Floats:
+        """By cluster, the most times its usual level that anything like a latency is."""
+        like_latency = (self.bars.sign > 0) & ~self.bars.is_share
+        risen = over(self._level, self.bars.usual * like_latency)
+        return np.asarray(np.fmax.reduce(risen, axis=1, initial=1))
 
     def _beyond(self, bar: Floats) -> Floats:
         return np.asarray(self.bars.sign * (self._level - bar))

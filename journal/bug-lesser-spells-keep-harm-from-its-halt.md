@@ -1,0 +1,17 @@
+# Spells without treatment keep real harm from its final halt
+
+**Found by** a model developer, with random pairs of experiments on one cluster. It is fixed where those spells are the lesser by far, and open otherwise.
+
+**How it showed.** One experiment was three times slower, and another fifteen times. The second was suspended 30 times in three hours and never halted. With a limit that both break, that was always so.
+Without one, it came with [the fix that keeps the bar at twice the usual level](bug-incident-covered-later-harm.md).
+
+**Cause.** The first one's spells hid each recovery, or passed for the harm's return without treatment, which takes its evidence away.
+
+**Fix.** `analysis/halting/background.py`. After a spell that is twice as far from usual as any of the last hour's without treatment, the bar stands just above those for an hour.
+That needs two spells which treatment did not cause. Lesser harm can run for that hour.
+
+**What lost.** Raising the bar above grave spells too: fourfold harm then ran for an hour in all, where it had been ten minutes.
+
+**What is left.** A limit is never raised, nor is the bar where the other spells are grave or nearly as bad. Each spell is then withdrawn, but none is proof. Counting them all the same would halt the harmless neighbour of a harmful experiment.
+
+**Tests.** The last two in `tests/halting/test_after_incidents.py`, of which the last is expected to fail.
