@@ -161,7 +161,7 @@ def test_a_gauge_that_alone_falls_silent_late_in_a_hold_is_not_cleared():
     gauge = Metric("lower", margin_percent=5, gauge="mean")
     assert analyze(beside(HELD, 5.0, gauge)).verdict == "better"
     found = analyze(beside(HELD, 5.0, gauge, shown=stay(1) <= 30))
-    assert found.verdict == "withheld" and "a cluster fell silent in a long hold" in found.headline
+    assert found.verdict == "withheld" and "measurements fell away in a long hold" in found.headline
 
 
 @pytest.mark.parametrize("for_good", [False, True])
@@ -183,3 +183,32 @@ def test_an_outage_that_is_set_aside_is_no_silence():
     span = {"from_us": first * HOUR_US, "to_us": (first + 10) * HOUR_US, "created_us": plan.end_us}
     history = structs.replace(history, set_asides=(SetAside(**span, reason="", author=""),))
     assert test_results.answer(sealed, history).verdict == "better"
+
+
+def with_daily_load(seed, left):
+    """Only `left` of the requests are recorded after 40 hours on treatment. Weekends are quieter."""
+    table = World(effect=-3).table(structs.replace(PLAN, seed=seed))
+    hours = HOURS - np.maximum.accumulate(np.where(table.schedule.arms == 1, -1, HOURS), axis=1)
+    load = (1 + 0.3 * np.sin(HOURS * 2 * np.pi / 24)) * np.where((HOURS + 5) // 24 % 7 > 4, 0.6, 1)
+    return keeping(table, load * np.where(hours > 40, left, 1))
+
+
+@pytest.mark.parametrize(("seed", "left", "ends_held"), [(3, 0.9, False), (0, 0.7, True)])
+def test_requests_that_go_unrecorded_late_in_a_hold_are_missed(seed, left, ends_held):
+    sound = with_daily_load(seed, 1)
+    assert analyze(sound).verdict == "better" and sound.schedule.arms[0, -1] == ends_held
+    found = analyze(with_daily_load(seed, left))
+    assert (found.verdict, doubts(found)) == ("withheld", {"silent_holds"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like the traffic's own swing.")
+def test_a_tenth_of_the_requests_that_go_unrecorded_in_the_hold_that_ends_the_run_are_missed():
+    assert analyze(with_daily_load(0, 0.9)).verdict != "better"
+
+
+@pytest.mark.parametrize("usual", [0, 0.05])
+def test_nodes_that_keep_dying_late_in_a_hold_withhold_the_verdict(usual):
+    deaths = np.random.default_rng(0).poisson(usual, HELD.schedule.arms.shape) * 1.0
+    assert analyze(replace(HELD, deaths=(deaths,) * 3)).verdict == "better"
+    found = analyze(replace(HELD, deaths=(deaths + 2 * (stay(1) > 45),) * 3))
+    assert (found.verdict, doubts(found)) == ("withheld", {"deaths"})

@@ -272,3 +272,9 @@ def test_a_cold_start_hides_no_hung_requests(metrics, ms, cold):
     assert after_cold_starts(metrics, ms, 0, cold).verdict == "better"
     found = after_cold_starts(metrics, ms, 30, cold)
     assert found.verdict == "withheld" and "requests that outlast their block" in found.headline
+
+
+def test_a_run_that_was_suspended_throughout_does_not_blame_the_recording():
+    found = with_suspensions(range(60))
+    assert found.verdict == "undecided" and "Every sealed pair was suspended or set aside." in found.reasons
+    assert "record" not in " ".join((found.headline, *found.reasons, *found.next_steps))

@@ -10,7 +10,7 @@ from switchback.analysis.guardrails import SHIPPABLE, as_guardrail, conclude
 from switchback.analysis.headline import announced
 from switchback.analysis.intervals import MIN_PAIRS, Estimate, Look
 from switchback.analysis.measure import Measure
-from switchback.analysis.report import MetricResult, Results
+from switchback.analysis.report import ALL_LEFT_OUT, MetricResult, Results
 from switchback.analysis.rows import (
     Trust,
     check_silenced_tail,
@@ -113,7 +113,8 @@ def _metric(
                 f"exactly {names}. `switchback blocks` counts what they sent, and what was excluded."
             )
             blank = replace(blank, next_steps=(step,))
-        mean = concluded(replace(blank, checks=trust.checks, reasons=(few,)), trust.checks)
+        reasons = (few, ALL_LEFT_OUT) if _all_left_out(measure.table) else (few,)
+        mean = concluded(replace(blank, checks=trust.checks, reasons=reasons), trust.checks)
     rows: dict[float | None, MetricResult] = {}
     if first is not None:
         rows[first] = _primary_quantile(measure, loss, blank, first, first_look, trust)
@@ -140,7 +141,11 @@ def _primary_quantile(
 
 
 def _never_recorded(measure: Measure) -> bool:
-    return bool(measure.table.pairs) and not measure.recorded.any()
+    return bool(measure.table.pairs) and not (measure.recorded.any() or _all_left_out(measure.table))
+
+
+def _all_left_out(table: Table) -> bool:
+    return bool(table.pairs and table.kept is not None and not table.kept.any())
 
 
 def _needed_pairs(measure: Measure, row: MetricResult) -> int | None:

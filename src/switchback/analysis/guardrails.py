@@ -27,7 +27,7 @@ def as_guardrail(row: MetricResult, primary: MetricResult, final: bool) -> Metri
     failed = [check for check in primary.checks if check.name in FLEET_CHECKS and check.status == "failed"]
     if failed and row.verdict != "withheld":
         row = replace(row, verdict="withheld", reasons=tuple(check.finding for check in failed))
-    if row.verdict == "withheld" or (guard in CLEARED and _suspicions(row)):
+    if row.verdict == "withheld" or (guard in (*CLEARED, "unproven") and _suspicions(row)):
         return replace(row, guard="blind")
     return replace(row, guard="unproven") if guard == "harmed" else row
 

@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from switchback.analysis.report import (
+    ALL_LEFT_OUT,
     DO_NOT_SHIP,
     FIX_RECORDING,
     HALT,
@@ -28,7 +29,7 @@ _CAUSES = {
     "deaths": "nodes die more often under one arm",
     "hidden_effect": "enough data was lost to change the answer",
     "silenced": "data was lost just when the fleet was under strain",
-    "silent_holds": "a cluster fell silent in a long hold on treatment",
+    "silent_holds": "measurements fell away in a long hold on treatment",
     "contamination": "too many requests may have run the wrong arm",
     "traffic": "the two arms did not serve the same requests",
     "recorded": "treatment changes which requests record {}",
@@ -65,7 +66,8 @@ def _headline(results: Results, conclusion: Conclusion) -> str:
             return f"Do not ship on these numbers. The verdict is withheld because {cause}."
         case "undecided":
             action = KEEP_RUNNING if results.running else "Do not ship on this evidence."
-            action = FIX_RECORDING if results.pairs and not primary.count else action
+            if results.pairs and not primary.count and ALL_LEFT_OUT not in primary.reasons:
+                action = FIX_RECORDING
             return f"{action} The verdict is undecided: {_open_question(results, cause)}. {conclusion.remedy}"
     worse = " and ".join(change_of(row) for row in results.metrics[1:] if row.verdict == "worse")
     if conclusion.verdict == "no_difference":

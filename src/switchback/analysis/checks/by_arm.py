@@ -6,7 +6,7 @@ import numpy as np
 from scipy.special import bdtrc
 
 from switchback.analysis.intervals import Estimate, from_totals, norm
-from switchback.analysis.table import NO_ARM, Flags, Floats, Schedule, ratio
+from switchback.analysis.table import HOLD_PARTS, NO_ARM, Flags, Floats, Schedule, ratio
 from switchback.wire.stamp import Arm
 
 ONE_SIDED_RATIO = 3
@@ -14,6 +14,11 @@ ONE_SIDED_LEAD = 4
 """A few events are one-sided from 4 against none, 7 against 1, or 10 against 2."""
 ONE_SIDED_ERROR = 0.01
 """For more of them, by the sign test."""
+
+SPANS = 13
+"""Into which the longest hold is cut. By default each is six hours, as is a quarter of a usual hold."""
+SURGE, SURGE_QUANTILES = 3, (0.8, 1)
+"""A span with a surge has so many times the events of such a quantile of the other arm's spans."""
 
 
 class Lean(NamedTuple):
@@ -28,6 +33,23 @@ class Lean(NamedTuple):
         signs = (schedule.arms == arm) * 1.0 - (schedule.arms == 1 - arm)
         net = (signs * events).sum(axis=0) if by_moment else _by_toss(schedule, signs * events)
         return cls(int((net > 0).sum()), int((net < 0).sum()))
+
+    @classmethod
+    def of_surges(cls, schedule: Schedule, events: Floats, arm: Arm) -> "Lean":
+        """In how many spans of time. Events that come only late in a long hold fall in few tosses."""
+        held = ~schedule.short.repeat(2, axis=1)
+        longest = max((each.hold for each in schedule.rounds if held[:, each.blocks].any()), default=0)
+        if not (longest and events.any() and (schedule.arms == 1 - arm).any()):
+            return cls(0, 0)
+        shortest = min(each.hold for each in schedule.rounds)
+        spans = np.arange(events.shape[1]) // max(longest // SPANS, shortest // HOLD_PARTS, 2)
+        own, other = (
+            np.bincount(spans, (events * on).sum(axis=0))[np.bincount(spans, on.sum(axis=0)) > 0]
+            for on in (schedule.arms == arm, schedule.arms == 1 - arm)
+        )
+        bars = SURGE * np.quantile(other, SURGE_QUANTILES)
+        leans = [cls(int((own > bar).sum()), int((other > bar).sum())) for bar in bars]
+        return max(leans, key=lambda lean: lean.one_sided)
 
     @property
     def one_sided(self) -> bool:

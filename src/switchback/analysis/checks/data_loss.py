@@ -210,7 +210,8 @@ class DataLoss:
         loses = measure.enough and self._treatment_loses()
         for arm in (Arm.CONTROL, Arm.TREATMENT) if loses else (Arm.TREATMENT,):
             for deaths in datings[::-1]:
-                if Lean.of(self._schedule, deaths, arm).one_sided:
+                leans = Lean.of(self._schedule, deaths, arm), Lean.of_surges(self._schedule, deaths, arm)
+                if any(lean.one_sided for lean in leans):
                     finding = f"Nodes die mostly under {arm.label}. {self._death_counts(deaths)}"
                     step = (
                         "`switchback blocks` names them. Find out how that arm kills them or cuts them off. "

@@ -5,12 +5,14 @@ nothing about it. But a launch would come to that time on treatment and stay the
 cluster to have come through it in most of the holds that got so far.
 
 A node whose requests all hang is not named missing. So a block is silent too if it has far fewer measurements
-than that time of the day and of the week usually has.
+than that time of the day and of the week usually has. A lesser loss cannot be told from the traffic's own
+swings, but it shows where the flip back ends it, or if there is none, against the week before.
 """
 
 import numpy as np
 
 from switchback.analysis.checks.loss_under_load import LEAST_SHARE, Outages
+from switchback.analysis.checks.traffic import LARGE_SHIFT
 from switchback.analysis.measure import Measure
 from switchback.analysis.report import Check
 from switchback.analysis.table import ASSUMED_BLOCK_US, NO_ARM, Flags, Floats, Integers, Table, ratio
@@ -25,6 +27,13 @@ SHORT_STAY = 2
 """In blocks. Short pairs keep one arm for up to this long."""
 WINDOW_SHARE, LEAST_WINDOW = 1 / 8, 4
 """Of the longest stay, and in blocks. Silence must fill most of such a window, or end the longest stay."""
+LEAST_STEPS = 30
+"""Between blocks. Fewer do not show how far the traffic can leap by itself."""
+LEAP_DEVIATIONS, LEAP_QUANTILE, LEAP_TIMES = 6, 0.98, 2
+"""A leap is so many median deviations, and so many times that quantile of the other steps."""
+DECLINE, CLEAR = 0.8, 2
+"""Of the fleet's usual measurements, at the end of a hold that no flip has ended, less so many
+times their counting noise."""
 _STEP = (
     "Find out whether the change crashed or hung the cluster: `switchback blocks` shows what it reported. If "
     "it was an unrelated incident, you can set it aside."
@@ -39,6 +48,11 @@ def check_silent_holds(measure: Measure, outages: Outages) -> Check | None:
     treated, clock = _treated(table), np.arange(2 * table.pairs)
     stay = clock - np.maximum.accumulate(np.where(treated, -1, clock), axis=1)
     known = np.ones(len(clock), bool) if table.kept is None else table.kept
+    return _silence(measure, outages, stay, known) or _recovery(measure, stay) or _decline(measure, stay)
+
+
+def _silence(measure: Measure, outages: Outages, stay: Integers, known: Flags) -> Check | None:
+    table = measure.table
     held, counts = (stay > SHORT_STAY) & known, measure.counts
     low = outages.blocks | (counts < COLLAPSE * counts.max(axis=1, keepdims=True))
     block_us, found = table.block_us or ASSUMED_BLOCK_US, {}
@@ -61,6 +75,58 @@ def check_silent_holds(measure: Measure, outages: Outages) -> Check | None:
     return Check("silent_holds", table.doubt, finding, _STEP)
 
 
+def _recovery(measure: Measure, stay: Integers) -> Check | None:
+    """None unless the measurements leap up when the clusters' longest stays on treatment end."""
+    table, counts = measure.table, measure.counts
+    block_us, before, after = table.block_us or ASSUMED_BLOCK_US, counts[:, :-1], counts[:, 1:]
+    both = (before > 0) & (after > 0)
+    ends = (stay[:, :-1] > SHORT_STAY) & (table.schedule.arms[:, 1:] == Arm.CONTROL) & both
+    stays = stay[:, :-1] * ends
+    longest = ends & (stays >= (1 - WINDOW_SHARE) * stays.max(axis=1, keepdims=True, initial=0))
+    hours = _phases(before.shape[1], block_us, days=1)
+    for block in np.flatnonzero(longest.any(axis=0)).tolist():
+        rows = longest[:, block]
+        first, second = ((each[rows] * both[rows]).sum(axis=0) for each in (before, after))
+        steps, others = ratio(second - first, second + first) * 2, (first > 0) & ~ends[rows].any(axis=0)
+        if others.sum() < LEAST_STEPS or second[block] < LEAST_SHARE * after[:, block].sum():
+            continue
+        usual = _medians(steps, hours, others)
+        leap, swings = steps[block] - usual[block], (steps - usual)[others]
+        chance = max(
+            LEAP_DEVIATIONS * np.median(np.abs(swings)), LEAP_TIMES * np.quantile(swings, LEAP_QUANTILE)
+        )
+        if leap > max(chance, LARGE_SHIFT):
+            finding = (
+                f"After {format_duration(int(stays[rows, block].max()) * block_us)} on treatment, block "
+                f"{table.first_block + block} had {1 - first[block] / second[block]:.1%} fewer measurements "
+                f"of {measure.name} than the next, on control. They may be failures that nobody recorded."
+            )
+            return Check("silent_holds", table.doubt, finding, _STEP)
+    return None
+
+
+def _decline(measure: Measure, stay: Integers) -> Check | None:
+    """None unless the run ends in the fleet's longest stay on treatment, far below its usual measurements."""
+    table, rows = measure.table, (measure.table.schedule.arms != NO_ARM).all(axis=1)
+    block_us = table.block_us or ASSUMED_BLOCK_US
+    if not rows.any():
+        return None
+    stay, counts = stay[rows].min(axis=0), measure.counts[rows].sum(axis=0)
+    window = max(round(WINDOW_SHARE * stay.max()), LEAST_WINDOW)
+    if stay[-1] < max(stay.max(), window) or (len(counts) - window) * block_us < 7 * UNITS_US["d"]:
+        return None
+    usual = _usual(counts, counts > 0, (counts > 0) & (stay <= SHORT_STAY), block_us)[-window:]
+    short = (counts[-window:] > 0) & (counts[-window:] < DECLINE * usual - CLEAR * usual**0.5)
+    if short.mean() <= 0.5:
+        return None
+    finding = (
+        f"After {format_duration(int(stay[-1]) * block_us)} on treatment, the fleet had "
+        f"{1 - counts[-window:][short].sum() / usual[short].sum():.0%} fewer measurements of {measure.name} "
+        "than at that time of other days and weeks. They may be failures that nobody recorded."
+    )
+    return Check("silent_holds", table.doubt, finding, _STEP)
+
+
 def _treated(table: Table) -> Flags:
     arms = table.schedule.arms
     if table.confirmed is None:  # In a file, a cluster that never reports again has no more arms.
@@ -77,15 +143,23 @@ def _named(measure: Measure, row: int) -> Flags:
 
 def _usual(counts: Floats, known: Flags, plain: Flags, block_us: int) -> Floats:
     """By block: the median of that time of day in the `plain` blocks, or the most in any week if less."""
-    day, week = (np.arange(len(counts)) * block_us % (n * UNITS_US["d"]) // block_us for n in (1, 7))
-    values = counts[plain][np.lexsort((counts[plain], day[plain]))]
-    sizes = np.bincount(day[plain], minlength=day.max() + 1)
-    medians = np.append(values, 0)[sizes.cumsum() - sizes + sizes // 2]
-    # An outage under control is no habit, so a time of day needs a few days to speak for itself.
-    daily = np.where(sizes > 1, medians, np.median(values) if values.size else 0)[day]
+    daily = _medians(counts, _phases(len(counts), block_us, days=1), plain)
+    week = _phases(len(counts), block_us, days=7)
     most = np.zeros(week.max() + 1)
     np.maximum.at(most, week[known], counts[known])
     return np.where(np.bincount(week, known)[week] > 1, np.minimum(daily, most[week]), daily)
+
+
+def _phases(blocks: int, block_us: int, days: int) -> Integers:
+    return np.arange(blocks) * block_us % (days * UNITS_US["d"]) // block_us
+
+
+def _medians(values: Floats, phases: Integers, used: Flags) -> Floats:
+    """By block: the upper median of its phase, or of all if that has one value, which is no habit."""
+    ordered = values[used][np.lexsort((values[used], phases[used]))]
+    sizes = np.bincount(phases[used], minlength=phases.max() + 1)
+    medians = np.append(ordered, 0)[sizes.cumsum() - sizes + sizes // 2]
+    return np.where(sizes > 1, medians, np.median(ordered) if ordered.size else 0)[phases]
 
 
 def _unsurvived(stay: Integers, silent: Flags, alive: Flags) -> int:
