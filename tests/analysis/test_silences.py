@@ -212,3 +212,10 @@ def test_nodes_that_keep_dying_late_in_a_hold_withhold_the_verdict(usual):
     assert analyze(replace(HELD, deaths=(deaths,) * 3)).verdict == "better"
     found = analyze(replace(HELD, deaths=(deaths + 2 * (stay(1) > 45),) * 3))
     assert (found.verdict, doubts(found)) == ("withheld", {"deaths"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One weekend looks like a silence.")
+def test_a_guardrail_that_is_recorded_on_weekdays_withholds_no_run_of_one_week():
+    table = World(effect=-3).table(experiment(4, 84, 1, coin="staged", settles_within_us=None))
+    weekdays = (np.arange(168) + 13) // 24 < 5
+    assert analyze(beside(table, 5.0, Metric("lower", margin_percent=5), weekdays[None])).verdict == "better"

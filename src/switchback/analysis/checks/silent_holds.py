@@ -107,8 +107,9 @@ def _recovery(measure: Measure, stay: Integers) -> Check | None:
 
 def _decline(measure: Measure, stay: Integers) -> Check | None:
     """None unless the run ends in the fleet's longest stay on treatment, far below its usual measurements."""
-    table, rows = measure.table, (measure.table.schedule.arms != NO_ARM).all(axis=1)
-    block_us = table.block_us or ASSUMED_BLOCK_US
+    table, block_us = measure.table, measure.table.block_us or ASSUMED_BLOCK_US
+    # A cluster that has stopped is judged by when it fell silent.
+    rows = (table.schedule.arms != NO_ARM).all(axis=1) & measure.counts[:, -LEAST_WINDOW:].any(axis=1)
     if not rows.any():
         return None
     stay, counts = stay[rows].min(axis=0), measure.counts[rows].sum(axis=0)
