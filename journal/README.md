@@ -286,6 +286,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One large page, or one small OTLP request, stopped the agent's loop](bug-large-page-kills-agent.md)
 - [A very late halt made `audit` fail a sound seal](bug-late-halt-breaks-audit.md)
 - [After a reboot, late Hellos set fleet time back](bug-late-hello-sets-time-back.md)
+- [Requests and nodes that were lost only late in a hold were missed](bug-late-losses-in-a-hold.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
 - [An agent that left cleared the debt of the one that stayed](bug-leaving-agent-cleared-the-debt.md)
 - [Spells without treatment keep real harm from its final halt](bug-lesser-spells-keep-harm-from-its-halt.md)
@@ -375,6 +376,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A standby exporter never took over from a dead one](bug-standby-exporter-never-takes-over.md)
 - [Fleet time was steered while blocks waited, and part of a late backlog was excluded](bug-steering-excludes-a-backlog.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](bug-suspended-time-diluted-harm.md)
+- [A run that was suspended throughout was told to fix its recording](bug-suspension-blamed-the-recording.md)
 - [Harm ran on when the watch changed servers](bug-takeover-lost-harm.md)
 - [Tests were eased, and the manual dropped promises, without a word](bug-tests-and-manual-were-eased.md)
 - [analyze counted a spreadsheet's total as a cluster](bug-total-counted-as-a-cluster.md)
