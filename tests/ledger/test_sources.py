@@ -11,7 +11,7 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Join, Leave, Mark, Open, Upgrade
 from switchback.ledger.roster import OWNER_KEPT_US
 from switchback.ledger.seal import Missing
-from switchback.ledger.sources import check_owner, uncounted_from_us
+from switchback.ledger.sources import away_from_us, check_owner, uncounted_from_us
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Rows, decode_batch, encode_batch
 from switchback.wire.limits import MAX_LABEL_CHARACTERS
@@ -115,6 +115,30 @@ def test_a_doubt_takes_in_the_ticks_that_a_gauge_s_sample_inside_it_can_fill(tic
     story.report(110, C, CacheReport(tuple(sure)))
     doubts = story.ledger.seal("e", 0).doubts
     assert [((each.from_us - START) / S, (each.to_us - START) / S) for each in doubts] == doubts_s
+
+
+def port_that_returns(returns_s):
+    story, again = Story(), "d" * 32
+    story.at(0, Leave(A, None), Leave(B, None), Join(C, "p's OTLP port", "reader", START))
+    assert away_from_us(story.ledger.state, C) is None
+    story.report(10, C)
+    story.at(10, Leave(C, None))
+    if returns_s > 100:
+        story.at(returns_s)
+        story.ledger.seal("e", 0)
+    story.at(returns_s, Join(again, "p's OTLP port", "reader", START + returns_s * S))
+    return away_from_us(story.ledger.state, again)
+
+
+def test_a_port_that_comes_back_is_told_when_it_left():
+    assert port_that_returns(30) == START + 10 * S
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An agent that has stopped may be gone for good."
+)
+def test_a_port_that_is_away_when_a_block_seals_is_named():
+    assert port_that_returns(130) == START + 10 * S
 
 
 def stopped_agent(joins_first=(), format=4):

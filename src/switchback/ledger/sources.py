@@ -134,6 +134,16 @@ def uncounted_from_us(state: State, name: str, stream_id: str) -> int | None:
     return owner.from_us if owner and owner.stream == stream_id else None
 
 
+def away_from_us(state: State, stream_id: str) -> int | None:
+    """When a reader's name last had a stream before this one, if the roster still has that."""
+    streams = state.roster.streams
+    if (own := streams[stream_id]).role != "reader":
+        return None
+    earlier = [each for each in streams.values() if each.node == own.node and each.born_us < own.born_us]
+    last = max(earlier, key=lambda each: each.born_us, default=None)
+    return last.ended_us if last and last.role == own.role else None
+
+
 def reads_another_process(state: State, stream: RosterEntry) -> bool:
     """Than the owner of its name does, as when each machine resolves that name to a container of its own."""
     owner = state.roster.owners.get(_key(state, stream.node))

@@ -214,6 +214,8 @@ class Grant(Message, frozen=True, tag=19):
     """For a node with `on_flip`."""
     has_namesake: bool = False
     """Another agent of its name is connected. A grant comes whenever that changes."""
+    away_from_us: int | None = None
+    """For a reader that comes after another of its name, when that one ended."""
 
 
 class Closed(Message, frozen=True, tag=20):

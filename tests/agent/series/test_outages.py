@@ -65,10 +65,10 @@ class Line:
             self.sources, new_spool(self.sources.link_config, MemoryFolder(), "0" * 32, "t", "source")
         )
 
-    def grant(self, source, *experiments):
+    def grant(self, source, *experiments, **more):
         self.is_up = True
         source.on_fix(Fix(self.monotonic_us(), Interval(self.wall_us(), self.wall_us()), 0))
-        grant = Grant(source.spool.origin.stream, 1, experiments, uncounted_from_us=us(-600))
+        grant = Grant(source.spool.origin.stream, 1, experiments, uncounted_from_us=us(-600), **more)
         source.link.take_grant(grant, self.monotonic_us())
 
     def scrape(self, source, until_s, is_answered):
@@ -169,6 +169,23 @@ def test_deltas_that_are_refused_while_no_server_answers_are_named(line, monkeyp
 
     asyncio.run(export())
     assert line.named("one") == [(15, 25)]
+
+
+@pytest.mark.parametrize("away_from_s", [None, 22])
+def test_a_port_that_comes_back_names_the_time_in_which_it_took_no_export(line, monkeypatch, away_from_s):
+    monkeypatch.setattr("switchback.agent.series.source.CLOSE_TIMEOUT_S", 0)
+
+    async def run():
+        line.now_s = 27
+        running = asyncio.create_task((port := receiver.Receiver(line.source(), line.sources)).run())
+        await asyncio.sleep(0)
+        granted = experiment("e", ONE, 27, 60)
+        line.grant(*line.sources.open, granted, away_from_us=away_from_s and us(away_from_s))
+        port.stop()
+        await running
+
+    asyncio.run(run())
+    assert line.named("one") == [(22, 27)] * bool(away_from_s)
 
 
 @pytest.mark.parametrize("first_export", [None, "unheard", "refused", "unwanted"])

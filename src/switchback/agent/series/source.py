@@ -98,6 +98,7 @@ class Source(AgentStream):
         self._may_be_cut_off = False
         """An answer has been overdue since the last grant, so an experiment may have begun unheard of."""
         self._left_by = ""
+        self._has_named_absence = False
 
     @property
     def rules(self) -> Rules:
@@ -133,6 +134,14 @@ class Source(AgentStream):
             self._sources.past.remember(self.grant_state, now.middle_us)
         if (missed or unheard or (self.meter and self._holds_a_block)) and not self.spool.progress.ended:
             self._report(self._watermark_us, unheard, missed, asks=False)
+        if grant.away_from_us and self.needs_schedule and not self.spool.progress.ended:
+            self._name_absence(grant.away_from_us)
+
+    def _name_absence(self, from_us: int) -> None:
+        """Of an OTLP port. Its last stream named only the exporters that it knew."""
+        if not self._has_named_absence and self.ready and from_us < self._born_us:
+            self._has_named_absence = True
+            self.doubt((from_us, self._born_us), "")
 
     def _missed(self, grants: Sequence[ExperimentGrant]) -> list[Uncertain]:
         """Before these are taken: the spans in which it had no rules to count their metrics by."""

@@ -20,7 +20,7 @@ from switchback.ledger.caches import CacheTrouble
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT, Report
-from switchback.ledger.sources import uncounted_from_us
+from switchback.ledger.sources import away_from_us, uncounted_from_us
 from switchback.ledger.split import upper_half
 from switchback.log.chain import Draft, LogWriter
 from switchback.log.lanes import UNKNOWN_KEEPS_S, LateLanes, chapter_lane, step_lane
@@ -138,6 +138,7 @@ class Shard:
                 uncounted_from_us(state, hello.node, hello.stream),
                 redial_us=redial_us,
                 restored_us=state.caches.restores.latest_us,
+                away_from_us=away_from_us(state, hello.stream),
             )
         return None
 
