@@ -309,6 +309,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](bug-one-bad-bit-ends-backups.md)
 - [A server with one bad link took a healthy server's vote away](bug-one-launcher-unseats-a-healthy-member.md)
 - [A corrected clock, or one point dated ahead, moved requests under the other arm](bug-otlp-clock-moves-requests.md)
+- [Deltas were lost, unnamed, while their agent restarted](bug-otlp-port-away-unnamed.md)
 - [An outage of etcd was taken for hung requests](bug-outage-taken-for-a-hang.md)
 - [Two agents of one name counted the same lookups twice](bug-overlapping-agents-count-twice.md)
 - [The page and `status` said things that were not so](bug-page-false-statements.md)
