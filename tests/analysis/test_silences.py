@@ -219,3 +219,24 @@ def test_a_guardrail_that_is_recorded_on_weekdays_withholds_no_run_of_one_week()
     table = World(effect=-3).table(experiment(4, 84, 1, coin="staged", settles_within_us=None))
     weekdays = (np.arange(168) + 13) // 24 < 5
     assert analyze(beside(table, 5.0, Metric("lower", margin_percent=5), weekdays[None])).verdict == "better"
+
+
+@pytest.mark.parametrize("until", [280, 336])
+def test_a_cluster_that_dies_in_its_first_hold_and_stays_dead_is_not_usually_idle(until):
+    blocks = np.maximum.accumulate(FIRST & (stay(1) > 10), axis=1) & (until > HOURS)
+    table = silent(blocks)
+    assert "silent_holds" in doubts(analyze(table)) & doubts(analyze(table.first(60)))
+
+
+def test_a_suspension_that_brings_no_cluster_back_excuses_no_silence():
+    table = replace(silent(FIRST & (stay(1) > 30)), suspended=stay(1) == 32)
+    assert doubts(analyze(table)) == {"silent_holds"}
+
+
+def test_a_guardrail_that_is_removed_in_a_hold_did_not_fall_silent():
+    metrics = {"latency_ms": Metric("lower"), "cpu_ms": Metric("lower", margin_percent=20)}
+    plan = structs.replace(PLAN, weights={"cache-00": 1.0}, metrics=metrics)
+    arms = np.array([seal.plan.arm for seal in seals(plan, requests=1)])
+    at = int(np.argmax(HOURS - np.maximum.accumulate(np.where(arms, -1, HOURS)) > 40)) // 2 * 2
+    without = structs.replace(plan, metrics={"latency_ms": Metric("lower")})
+    assert test_results.answer(*test_results.edited(at, without, plan)).verdict == "better"

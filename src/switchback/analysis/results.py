@@ -101,6 +101,7 @@ def _with_suspensions(
         other = read_run(panel, history, {*aside, *more}, end, as_scheduled)[0]
         made = _as_defined(panel, history, earlier, other, {*aside, *more}) if earlier else other.series
         series = {name: made[name] for name in table.series}
+        other = _while_recorded(other, history, earlier) if earlier else other
         return analyze(replace(other, series=series, settles_within_us=table.settles_within_us))
 
     return despite_suspensions(analyze(table), table, partial(again, as_scheduled=True), again)
@@ -117,7 +118,18 @@ def _verdict_under(
     series = _as_defined(panel, history, experiment, table, aside)
     settles_us = experiment.settles_within_us if declared_us is None else declared_us
     table = _as_recorded(replace(table, series=series, settles_within_us=settles_us))
+    table = _while_recorded(table, history, experiment)
     return _with_suspensions(panel, history, table, aside, experiment)[0].verdict
+
+
+def _while_recorded(table: Table, history: History, experiment: Experiment) -> Table:
+    """A guardrail that an edit removed did not fall silent."""
+    assert table.kept is not None
+    kept, first = table.kept.copy(), table.first_block
+    for version, span in history.spans(first, first + len(kept)):
+        if not set(experiment.recorded_metrics) <= set(version.experiment.recorded_metrics):
+            kept[span.start - first : span.stop - first] = False
+    return replace(table, kept=kept)
 
 
 def _as_defined(

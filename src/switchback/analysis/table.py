@@ -224,7 +224,7 @@ class Table:
     suspended_pairs: frozenset[int] = frozenset()
     """These are left out, as if they had been set aside. Pair g is the experiment's blocks 2g and 2g + 1."""
     kept: Flags | None = None
-    """By block: it is in none of those pairs, and was not set aside. The others look idle."""
+    """By block: it is in none of those pairs, and was not set aside. In others, no data is no silence."""
     first_block: int = 0
     block_us: int | None = None
     washout_us: int | None = None

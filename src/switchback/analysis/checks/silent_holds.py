@@ -129,11 +129,11 @@ def _decline(measure: Measure, stay: Integers) -> Check | None:
 
 
 def _treated(table: Table) -> Flags:
+    """As scheduled. A silence may be what caused a suspension, and outlast it."""
     arms = table.schedule.arms
     if table.confirmed is None:  # In a file, a cluster that never reports again has no more arms.
         arms = np.where(arms == NO_ARM, (arms != Arm.CONTROL).all(axis=0), arms)
-    treated = np.asarray(arms == Arm.TREATMENT)
-    return treated if table.suspended is None else treated & ~table.suspended
+    return np.asarray(arms == Arm.TREATMENT)
 
 
 def _named(measure: Measure, row: int) -> Flags:
@@ -144,6 +144,10 @@ def _named(measure: Measure, row: int) -> Flags:
 
 def _usual(counts: Floats, known: Flags, plain: Flags, block_us: int) -> Floats:
     """By block: the median of that time of day in the `plain` blocks, or the most in any week if less."""
+    gaps = np.cumsum(counts > 0)
+    empty_days = (np.bincount(gaps, counts == 0)[gaps] * (counts == 0)) * block_us / UNITS_US["d"]
+    # A gap that fills a whole day or week is no habit of that time of it.
+    known, plain = known & (empty_days < 7), plain & (empty_days < 1)
     daily = _medians(counts, _phases(len(counts), block_us, days=1), plain)
     week = _phases(len(counts), block_us, days=7)
     most = np.zeros(week.max() + 1)
