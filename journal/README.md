@@ -316,6 +316,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The page and the first line said untrue things beside a verdict](bug-page-misstated-a-verdict.md)
 - [A partial halt was dated by one server's wall clock](bug-partial-halt-dated-by-wall-clock.md)
 - [A driver that stood alone for a moment used up another cache's place](bug-passing-driver-takes-a-place.md)
+- [Returning harm was waited out for longer than a block](bug-patience-outlasted-short-blocks.md)
 - [A paused or starved door kept a halt from its nodes](bug-paused-door-delays-a-halt.md)
 - [A time keeper whose clock stood still set the whole fleet back](bug-paused-keeper-sets-time-back.md)
 - [An edit that was pending at a halt was applied after it](bug-pending-edit-applied-after-halt.md)

@@ -14,4 +14,4 @@ That needs two spells which treatment did not cause. Lesser harm can run for tha
 
 **What is left.** A limit is never raised, nor is the bar where the other spells are grave or nearly as bad. Each spell is then withdrawn, but none is proof. Counting them all the same would halt the harmless neighbour of a harmful experiment.
 
-**Tests.** The last two in `tests/halting/test_after_incidents.py`, of which the last is expected to fail.
+**Tests.** `test_lesser_spells_without_treatment_do_not_keep_a_far_greater_harm_from_its_halt`. `test_harm_is_halted_though_something_else_keeps_breaking_its_limit` is expected to fail.

@@ -157,3 +157,20 @@ async def test_lesser_spells_without_treatment_do_not_keep_a_far_greater_harm_fr
 @pytest.mark.xfail(strict=True, reason="the limit is also broken without treatment, so no recovery is proof")
 async def test_harm_is_halted_though_something_else_keeps_breaking_its_limit():
     assert (await beside_lesser_harm(LIMITED, 0.02, 300, 120, 4)).trips
+
+
+@pytest.mark.parametrize(
+    ("metric", "well", "harm", "onset_s", "first"),
+    [(LIMITED, 0.01, 0.3, 140, "CTCTCTCT"), (PLAIN, 20.5, 200.5, 132, "CTTCCTTC")],
+)
+async def test_harm_that_returns_with_each_short_block_is_suspended_again(metric, well, harm, onset_s, first):
+    """Treatment resumes too late in a block for the first return to be suspended."""
+    rig = await beside_another(
+        lambda at, treated: harm if treated and at >= onset_s else well,
+        metric,
+        block_s=30,
+        first=first,
+        blocks=1000,
+    )
+    await rig.run_until(900)
+    assert len(suspensions(rig)) > 1

@@ -94,6 +94,8 @@ class Monitor:
         """The spells that have ended, and the time on treatment before the present one."""
         self.left_usual_s = np.full(shape, now_s)
         """When it was last near what is usual, before its latest spell."""
+        self.cut_short_s, self._was_treated = np.full(shape, -np.inf), np.zeros((clusters, 1), bool)
+        """When treatment last ended, if that was in a bad spell and none has come without it since."""
         self.on_time = np.zeros(shape, bool)
         """So far, its bad spell is just like a scheduled job's, which says nothing about treatment."""
 
@@ -278,6 +280,9 @@ class Monitor:
         began, ended = self.bad & ~was_bad, was_bad & ~self.bad
         self.unaided = ((began & began_untreated) | (ended & treated_throughout)) & ~self.on_time
         self.ever_unaided |= self.unaided
+        left, self._was_treated = self._was_treated & ~treated, treated.copy()
+        self.cut_short_s[left | self.unaided] = -np.inf
+        self.cut_short_s[left & self.suffering] = self._looked_s
         self.warms_up |= (ended & treated_throughout & (self.began_s < flipped_s + 2 * SETTLED_S)).any(axis=0)
         self.spells = self.spells * np.exp(-passed_s / SPELLS_S) + self.unaided
         self._note_passed(ended & (began_untreated | treated_throughout), self.last_bad_s - self.began_s)

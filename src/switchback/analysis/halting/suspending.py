@@ -310,6 +310,10 @@ class Suspender:
         monitor, signal, washout_us = self.monitor, self.signals[cell[1]], self._experiment.washout_us
         earlier = self._earlier(suspensions, one.trip, one.witness)
         returned = self._returned(earlier, one.witness, one.harmed_us)
+        resumed_us = (earlier[-1].until_us or 0) if earlier else 0
+        if monitor.cut_short_s[cell] * SECOND_US > resumed_us and evidence.age_us(one) <= 2 * BLUR_US:
+            # It went with one flip and is back with the next. No block may be long enough to outwait it.
+            returned = max(returned, evidence.PROMPT_RETURN)
         draw = self._draw(earlier[-1].from_us + 1 if earlier else 0)
         # Harm that came late shows that the flip before it did none.
         watched = (each for each in earlier if each.treated_us >= monitor.since_s * SECOND_US)
