@@ -333,6 +333,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`recover` claimed a quorum that never came](bug-recover-claims-a-quorum.md)
 - [A refused connection was taken for a cache that serves nothing](bug-refusal-taken-for-a-stopped-cache.md)
 - [A release at the hour when holds flip gave verdicts on no effect](bug-releases-at-the-hour-of-a-flip.md)
+- [A cut-off agent that had been replaced set treatment after `halt` exited with 0](bug-replaced-agent-sets-treatment-after-a-halt.md)
 - [A new replica served before its Sentinel listed it](bug-replica-served-before-it-was-listed.md)
 - [analyze shipped harm from a German sheet that had been saved again](bug-resaved-thousands-shipped-harm.md)
 - [A restart after a crash voided the experiment](bug-restart-after-a-crash-voids-the-experiment.md)
@@ -342,6 +343,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cache that only restarted as its agent stopped was retired](bug-restarting-cache-was-retired.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [After one bad bit in a checkpoint, a restore dropped all of a cluster's raw rows](bug-restore-drops-rows-behind-a-bad-state.md)
+- [A backup from before the start lacks what an agent came to owe](bug-restore-forgets-an-agents-debt.md)
 - [A restore forgave every `on_flip` node](bug-restore-forgives-drivers.md)
 - [A restore onto servers of 0.4.0 succeeded, and no cluster could work](bug-restore-onto-old-servers.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
@@ -394,6 +396,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`wait` and `remove` hung when a pack expired before its repair](bug-wait-hangs-when-packs-expire.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](bug-washout-leaks-into-ratio.md)
 - [A watch that keeps restarting lifts no suspension, and found no harm](bug-watch-keeps-restarting.md)
+- [A killed agent's watchdog fought the agent that stayed](bug-watchdog-fights-the-next-agent.md)
 - [A withdrawal over 64 MiB stopped its shard for good](bug-withdrawal-too-large.md)
 - [Restarted servers took the time of one that had been paused, and sealed blocks ran again](bug-woken-server-runs-sealed-blocks-again.md)
 - [A server with `--work-dir` forgot that it had had data](bug-work-dir-forgets-data.md)

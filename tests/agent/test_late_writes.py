@@ -30,7 +30,8 @@ class Service:
         self.load()
         commands = "--apply", "sh -c 'cat > pool.new; mv pool.new pool.json'", "--read", READ
         own = "--name", "pool", "--setting", "pool_size", "--poll", "100ms"
-        self.agent = Agent(rig, "--cluster", rig.create(arms=POOLS, **plan), *own, *commands)
+        self.cluster = rig.create(arms=POOLS, **plan)
+        self.agent = Agent(rig, "--cluster", self.cluster, *own, *commands)
         self.wait_for(16)
 
     def wait_for(self, size):
@@ -52,6 +53,7 @@ def test_the_next_agent_overwrites_a_treatment_that_was_never_read_back(rig, fol
     assert rig.cli("halt", "e", check=False).returncode == 1
     if folder == "lost":
         (rig.folder / "state").rename(rig.folder / "lost")
+        rig.cli("mark", service.cluster, "pool", "--gone")
     service.agent.start()
     until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
     assert service.asked == 4

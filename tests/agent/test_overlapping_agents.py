@@ -1,6 +1,10 @@
 """One agent replaces another on the same server, and for a while both drive it."""
 
+import json
+import signal
 import time
+
+import psutil
 
 from tests.agent.rig import LFU, Agent
 from tests.agent.test_halt_reach import kill_with_its_watchdog
@@ -44,3 +48,29 @@ def test_the_agent_that_leaves_takes_no_debt_of_the_one_that_stays(rig, cache):
     old.process.wait(60)
     halted = rig.cli("halt", "e", check=False)
     assert (halted.returncode, cache.policy()) == (1, LFU)
+
+
+def test_halt_names_an_agent_that_was_replaced_and_may_only_be_cut_off(rig, cache):
+    own = "--cluster", (cluster := rig.create()), "--valkey", cache.url, "--name", "cache", "--state-dir"
+    old = Agent(rig, *own, rig.folder / "old")
+    until(lambda: cache.policy() == LFU)
+    kill_with_its_watchdog(old)  # To the servers, that is the same.
+    Agent(rig, *own, rig.folder / "new")
+    until(lambda: rig.troubles() == {} and cache.policy() == LFU)
+    halted = rig.cli("halt", "e", "--json", check=False)
+    (exposure,) = json.loads(halted.stdout)["exposures"]
+    assert halted.returncode == 1 and f"switchback mark {cluster} cache --gone" in exposure["text"]
+    rig.cli("mark", cluster, "cache", "--gone")
+    until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
+
+
+def test_a_killed_agents_watchdog_leaves_the_cache_to_the_agent_that_stays(rig, cache):
+    own = "--cluster", rig.create(), "--valkey", cache.url, "--name", "cache", "--hits", "y", "--poll", "20ms"
+    old = Agent(rig, *own, "--state-dir", rig.folder / "old")
+    until(lambda: cache.policy() == LFU)
+    (watchdog,) = psutil.Process(old.process.pid).children()
+    new = Agent(rig, *own, "--state-dir", rig.folder / "new")
+    until(lambda: "Another agent" in new.said() and cache.policy() == LFU)
+    old.process.send_signal(signal.SIGKILL)
+    until(lambda: not watchdog.is_running() or watchdog.status() == psutil.STATUS_ZOMBIE, patience_s=40)
+    until(lambda: cache.policy() == LFU and not rig.troubles())

@@ -183,7 +183,9 @@ class _Restorer:
             with self._turn() as ours:
                 if not ours:
                     return False
-                done, watched = self.step(), time.monotonic() > watch_until_s
+                watched = time.monotonic() > watch_until_s
+                # The second reads back at once. An agent in another folder may soon set treatment again.
+                done = self.step() or (watched and not self._problem and self.step())
                 if done and watched and not self._down:
                     assert self._last
                     undriven = self._debt.control.keys() - self._actuator.settings

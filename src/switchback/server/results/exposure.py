@@ -45,6 +45,14 @@ class Unconfirmed(msgspec.Struct, frozen=True, array_like=True):
     failure: str
 
 
+class Replaced(msgspec.Struct, frozen=True, array_like=True):
+    """An agent that is not connected. Another has its name, and cannot say what this one may yet set."""
+
+    cache: str
+    settings: list[str]
+    silent_us: int
+
+
 class Reach(msgspec.Struct, frozen=True):
     """What a shard's owner knows to be beyond a halt's reach, or not yet reached."""
 
@@ -60,6 +68,7 @@ class Reach(msgspec.Struct, frozen=True):
     """For `status`."""
     repeated: int = 0
     """So many of `unconfirmed` end `flippers` too, which is all that a server of 0.4.0 reads."""
+    replaced: list[Replaced] = []
 
 
 def reach_of(shard: OwnedShard) -> Reach:
@@ -80,10 +89,19 @@ def reach_of(shard: OwnedShard) -> Reach:
                 others.append(entry.node)
     unconfirmed, troubles = list(_unconfirmed(state, shard.senders.by_stream)), list(_driver_troubles(state))
     stuck = sorted({each.node for each in unconfirmed if each.failure or not each.connected})
-    named = others[:NAMED_STREAMS]
     return Reach(
-        state.cluster, owing, flippers + stuck, len(others), named, unconfirmed, troubles, len(stuck)
+        *(state.cluster, owing, flippers + stuck, len(others), others[:NAMED_STREAMS], unconfirmed, troubles),
+        repeated=len(stuck),
+        replaced=list(_replaced(state, shard.senders.by_stream)),
     )
+
+
+def _replaced(state: State, connected: Collection[str]) -> Iterator[Replaced]:
+    agents = {key: entry for key, entry in state.roster.streams.items() if entry.role == "agent"}
+    lives = Counter(entry.node for entry in agents.values())
+    for key, entry in agents.items():
+        if lives[entry.node] > 1 and entry.ended_us is None and key not in connected and entry.report:
+            yield Replaced(entry.node, list(entry.report.drives), state.worked_us - entry.heard_worked_us)
 
 
 def _unconfirmed(state: State, connected: Collection[str]) -> Iterator[Unconfirmed]:
@@ -153,6 +171,12 @@ def exposures(
             handed_over = taken if owing.has_agent and not (owing.failure or owing.has_trouble) else set()
             if (ours - handed_over).intersection(owing.settings):
                 yield _of_cache(cluster, owing)
+        named = {each.cache for each in reach.owing if not each.has_agent and ours & {*each.settings}}
+        lease_us = max(version.experiment.lease_us for version in history.versions)
+        for agent in reach.replaced:
+            if agent.cache not in named and agent.silent_us < lease_us and ours.intersection(agent.settings):
+                named.add(agent.cache)
+                yield _of_replaced(cluster, agent.cache)
         flippers = reach.flippers[: len(reach.flippers) - reach.repeated]
         for each in [*reach.unconfirmed, *(Unconfirmed(n, history.name, 0, False, "") for n in flippers)]:
             if each.experiment == history.name and not 0 < each.ended_us < history.experiment.start_us:
@@ -180,6 +204,15 @@ def _of_node(cluster: str, owing: Unconfirmed) -> Exposure:
         why = f"is not connected. If it was killed, what it drove stays as it is. {advice}"
     text = f"{owing.node} of {cluster} applies settings with on_flip, and {why} {owing.failure}"
     return Exposure("on_flip", cluster, owing.node, text.strip(), pending=True)
+
+
+def _of_replaced(cluster: str, cache: str) -> Exposure:
+    mark = shlex.join(["switchback", "mark", cluster, cache, "--gone"])
+    text = (
+        f"{cache} of {cluster}: an earlier agent of that name did not hear the halt. If it is alive, it can "
+        f"set treatment until its lease ends. Make sure that it has stopped, and run `{mark}`."
+    )
+    return Exposure("cache", cluster, cache, text, pending=True)
 
 
 def _of_cache(cluster: str, owing: Owing) -> Exposure:
