@@ -3,7 +3,6 @@
 import asyncio
 import struct
 
-import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -92,11 +91,24 @@ assert node.flush(90)
     assert long.longest_us >= 500_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its start is its end less a rounded duration")
 def test_a_very_long_request_is_not_taken_to_have_begun_a_second_earlier():
     source = Bare(clock := HandClock())
+    clock.now_us += 10**15  # No other test's request ends in the same microsecond.
     request, began_us = source.begin(), clock.now_us
     clock.now_us += 590 * SECOND_US
     request.record(x=1)
     (rows,) = source.cut()
     assert began_us - SECOND_US <= rows.long_requests.began_us
+
+
+@given(st.lists(st.tuples(st.integers(1, 600), st.sampled_from([0, 1, 4093])), min_size=1, max_size=6))
+def test_no_request_is_given_the_later_start_of_another(requests):
+    source, ended_us, spans_us = Bare(clock := HandClock()), 10**10, {}
+    for index, (took_s, after_us) in enumerate(requests):
+        ended_us += after_us
+        clock.now_us = began_us = ended_us - 500 * SECOND_US - took_s * 10_000
+        request, clock.now_us = source.begin(), ended_us
+        request.record(**{f"x{index}": 1})
+        spans_us[f"x{index}"] = began_us
+    for rows in source.cut():
+        assert rows.long_requests.began_us <= spans_us[next(iter(rows.columns))]
