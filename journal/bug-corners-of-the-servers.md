@@ -4,7 +4,7 @@
 
 | Corner | Where it stands |
 |---|---|
-| A summary whose every copy is lost fails its reads until a restore. | Open. It could be made again from the seals, but a store cannot tell lost from out of reach. Starting again at each outage would cost up to half an hour, and would put an end to `results` if a seal were lost too. |
+| A summary whose every copy is lost fails its reads until a restore. | [Fixed](bug-lost-summaries.md). |
 | A member of etcd serves a value that is damaged in its database, until members are compared. | Open. That is at its start, and every five minutes. Histories have a hash chain and segments a digest, so most such damage stops a shard or an experiment, and changes no answer. A checksum on every value would change the stored format, and was not built. |
 | Dedupe marks grow in memory for ever. | [The archive](old-dedupe-marks.md) had mended it already. |
 | Expiry stops past 15,000 old packs. | See [the bug of the pins](bug-pins-stop-expiry.md). |
@@ -12,5 +12,4 @@
 | A second crash within 12 s of a first stops the install. | That is what [keeps acknowledged writes](vacant-seats.md). |
 | Reads take 8 s with three times more work than cores. | Not tried again. |
 
-**Tests.** Two that are expected to fail: `test_summaries_whose_every_copy_is_lost_are_made_again_from_the_seals` in
-`tests/reports/test_reader.py`, and `test_a_value_that_is_damaged_in_one_member_s_database_is_never_read` in `tests/deploy/test_upkeep.py`.
+**Test.** One that is expected to fail: `test_a_value_that_is_damaged_in_one_member_s_database_is_never_read` in `tests/deploy/test_upkeep.py`.

@@ -50,6 +50,7 @@ class MemoryStore:
     async def put(self, kind, segments, group=None):
         refs = [Ref(kind, 0, len(segment), blake3(segment).digest()) for segment in segments]
         self.segments.update(zip(refs, segments, strict=True))
+        self.hidden = self.hidden - set(refs)  # A real store would give the same bytes a new place.
         return refs
 
     async def get(self, ref):

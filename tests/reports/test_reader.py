@@ -213,7 +213,6 @@ async def test_a_summary_that_cannot_be_reached_fails_the_read_and_is_never_skip
         await check(reader, a, b)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="A store cannot tell lost from out of reach.")
 async def test_summaries_whose_every_copy_is_lost_are_made_again_from_the_seals(meta, store, a, b):
     await a.run(13)
     await b.run(13)
@@ -222,6 +221,40 @@ async def test_summaries_whose_every_copy_is_lost_are_made_again_from_the_seals(
     store.hidden = set(store.segments) - before
     await publish(meta, store)
     await check(Reader(meta, store), a, b)
+
+
+@pytest.mark.parametrize("index", range(4))
+async def test_any_one_lost_segment_of_the_summaries_is_made_again_once(index, meta, store, a, b):
+    await a.run(13)
+    await b.run(13)
+    before = set(store.segments)
+    await publish(meta, store)
+    lost = [ref for ref in store.segments if ref not in before][index]
+    store.hidden, first, second = {lost}, Reader(meta, store), Reader(meta, store)
+    for each in first, second:
+        with pytest.raises(UnavailableError):
+            await check(each, a, b)
+    assert await first.summaries.give_up_if_lost()
+    assert not await second.summaries.give_up_if_lost()
+    await first.follower.publish_if_due()
+    await check(second, a, b)
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_summaries_are_kept_through_an_outage_or_if_a_seal_is_lost_too(
+    is_lost, meta, store, reader, a, b
+):
+    await a.run(13)
+    await b.run(13)
+    before = set(store.segments)
+    await publish(meta, store)
+    stored = (await meta.transact(read=[SUMMARIES])).entries
+    store.hidden = set(store.segments) - before | {a.log.head.reports}
+    with pytest.raises(UnavailableError):
+        await check(reader, a, b)
+    store.hidden = store.hidden if is_lost else set()
+    assert not await reader.summaries.give_up_if_lost()
+    assert (await meta.transact(read=[SUMMARIES])).entries == stored
 
 
 async def test_reads_go_on_while_nothing_can_be_published(meta, store, reader, a, b, monkeypatch):

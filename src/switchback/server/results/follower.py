@@ -26,6 +26,7 @@ from switchback.log.chain import HEADS, Head, decode_head
 from switchback.log.reports import Link, read_link
 from switchback.metadata.store import MetaStore, Outcome
 from switchback.segments.store import Ref, SegmentStore
+from switchback.server.results.mending import GIVEN_UP, SummaryStore
 from switchback.server.results.outliving import outliving
 from switchback.server.results.summaries import (
     INDEX_CHUNKS,
@@ -106,6 +107,7 @@ class Follower:
     def __init__(self, meta: MetaStore, store: SegmentStore) -> None:
         self._meta = meta
         self._store = store
+        self.summaries = SummaryStore(meta, store)
         self._followed: _Followed | None = None
         self._looks = 0
         self._looking = asyncio.Lock()
@@ -122,11 +124,19 @@ class Follower:
             try:
                 if is_publisher():
                     await self.publish_if_due()
+                else:
+                    await self._contained(self.summaries.give_up_if_lost())
             except SwitchbackError as error:
                 log.warning("Cannot summarize the sealed blocks: %s", error)
 
     async def publish_if_due(self) -> bool:
         """Return whether it was."""
+        try:
+            await self._contained(self.summaries.give_up_if_lost())
+            return await self._contained(self._publish_if_due())
+        except UnavailableError:
+            if not await self._contained(self.summaries.give_up_if_lost()):
+                raise
         return await self._contained(self._publish_if_due())
 
     async def _contained(self, work: Coroutine[Any, Any, T]) -> T:
@@ -145,7 +155,7 @@ class Follower:
             look, errors = await self._catch_up(lambda shard: cluster_of(shard) in clusters)
             for shard, error in errors.items():
                 raise UnavailableError(f"The seals of {cluster_of(shard)} cannot be read: {error}")
-            tail, reached = await look.followed.tail(self._store, experiment), look.followed.reached
+            tail, reached = await look.followed.tail(self.summaries, experiment), look.followed.reached
             if not look.followed.is_full:
                 heads = {shard: head for shard, (_, head) in reached.items() if cluster_of(shard) in clusters}
                 return Snapshot(heads, (await tail.up_to(tail.mark(), asked)).recent)
@@ -187,7 +197,8 @@ class Follower:
     async def _look_in_turn(self) -> _Look:
         async with self._looking:
             self._next_look = None
-            outcome = await self._meta.transact(read=[HEADS, SUMMARIES])
+            outcome = await self._meta.transact(read=[HEADS, SUMMARIES, GIVEN_UP])
+            self.summaries.given_up_revision = outcome.revision_of(GIVEN_UP)
             self._looks += 1
             return _Look(self._looks, await self._since_directory(outcome), _heads_in(outcome))
 
@@ -196,7 +207,8 @@ class Follower:
         if self._followed is None or self._followed.revision != revision:
             directory = Directory()
             if entry := outcome.entries.get(SUMMARIES):
-                directory = await load(self._store, msgspec.msgpack.decode(entry.value, type=Ref), Directory)
+                ref = msgspec.msgpack.decode(entry.value, type=Ref)
+                directory = await load(self.summaries, ref, Directory)
             self._followed = _Followed(revision, directory, dict(directory.cursors))
         return self._followed
 
@@ -259,7 +271,7 @@ class Follower:
         """With all that a tail needs, so that taking the reports in cannot fail for want of a segment."""
         queued, earlier = [], dict[Ref, Link]()
         for report in link.encoded():
-            tail, partner = await followed.tail(self._store, report.experiment), None
+            tail, partner = await followed.tail(self.summaries, report.experiment), None
             if report.block and (ref := tail.stored_partner(report)):
                 earlier[ref] = earlier.get(ref) or await read_link(self._store, ref)
                 partner = earlier[ref].encoded_seal(report.experiment, report.block - 1)

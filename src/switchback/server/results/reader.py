@@ -129,7 +129,7 @@ class Seals:
     async def notes(self, cluster: str, block: int) -> list[LateNote]:
         """One for each stream that was late."""
         refs = self._notes_at.get((cluster, block), [])
-        stored = [note for ref in refs for note in await load(self._reader.store, ref, list[LateNote])]
+        stored = [note for ref in refs for note in await load(self._reader.summaries, ref, list[LateNote])]
         by_stream: dict[str, LateNote] = {}
         for note in (*stored, *self.recent.notes):
             if (note.cluster, note.block) == (cluster, block):
@@ -142,6 +142,7 @@ class Reader:
     def __init__(self, meta: MetaStore, store: SegmentStore) -> None:
         self.store = store
         self.follower = Follower(meta, store)
+        self.summaries = self.follower.summaries
         self._cached: dict[str, _Cached] = {}
         """The least recently used is first."""
         self._lines: dict[Ref, Lines] = {}
@@ -177,7 +178,7 @@ class Reader:
             yield lines
 
     async def _load_lines(self, ref: Ref) -> Lines:
-        lines = await load(self.store, ref, Lines)
+        lines = await load(self.summaries, ref, Lines)
         if self._lines.setdefault(ref, lines) is lines:
             self._lines_bytes += _size_bytes(lines)
         while self._lines_bytes > MAX_LINES_BYTES:
@@ -194,14 +195,14 @@ class Reader:
     async def _load_stored(self, index: Index, before: _Stored) -> _Stored:
         chunks, earlier = index.chunks, index
         while earlier.previous:
-            earlier = await load(self.store, earlier.previous, Index)
+            earlier = await load(self.summaries, earlier.previous, Index)
             chunks = earlier.chunks + chunks
         if chunks[: len(before.chunks)] != before.chunks:
             before = _Stored()
         late, notes_at = before.late, dict(before.notes_at)
         for chunk in chunks[len(before.chunks) :]:
             if chunk.late:
-                notes = await load(self.store, chunk.late, list[LateNote])
+                notes = await load(self.summaries, chunk.late, list[LateNote])
                 late = _with_notes(late, notes)
                 for place in {(note.cluster, note.block) for note in notes}:
                     notes_at[place] = [*notes_at.get(place, ()), chunk.late]
@@ -256,7 +257,7 @@ class Reader:
         panel, merged = cached.panel, cached.merged
 
         async def fetch(chunk: Chunk) -> tuple[Chunk, bytes]:
-            return chunk, await get_whole(self.store, chunk.part)
+            return chunk, await get_whole(self.summaries, chunk.part)
 
         def merge(chunk: Chunk, data: bytes) -> None:
             panel.merge(unpack(data, PanelPart))
