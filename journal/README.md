@@ -294,7 +294,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A verified backup of a long history could not be restored](bug-long-history-cannot-be-restored.md)
 - [A long request across an agent's flip was included under the other arm](bug-long-request-across-a-flip.md)
 - [Agents that each scraped their own 127.0.0.1 counted one machine](bug-loopback-targets-count-one-machine.md)
+- [A backup lacked the readable steps after a lost chapter](bug-lost-chapter-cuts-off-later-steps.md)
 - [An observed counter's past was included if its first export was lost](bug-lost-first-export-counts-a-past.md)
+- [Reads failed until a restore if every copy of a summary was lost](bug-lost-summaries.md)
 - [Many long cluster names crashed every server for good](bug-many-clusters-crash-the-assigner.md)
 - [Credentials within the limits crashed the workers for good](bug-many-credentials-kill-the-workers.md)
 - [`mark --gone` shut out a healthy node](bug-mark-gone-shuts-out-a-healthy-node.md)

@@ -30,6 +30,3 @@ and the others' can. We did not join the chain over the gap, since the seals bef
 `test_damage_to_raw_rows_leaves_a_backup_of_all_else` in `tests/backup/test_hard_restores.py`, and `test_a_bad_sector_is_mended`
 and `test_raw_rows_that_the_install_has_lost_are_listed_and_asked_for_again` in `tests/backup/test_save.py`. Each file has a
 `test_a_lost_seal_…` too.
-
-One corner is open, and has had no attempt in code: only a chapter says where the steps after it begin, so a backup lacks those if it is lost.
-`test_the_steps_after_a_lost_chapter_are_in_the_backup` is expected to fail.

@@ -18,10 +18,8 @@ The ledger still begins empty, but the log goes on from every step and chapter t
 
 We did not rebuild the ledger from an older state. It would lead to pages of the archive that the backup could not reach.
 
-If the newest chapter is what cannot be read, the steps after it are left out too, though they could be read. That is still open. Only the chapter
-says where they begin. Their dates cannot, since steps on a full disk share one, and a wrong guess would replay a step twice. We wrote no code for it.
+A lost newest chapter is [another bug](bug-lost-chapter-cuts-off-later-steps.md).
 
 ## Test
 
 `test_damage_to_raw_rows_leaves_a_backup_of_all_else[state]` in `tests/backup/test_hard_restores.py`, which had expected the loss.
-`test_the_steps_after_a_lost_chapter_are_in_the_backup` in `tests/backup/test_save.py` is expected to fail.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import random
 
 import msgspec
 import pytest
@@ -22,6 +23,7 @@ from switchback.errors import FormatError, InputError, UnavailableError
 from switchback.log.chain import read_chapter, read_ledger, read_since
 from switchback.log.expiry import whole_since_us
 from switchback.log.retention import RETENTION
+from switchback.segments import pack as packs
 from tests.storage.test_retention import packs_on, retaining
 from verification.simulation.loop import simulated
 
@@ -333,11 +335,9 @@ def test_a_server_that_was_rolled_back_frees_nothing_on_a_full_disk(moments, tmp
     assert check(folder) == before
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only the chapter says where those steps begin."
-)
-def test_the_steps_after_a_lost_chapter_are_in_the_backup(moments, tmp_path):
-    folder, moment = BackupFolder(tmp_path), moments[1]
+@pytest.mark.parametrize("number", range(4))
+def test_the_steps_after_a_lost_chapter_are_in_the_backup(moments, tmp_path, number):
+    folder, moment = BackupFolder(tmp_path / "cut"), moments[number]
     head = heads_of(moment.snapshot)["busy"]
     lost = head.checkpoint.chapter
 
@@ -345,4 +345,20 @@ def test_the_steps_after_a_lost_chapter_are_in_the_backup(moments, tmp_path):
         return b"".join([bytes(ref.size) if ref == lost else await moment.fetch([ref]) for ref in refs])
 
     back_up(folder, lacking, moment.snapshot)
-    assert folder.find(head.tail)
+    assert folder.find(head.tail) and check(folder).lost == [lost]
+
+    back_up(whole := BackupFolder(tmp_path / "whole"), moment.fetch, moment.snapshot)
+    store = FolderSegments(folder, lost=[lost])
+
+    async def put(segments):
+        frames, refs = packs.encode(name := packs.new_name("raw", random.Random()), 0, segments)
+        folder.write(name, [(0, frames)])
+        return refs
+
+    async def states():
+        log, ledger = await salvage.load_past_lost_chapter(store, "busy", head, put)
+        again = await salvage.load(store, "busy", log.head, ["busy"])
+        right = await salvage.load(FolderSegments(whole), "busy", head, ["busy"])
+        return {each.checkpoint() for each in (ledger, again[1], right[1])}
+
+    assert len(asyncio.run(states())) == 1

@@ -6,19 +6,22 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from switchback.errors import UnavailableError
-from switchback.ledger.records import AnswersArchived, MarksArchived
+from switchback.ledger.records import AnswersArchived, MarksArchived, Step
 from switchback.log.archive import read_every_page
 from switchback.log.chain import (
+    CHAPTER_SEGMENTS,
     Head,
     read_chapter,
     read_ledger,
     read_reports,
+    read_segment,
     read_tail,
     retired_volumes,
     state_refs,
     step_refs,
 )
 from switchback.segments.expiry import Expiry
+from switchback.segments.pack import HEADER
 from switchback.segments.store import Ref, SegmentStore
 
 
@@ -57,8 +60,30 @@ async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -
             ref = (await read_reports(store, ref)).previous
 
 
+async def tail_past_lost_chapter(store: SegmentStore, head: Head) -> list[tuple[Ref, Step]] | None:
+    """The steps after the checkpoint, oldest first. None if its chapter can be read, and says which they are.
+
+    The first of them was stored in one write with the checkpoint's state, so it lies just before that.
+    """
+    if head.checkpoint is None:
+        return None
+    try:
+        await read_chapter(store, head.checkpoint)
+    except LostLinkError:
+        state, ref, steps = head.checkpoint.state, head.tail, list[tuple[Ref, Step]]()
+        while ref is not None and len(steps) < 2 * CHAPTER_SEGMENTS:
+            segment = await read_segment(store, ref)
+            steps.insert(0, (ref, segment.step))
+            if (ref.pack, ref.offset + ref.size + HEADER.size) == (state.pack, state.offset):
+                return steps
+            ref = segment.previous
+        raise
+    return None
+
+
 async def _read_archive(store: SegmentStore, head: Head) -> None:
-    tail = await read_tail(store, head)  # In the order of a replay, which then meets the same lost link.
+    # In the order of a replay, which then meets the same lost link.
+    tail = await tail_past_lost_chapter(store, head) or await read_tail(store, head)
     state = (await read_ledger(store, "", head.checkpoint)).state
     marks, answers = state.archived_marks, state.archived_answers
     for _, step in tail:

@@ -10,7 +10,7 @@ Nothing uses any of it before then, so an interrupted restore is simply run agai
 
 import asyncio
 import contextlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from functools import partial
 
 import msgspec
@@ -30,7 +30,7 @@ from switchback.ledger import lost
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Step
 from switchback.ledger.seal import LATEST_FORMAT
-from switchback.ledger.shards import FIRST, start_of
+from switchback.ledger.shards import FIRST, cluster_of, start_of
 from switchback.log.chain import HEADS, SPLITS, Head, LogWriter, decode_head
 from switchback.log.lanes import UNKNOWN_KEEPS_S, chapter_lane
 from switchback.log.parts import put_whole
@@ -42,7 +42,7 @@ from switchback.schedule.changes import end_by_restore
 from switchback.schedule.durations import format_instant
 from switchback.schedule.versions import History, decode_history
 from switchback.segments.bucket import Bucket
-from switchback.segments.store import PackGroup
+from switchback.segments.store import PackGroup, Ref
 from switchback.server.catalog.catalog import CATALOG, CREDENTIALS, EXPERIMENTS, restoration_puts
 from switchback.server.catalog.restore_state import RESTORE, Restoration, restoration_in
 from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
@@ -240,11 +240,16 @@ async def _new_epoch(
     also_s = UNKNOWN_KEEPS_S if len(histories) < len(under(backup.snapshot, EXPERIMENTS)) else ()
     heads, period = heads_of(backup.snapshot), policy_of(backup.snapshot).period
     logs: dict[str, tuple[LogWriter, Ledger]] = {}
+
+    def put_for(shard: str) -> Callable[[Sequence[bytes]], Awaitable[list[Ref]]]:
+        lane = chapter_lane(cluster_of(shard), histories, also_s=also_s)
+        return partial(target.put, "raw", group=PackGroup(period, lane))
+
     for shard in sorted({*heads, *(c for h in histories for v in h.versions for c in v.experiment.weights)}):
         head = heads.get(shard, Head())
-        logs[shard] = await salvage.load(
-            store, shard, replace(head, epoch=head.epoch + 1, owner=OWNER), heads
-        )
+        head = replace(head, epoch=head.epoch + 1, owner=OWNER)
+        past_chapter = await salvage.load_past_lost_chapter(store, shard, head, put_for(shard))
+        logs[shard] = past_chapter or await salvage.load(store, shard, head, heads)
 
     def ended(history: History) -> History:
         unsealed = {
@@ -256,8 +261,7 @@ async def _new_epoch(
 
     async def append(log: LogWriter, step: Step, state_before: bytes | None) -> None:
         draft = log.draft(step, [], state_before)
-        group = PackGroup(period, chapter_lane(log.cluster, histories, also_s=also_s))
-        raw = await put_whole(partial(target.put, "raw", group=group), draft.raw)
+        raw = await put_whole(put_for(log.shard), draft.raw)
         log.committed(log.next_head(draft, raw, []), 0, now_us)
 
     histories = list(map(ended, histories))

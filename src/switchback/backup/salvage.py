@@ -1,18 +1,39 @@
 """Loading a shard's log from a backup, even if the install could not read the end of it."""
 
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 
+import msgspec
 from msgspec.structs import replace
 
-from switchback.backup.reach import LostLinkError
+from switchback.backup.reach import LostLinkError, tail_past_lost_chapter
 from switchback.ledger import lost
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.seal import Seal
 from switchback.ledger.shards import END, cluster_of, start_of
-from switchback.log.chain import Head, LogWriter, read_reports
+from switchback.log.chain import Chapter, Head, LogWriter, read_ledger, read_reports
+from switchback.log.parts import put_whole
 from switchback.schedule.plan import BlockPlan
-from switchback.segments.store import SegmentStore
+from switchback.segments.store import Ref, SegmentStore
+
+
+async def load_past_lost_chapter(
+    store: SegmentStore, shard: str, head: Head, put: Callable[[Sequence[bytes]], Awaitable[list[Ref]]]
+) -> tuple[LogWriter, Ledger] | None:
+    """If only the newest chapter is lost, the log begins anew at its state, and its steps are put again."""
+    try:
+        if not (head.checkpoint and (tail := await tail_past_lost_chapter(store, head))):
+            return None
+        ledger = await read_ledger(store, cluster_of(shard), head.checkpoint)
+    except LostLinkError:
+        return None
+    (chapter,) = await put([msgspec.msgpack.encode(Chapter(1, None, [], ledger.state.at_us))])
+    log = LogWriter(shard, replace(head, tail=None, checkpoint=replace(head.checkpoint, chapter=chapter)), 0)
+    for _, step in tail:
+        ledger.replay(step)
+        draft = log.draft(step, [], None)
+        log.committed(log.next_head(draft, await put_whole(put, draft.raw), []), 0, step.at_us)
+    return log, ledger
 
 
 async def load(

@@ -20,7 +20,7 @@ from switchback.ledger.records import Deliver, Open, PartClosed, Sealed, Withdra
 from switchback.ledger.refold import Refold
 from switchback.ledger.seal import Doubt, Seal
 from switchback.ledger.shards import END, FIRST, shard_name
-from switchback.log.chain import Head, read_ledger, read_since
+from switchback.log.chain import Head, read_chapter, read_ledger, read_since
 from switchback.log.expiry import Stretch
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import BlockPlan
@@ -150,6 +150,10 @@ async def _replay(store: SegmentStore, scan: Scan, head: Head, doubts: _Doubts) 
     """
     checkpoint, steps = await read_since(store, head, scan.since_us, scan.history.name)
     ledger = await read_ledger(store, scan.cluster, checkpoint)
+    blocks = set(scan.digests)
+    if checkpoint and not (await read_chapter(store, checkpoint)).segments:
+        # A log that was restored past a lost chapter lacks the first rows of the blocks that were open.
+        blocks -= {plan.block for plan in ledger.state.unsealed() if plan.experiment == scan.history.name}
     refolds: dict[tuple[str, int], Refold] = {}
     async for step in steps:
         ledger.advance(step.at_us, step.worked_us)
@@ -164,7 +168,7 @@ async def _replay(store: SegmentStore, scan: Scan, head: Head, doubts: _Doubts) 
                     if refold := refolds.pop((record.experiment, record.block), None):
                         ledger.apply(refold.finish())
                     part = _apply_closing(ledger, record)
-                    if part and record.experiment == scan.history.name and record.block in scan.digests:
+                    if part and record.experiment == scan.history.name and record.block in blocks:
                         yield _Closed(part, step.at_us, record.digest if isinstance(record, Sealed) else "")
                 elif not isinstance(record, Withdraw):
                     ledger.apply(record)
