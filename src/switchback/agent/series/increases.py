@@ -208,6 +208,8 @@ class Increases:
         self._beginnings.see(reading, self._round)
         if not whole:
             self.writers.see(reading, longest_us, bool(rules.gauges))
+        if page.has_copies:
+            self.note_counted_until(reading.high_us)
         if rules is not self._rules:
             self._rules, self._selected_us = rules, max(self._selected_us, self.read_us or 0)
         if change := self.lives.see(reading, self.read_us or 0):

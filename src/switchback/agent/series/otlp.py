@@ -36,7 +36,9 @@ from switchback.agent.series.rules import Rules
 from switchback.agent.series.skew import latest_us
 from switchback.errors import InputError
 from switchback.schedule.selectors import plain_name
+from switchback.spans import Span
 
+_IDENTITY = "service_namespace", "service_name", "service_instance_id"
 _INSTANCE_KEYS = "service_instance_id", "k8s_pod_name", "host_name"
 _DELTA, _CUMULATIVE = proto.AGGREGATION_TEMPORALITY_DELTA, proto.AGGREGATION_TEMPORALITY_CUMULATIVE
 _KEPT_FIELDS = "startTimeUnixNano", "timeUnixNano", "attributes"
@@ -50,6 +52,9 @@ _UNITS = {
     "%": "percent",
     "1": "ratio",
 }
+
+Identity = tuple[str, ...]
+"""A resource's namespace, service and instance. Any may be empty."""
 
 
 class Export(NamedTuple):
@@ -69,6 +74,12 @@ class Resource(NamedTuple):
     service: str
     labels: dict[str, str]
     parts: list[proto.ResourceMetrics]
+    regrouped: Span | None = None
+    """When it may have been wrongly counted with another resource, or apart. By the agent's wall clock."""
+
+    @property
+    def identity(self) -> Identity:
+        return tuple(self.labels.get(key, "") for key in _IDENTITY)
 
     @property
     def says_where(self) -> bool:

@@ -141,6 +141,8 @@ class Page:
     """How the names begin of the series of a server that its exporter cannot reach."""
     shows_callbacks: bool = False
     """An export has a gauge, or a sum that has only just begun. So its SDK may have waited for a callback."""
+    has_copies: bool = False
+    """Some of its series may have been counted under another resource."""
     unwanted: list[tuple[Series, Point]] = field(default_factory=list)
     """The times of a few counters that no rule reads, which may show that several processes export."""
 

@@ -2,8 +2,7 @@
 
 import asyncio
 import contextlib
-from collections import deque
-from collections.abc import Callable
+from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from functools import partial
 from weakref import WeakKeyDictionary
@@ -16,6 +15,7 @@ from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportM
 
 from switchback.agent.series.aliases import Aliases
 from switchback.agent.series.cadence import EXPORT_TIMEOUT_US, REMEMBERED, Cadence
+from switchback.agent.series.copies import Copies, refuse_copies
 from switchback.agent.series.machine import here, is_local
 from switchback.agent.series.otlp import Export, Resource, by_source, exports_of, is_wanted, parse_export
 from switchback.agent.series.points import Page, Reading
@@ -26,6 +26,7 @@ from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import InputError, UnavailableError
 from switchback.service.bodies import read_body
+from switchback.spans import Span
 from switchback.wire.source_names import name_of
 
 MAX_BODY_BYTES = 20 << 20
@@ -38,6 +39,7 @@ LOST = (
     "An export of deltas may not have arrived. If the process was only idle, have it export a gauge too, so "
     "that it is heard in every interval"
 )
+REGROUPED = "Several resources have one service.instance.id, and it was unclear which are copies of another"
 _EXIT_WITHIN_US = 2 * SECOND_US
 """A process that is connected for longer after its last export may have gone on serving."""
 _GRANT_WITHIN_S, _VOUCHED_EVERY_S = 5.0, 0.25
@@ -82,6 +84,8 @@ class _Exporter:
     skew: Skew = field(default_factory=Skew)
     line: _Line | None = None
     labels: dict[str, str] | None = None
+    regrouped: Span | None = None
+    """The latest that it has named."""
     connected_us: int = 0
     """When its line was last seen open."""
 
@@ -101,7 +105,7 @@ class Receiver:
         self._gaps_us: dict[str, deque[int]] = {}
         """By service."""
         self._latest: deque[tuple[bytes, bool]] = deque(maxlen=_SAMPLED)
-        self._aliases = Aliases()
+        self._aliases, self._copies = Aliases(), Copies()
         self._lines: WeakKeyDictionary[object, _Line] = WeakKeyDictionary()
         self._tasks: asyncio.TaskGroup | None = None
         self._port: Source | None = None
@@ -138,7 +142,7 @@ class Receiver:
         pages, wall_us = dict[tuple[str, frozenset[str]], Page](), self._clock.wall_us()
         for body, is_json in list(self._latest):
             with contextlib.suppress(InputError):
-                _, exports = await self._parsed(body, is_json, rules, wall_us, lambda resources: resources)
+                _, exports = await self._parsed(body, is_json, rules, wall_us)
                 pages |= {(name, each.names): each.page for name, its in exports.items() for each in its}
         by_name: dict[str, Page] = {}
         for (name, _), page in pages.items():
@@ -150,13 +154,42 @@ class Receiver:
         return [(page, rules) for page in by_name.values()]
 
     async def _parsed(
-        self, body: bytes, is_json: bool, rules: Rules, wall_us: int, named: Callable[[Resources], Resources]
+        self, body: bytes, is_json: bool, rules: Rules, wall_us: int
     ) -> tuple[Resources, dict[str, list[Export]]]:
         size_bytes = len(body) * (_JSON_COST if is_json else 1)
-        found = await self._sources.parsed(size_bytes, partial(_resources, body, is_json, rules))
-        resources = named(found)
+        resources = await self._sources.parsed(size_bytes, partial(_resources, body, is_json, rules))
         return resources, await self._sources.parsed(
             size_bytes, lambda: {name: exports_of(each, rules, wall_us) for name, each in resources.items()}
+        )
+
+    async def _by_process(
+        self, found: Resources, exports: dict[str, list[Export]], rules: Rules, wall_us: int, is_relayed: bool
+    ) -> tuple[Resources, dict[str, list[Export]]]:
+        """Each under the name of its source, and without what may be a copy of another source's."""
+        series = sum(
+            len(each.page.points) + len(each.page.levels) for its in exports.values() for each in its
+        )
+        likenesses = (
+            await self._sources.metered(series, partial(self._copies.compare, found, exports))
+            if is_relayed
+            else {}
+        )
+        resources, process_of = self._aliases.merged(found, likenesses, wall_us), self._aliases.name_of
+        copies: dict[str, set[int]] = defaultdict(set)
+        for name, likeness in likenesses.items():
+            for other, keys in likeness.repeated.items():
+                copies[process_of(name)] |= keys if process_of(other) != process_of(name) else set()
+
+        def exports_for(name: str, resource: Resource) -> list[Export]:
+            own = found.get(name)
+            is_own = own and own.labels == resource.labels and len(own.parts) == len(resource.parts)
+            its = exports[name] if is_own else exports_of(resource, rules, wall_us)
+            for each in its if copies.get(name) else ():
+                refuse_copies(each.page, resource.identity, copies[name])
+            return its
+
+        return resources, await self._sources.metered(
+            series, lambda: {name: exports_for(name, each) for name, each in resources.items()}
         )
 
     async def _keep(self, name: str, exporter: _Exporter) -> None:
@@ -219,11 +252,13 @@ class Receiver:
             self._missed_us = max(self._missed_us, self._parsed_us)
         self._names, self._parsed_us = frozenset(rules.names), self._clock.monotonic_us()
 
-        def named(found: Resources) -> Resources:
-            merged = self._aliases.merged(found).items()
-            return {here(name) if is_near and not each.says_where else name: each for name, each in merged}
-
-        resources, exports = await self._parsed(body, is_json, rules, wall_us, named)
+        found, exports = await self._parsed(body, is_json, rules, wall_us)
+        found, exports = await self._by_process(found, exports, rules, wall_us, is_relayed=not line)
+        names = {
+            name: here(name) if is_near and not each.says_where else name for name, each in found.items()
+        }
+        resources = {names[name]: each for name, each in found.items()}
+        exports = {names[name]: its for name, its in exports.items()}
         self._latest.append((body, is_json))
         wanted = {name: its for name, its in exports.items() if any(_is_wanted(each.page) for each in its)}
         if rules.names and not wanted and self._exporters.keys().isdisjoint(exports):
@@ -305,6 +340,10 @@ class Receiver:
             raise _LostError("No server answers.")
         if source.meter and exporter.labels not in (None, resource.labels):
             source.meter.increases.note_counted_until(arrived.low_us)
+        if source.meter and (regrouped := resource.regrouped) and regrouped != exporter.regrouped:
+            exporter.regrouped = regrouped
+            source.meter.increases.note_counted_until(regrouped[1] + offset_us)
+            source.doubt((regrouped[0] + offset_us, regrouped[1] + offset_us), REGROUPED)
         exporter.line, exporter.labels = line, resource.labels
         delay_us = arrived.high_us - end_us if end_us else offset_us
         least_us, most_us = exporter.skew.shifts_us(delay_us, offset_us)

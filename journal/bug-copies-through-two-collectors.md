@@ -1,0 +1,36 @@
+# An export that came through two Collectors was counted twice
+
+## Found by
+
+A model tester of the connectors that measure. It was repeated with the stock Python and Node.js SDKs, behind imitated Collectors.
+
+## How it showed
+
+Two Collectors each added an attribute of their own, and cut the export at different places. Each block had 600 for 300, and named nothing.
+So did uncut copies from a process with no `service.instance.id`.
+
+## Cause
+
+Two resources were taken for one process only if they had an instance id and a whole request was identical. Once joined, they were never parted.
+
+## Fix
+
+What does not come straight from an SDK is compared point by point, within a service and instance.
+
+| Two resources have a point with the same times | They are |
+|---|---|
+| With different values | Never copies. If they had been joined, they are parted, and that time is named. |
+| With one value, an instance id and a time finer than a millisecond, in different requests | One process |
+| With one value otherwise | Unknown. The later point is named and not counted. |
+
+A wholly identical request still joins two names. If their times are rounded, they are parted once their timers are seen to be a moment apart.
+The agent keeps the last 200,000 points, and a copy that lags by more is not recognised.
+
+## What is still open
+
+Two providers with one id that count alike in the same milliseconds have the bytes of copies, and count once. Exports that a load balancer spreads over
+Collectors with different attributes have no point in common, so a cumulative series counts once for each Collector.
+
+## Test
+
+`tests/agent/series/test_copies.py`.
