@@ -150,3 +150,10 @@ def test_copies_of_deltas_that_have_lost_an_attribute_are_still_copies(port):
         for via, pace in (("x", 3), ("y", 3), ("x", 4), ("y", 4))
     ]
     assert port(requests) == (28, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No point comes twice.")
+def test_exports_that_are_spread_over_two_collectors_count_once(port):
+    vias = zip(TIMES_S, "xyxy", strict=True)
+    requests = [part(at_s, "a", False, NODE | ID | {"via": via}) for at_s, via in vias]
+    assert port(requests)[0] <= 40
