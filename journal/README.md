@@ -201,6 +201,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Fleet time jumped while blocks still waited for a node that was cut off](bug-clock-jump-excludes-backlog.md)
 - [After a clock was set back, new blocks counted as expired](bug-clock-set-back-expires-new-blocks.md)
 - [A cold start hid requests that hung until the flip](bug-cold-start-hid-hung-requests.md)
+- [An export that came through two Collectors was counted twice](bug-copies-through-two-collectors.md)
 - [Lost summaries, damage inside etcd, and other corners](bug-corners-of-the-servers.md)
 - [A counter named X_count had the counter X added to it](bug-count-selector-adds-a-counter.md)
 - [Another cluster's new nodes held up every seal](bug-crowded-door-holds-every-seal.md)
