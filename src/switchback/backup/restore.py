@@ -16,7 +16,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from switchback.backup import salvage
+from switchback.backup import owed, salvage
 from switchback.backup.folder import Backup, BackupFolder, describe_loss
 from switchback.backup.segments import FolderSegments
 from switchback.backup.snapshots import heads_of, policy_of, under
@@ -264,6 +264,8 @@ async def _new_epoch(
         raw = await put_whole(put_for(log.shard), draft.raw)
         log.committed(log.next_head(draft, raw, []), 0, now_us)
 
+    for _, ledger in logs.values():
+        owed.presume(ledger.state, histories, backup.snapshot.at_us, now_us)
     histories = list(map(ended, histories))
     for log, ledger in logs.values():
         step = Step(now_us, ledger.state.worked_us, lost.farewells(ledger))
