@@ -13,8 +13,8 @@ by whether a flip followed, and that passed for noise. Treatment's own cold star
 Blocks that a flip ends are compared with each other, and so are the rest. The number of `mixed` requests is also read, since a cold start is not in it.
 If clearly more of them outlast one arm, all the harm that is charged to that arm counts. Servers make their summaries of the seals again, once.
 
-A cold start whose own requests are `mixed`, in numbers that vary widely, still cannot be told from hangs.
+A cold start whose own requests are `mixed` still hides them, if it is treatment's alone or varies widely. Only totals by stamped arm, in a new format of seal, could tell.
 
 ## Tests
 
-`test_a_cold_start_hides_no_hung_requests` in `tests/analysis/test_untreated.py`.
+`test_a_cold_start_hides_no_hung_requests` in `tests/analysis/test_untreated.py`. The test after it is expected to fail.

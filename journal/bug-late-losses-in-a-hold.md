@@ -12,7 +12,9 @@ In another run, nodes kept dying after 30 hours. Nearly all such runs shipped.
 `silent_holds` also looks at the flip that ends the longest stay on treatment, where lost requests come back at once. If the run ends in that stay,
 it compares the last hours with other days and weeks. Deaths are also counted by spans of six hours in which they surge.
 
-With no flip, a loss of under a fifth cannot be told from the traffic's own swings. Nor can one that is smaller than the traffic's usual leaps, or that outlasts the flip.
+The first version took the daily cycle out with too few days, and tested every flip alone. That withheld every run of two days on 40 matched clusters.
+
+With no flip, a loss of under a fifth, or three quarters in the first week, cannot be told from the traffic's own swings. Nor can one that is smaller than the traffic's usual leaps, or that outlasts the flip.
 
 ## Tests
 

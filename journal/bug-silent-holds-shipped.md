@@ -11,7 +11,8 @@ control evened it out. Two empty blocks with no missing node were taken for an i
 ## Fix
 
 The check `silent_holds` asks of each metric whether each cluster came through each time on treatment, in most of the holds that got so far. Control's
-gaps excuse nothing. Only a lull that comes at that time of every day, or of every week, is expected.
+gaps excuse nothing. Only a lull that comes at that time of every day, or of every week, is expected. A silence that began under control is not
+treatment's doing, but it is no time on treatment either: nine tenths of the fleet must have had data after the time to settle.
 
 It withholds a sound run whose longest hold on treatment has an outage or a drain of five hours or more. That can be set aside. A run of under two weeks
 cannot know a weekend, if that has under a quarter of the usual traffic.

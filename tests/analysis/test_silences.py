@@ -240,3 +240,23 @@ def test_a_guardrail_that_is_removed_in_a_hold_did_not_fall_silent():
     at = int(np.argmax(HOURS - np.maximum.accumulate(np.where(arms, -1, HOURS)) > 40)) // 2 * 2
     without = structs.replace(plan, metrics={"latency_ms": Metric("lower")})
     assert test_results.answer(*test_results.edited(at, without, plan)).verdict == "better"
+
+
+def test_an_outage_from_control_on_leaves_its_cluster_with_no_hold_on_treatment():
+    plan = structs.replace(PLAN, blocks=72)
+    table = World(effect=-3).table(plan)
+    arms, hours = table.schedule.arms, HOURS[:72]
+    stays = hours - np.maximum.accumulate(np.where(arms == 1, -1, hours), axis=1)
+    end, length = int(stays[0].argmax()), int(stays.max())
+    assert analyze(table).verdict == "better"
+    table = keeping(table, 1.0 - (FIRST & (hours > end - length - 3) & (hours <= end)))
+    found = analyze(replace(table, missing=np.zeros(arms.shape)))
+    assert (found.verdict, found.covers_us) == ("undecided", None)
+
+
+@pytest.mark.parametrize("days", [2, 7])
+def test_a_daily_cycle_is_no_leap_though_holds_always_end_at_one_hour(days):
+    fields = {"block_us": HOUR_US // 3, "washout_us": HOUR_US // 12, "hold_us": 6 * HOUR_US}
+    table = World(effect=-3).table(experiment(16, 36 * days, **fields))
+    load = 1 + 0.3 * np.sin(np.arange(72 * days) * 2 * np.pi / 72)
+    assert table.schedule.rounds and "silent_holds" not in doubts(analyze(keeping(table, load[None])))

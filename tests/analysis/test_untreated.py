@@ -225,7 +225,7 @@ def test_requests_that_hang_only_in_holds_count_against_a_quantile(arms, outcome
     assert hanging(plan, arms, ms=200, every=3) == outcome
 
 
-def after_cold_starts(metrics, ms, hung, cold):
+def after_cold_starts(metrics, ms, hung, cold, cold_is_mixed=False):
     """`hung` requests a block wait for treatment's end. `cold` takes an arm, and gives those of its start."""
     plan = experiment(1, 24, metrics={"latency_ms": Metric("lower")} | metrics)
 
@@ -240,6 +240,7 @@ def after_cold_starts(metrics, ms, hung, cold):
             stuck, slow, stay = hung * stay * (not arm), cold(arm, block), 0
         sums = {"latency_ms": ms * (stuck + slow) + 19 * usual, "error": stuck + slow}
         counts = ints((stuck + slow + usual) * first)
+        stuck, slow = (stuck + slow, 0) if cold_is_mixed else (stuck, slow)
         sealed[block] = replace(
             sealed[block],
             excluded={"mixed": ints((stuck + usual) * first), "applying": ints(slow * first)},
@@ -272,6 +273,11 @@ def test_a_cold_start_hides_no_hung_requests(metrics, ms, cold):
     assert after_cold_starts(metrics, ms, 0, cold).verdict == "better"
     found = after_cold_starts(metrics, ms, 30, cold)
     assert found.verdict == "withheld" and "requests that outlast their block" in found.headline
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Seals do not say where a request began.")
+def test_a_cold_start_that_is_mixed_itself_hides_no_hung_requests():
+    assert after_cold_starts({}, 3000, 30, lambda arm, block: 100 * arm, True).verdict != "better"
 
 
 def test_a_run_that_was_suspended_throughout_does_not_blame_the_recording():

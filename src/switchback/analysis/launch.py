@@ -112,7 +112,7 @@ class Launch:
 
     def settled(self, by_block: Floats, q: float | None = None) -> Settled | None:
         """Of the mean, or of the quantile `q`. None until the whole fleet has had the time to settle."""
-        if self._table.settles_in_washout or self.settling.longest_stay < self.horizon:
+        if self._table.settles_in_washout or not self.settling.was_seen_settled:
             return None
         return self.settling.settled(by_block, 1 if self._measure.series.metric.better == "lower" else -1, q)
 

@@ -111,6 +111,17 @@ class Settling:
         return self._longest_stay(WHOLE_FLEET)
 
     @cached_property
+    def was_seen_settled(self) -> bool:
+        """Whether the whole fleet had the time to settle, and its clusters had data from then on."""
+        seen = self._counts > 0
+        # A gap makes a cluster no smaller, but one that has stopped for good counts only until then.
+        present = np.maximum.accumulate(seen, axis=1) & np.maximum.accumulate(seen[:, ::-1], axis=1)[:, ::-1]
+        sizes = ratio(self._counts.sum(axis=1), seen.sum(axis=1)) * present.sum(axis=1)
+        held = self._stay >= self.horizon
+        unseen = held.any(axis=1) & ~(held & seen).any(axis=1)
+        return self.longest_stay >= self.horizon and bool(sizes @ unseen <= (1 - WHOLE_FLEET) * sizes.sum())
+
+    @cached_property
     def usual_longest_stay(self) -> int:
         """The same for a good part of it."""
         return max(self._longest_stay(1 - WHOLE_FLEET), 1)

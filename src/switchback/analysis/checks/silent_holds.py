@@ -27,8 +27,10 @@ SHORT_STAY = 2
 """In blocks. Short pairs keep one arm for up to this long."""
 WINDOW_SHARE, LEAST_WINDOW = 1 / 8, 4
 """Of the longest stay, and in blocks. Silence must fill most of such a window, or end the longest stay."""
-LEAST_STEPS = 30
-"""Between blocks. Fewer do not show how far the traffic can leap by itself."""
+LEAST_STEPS, LEAST_DAYS = 30, 5
+"""Fewer steps between blocks do not show how far the traffic can leap, nor fewer days its cycle."""
+LEAPING_SHARE = 0.3
+"""Of the flips that end a longest stay. Among many, one may meet a leap by chance."""
 LEAP_DEVIATIONS, LEAP_QUANTILE, LEAP_TIMES = 6, 0.98, 2
 """A leap is so many median deviations, and so many times that quantile of the other steps."""
 DECLINE, CLEAR = 0.8, 2
@@ -84,25 +86,32 @@ def _recovery(measure: Measure, stay: Integers) -> Check | None:
     stays = stay[:, :-1] * ends
     longest = ends & (stays >= (1 - WINDOW_SHARE) * stays.max(axis=1, keepdims=True, initial=0))
     hours = _phases(before.shape[1], block_us, days=1)
+    leaps: dict[int, float] = {}
     for block in np.flatnonzero(longest.any(axis=0)).tolist():
         rows = longest[:, block]
         first, second = ((each[rows] * both[rows]).sum(axis=0) for each in (before, after))
         steps, others = ratio(second - first, second + first) * 2, (first > 0) & ~ends[rows].any(axis=0)
-        if others.sum() < LEAST_STEPS or second[block] < LEAST_SHARE * after[:, block].sum():
-            continue
-        usual = _medians(steps, hours, others)
-        leap, swings = steps[block] - usual[block], (steps - usual)[others]
-        chance = max(
-            LEAP_DEVIATIONS * np.median(np.abs(swings)), LEAP_TIMES * np.quantile(swings, LEAP_QUANTILE)
-        )
-        if leap > max(chance, LARGE_SHIFT):
-            finding = (
-                f"After {format_duration(int(stays[rows, block].max()) * block_us)} on treatment, block "
-                f"{table.first_block + block} had {1 - first[block] / second[block]:.1%} fewer measurements "
-                f"of {measure.name} than the next, on control. They may be failures that nobody recorded."
-            )
-            return Check("silent_holds", table.doubt, finding, _STEP)
-    return None
+        if others.sum() >= LEAST_STEPS and second[block] >= LEAST_SHARE * after[:, block].sum():
+            leaps[block] = (1 - first[block] / second[block]) * _leaps(steps, others, hours, block)
+    if not leaps or np.count_nonzero(list(leaps.values())) < LEAPING_SHARE * len(leaps):
+        return None
+    block = max(leaps, key=leaps.__getitem__)
+    finding = (
+        f"After {format_duration(int(stays[:, block].max()) * block_us)} on treatment, block "
+        f"{table.first_block + block} had {leaps[block]:.1%} fewer measurements of {measure.name} than the "
+        "next, on control. They may be failures that nobody recorded."
+    )
+    return Check("silent_holds", table.doubt, finding, _STEP)
+
+
+def _leaps(steps: Floats, others: Flags, hours: Integers, block: int) -> bool:
+    """Whether this block's step stands out. The daily cycle is taken out if enough days show it."""
+    days = np.bincount(hours, others)[hours]
+    by_hour = min(days[block], np.median(days[others])) >= LEAST_DAYS
+    left = steps - _medians(steps, hours * by_hour, others)
+    chance = max(LEAP_DEVIATIONS * np.median(np.abs(left[others])), LARGE_SHIFT)
+    rare = LEAP_TIMES * np.quantile(left[others], LEAP_QUANTILE)
+    return bool(steps[block] > 0 and left[block] > max(chance, rare))
 
 
 def _decline(measure: Measure, stay: Integers) -> Check | None:
