@@ -28,6 +28,7 @@ The agent keeps up to 200,000 starts. Children's first deltas are named even if 
 ## What is still open
 
 Through a Collector, workers under one resource that have only gauges, or count in step from one start, have the bytes of one process that flushes.
+Their gauge is not named if all their counters began in the parent. An SDK that sends no `User-Agent` of its own, as 1.27, is taken for a Collector.
 One's lost delta has those of an idle worker. A worker's own child is taken for its sibling, so its first value counts if their eldest had counted nothing.
 
 ## Test
