@@ -13,7 +13,10 @@ It carries on or starts time by itself instead, and the woken one catches up wit
 The woken one can store through the others before they have a time. So an owner also takes no step while its time is behind the seals of an experiment
 that no accepted jump has gone back through. An earlier release leaves no note of such a jump, so it waits only 30 s if the experiment seems not to have begun.
 
+**What did not work.** The wall clock alone could not tell a jump back on purpose. A second model tester had a server, which was down at such a jump and whose clock was still fast,
+take the fleet ten minutes ahead. So a keeper now notes each jump back in the metadata, and the rule leaves out a server that left off before it, or within an hour after.
+
 **What we did not do.** The stored time is no floor for a server that runs. One clock that leapt ahead would then take the whole fleet with it.
 
-**Tests.** `test_servers_that_restart_as_another_wakes_run_no_sealed_block_again` and
+**Tests.** `test_servers_that_restart_as_another_wakes_run_no_sealed_block_again`, `test_a_server_that_was_down_as_time_went_back_takes_nobody_ahead` and
 `test_an_owner_takes_no_step_while_its_time_is_behind_its_seals` in `tests/server/test_lost_time.py`.

@@ -11,7 +11,7 @@ from switchback.server.steady_clock import SteadyClock
 from switchback.wire.messages import Ping, Pong
 from switchback.wire.stamp import Status
 from tests.node.world import World as NodeWorld
-from tests.server.clients import CLUSTER, RawClient
+from tests.server.clients import CLUSTER, RawClient, started
 from tests.server.test_fleet_time import errors_us
 from tests.server.test_time_under_faults import keeper, serving
 from tests.simulation.test_one_speaker import included
@@ -83,6 +83,32 @@ async def test_servers_that_restart_as_another_wakes_run_no_sealed_block_again(h
     assert max(map(abs, errors_us(world))) < 50_000
     await world.settle()
     assert_every_row_is_counted_or_late(world)
+
+
+@pytest.mark.parametrize("accepted", [False, True])
+@pytest.mark.parametrize("restarted", [("s2",), ("s1", "s2")])
+@pytest.mark.parametrize("seed", range(2))
+@simulated
+async def test_a_server_that_was_down_as_time_went_back_takes_nobody_ahead(accepted, restarted, seed):
+    world = await started(3, seed)
+    machines, back_us = world.install.machines, 600 * SECOND_US
+    machines["s3"].server.process.kill()
+    for name in "s1", "s2":
+        machines[name].clock.wall_error_us -= back_us
+    await asyncio.sleep(4)
+    if accepted and abs((jump := machines["s1"].server.core.time.wanted_jump()).by_us) > SECOND_US:
+        await machines["s1"].server.process.spawn(machines["s1"].server.core.time.accept(jump))
+    await world.until("time goes back", lambda: max(errors_us(world)) < -back_us // 2, 120)
+    await asyncio.sleep(12)
+    for name in restarted:
+        machines[name].server.process.kill()
+    for machine in machines.values():
+        machine.start()
+    for _ in range(100):
+        await asyncio.sleep(0.1)
+        times = [machine.server.core.time.now() for machine in machines.values()]
+        assert all(now.high_us < true_us() - back_us // 2 for now in times if now)
+    assert all(times)
 
 
 def assert_every_row_is_counted_or_late(world):

@@ -135,22 +135,27 @@ async def test_nodes_whose_word_came_slowly_do_not_set_time_back():
     assert now.low_us < true_us() - 70_000 and true_us() < now.high_us
 
 
+@pytest.mark.parametrize("is_wall_fast", [False, True])
 @pytest.mark.parametrize("servers", [1, 3])
 @simulated
-async def test_nor_do_hellos_that_a_lost_packet_holds_up_after_a_reboot(servers, monkeypatch):
+async def test_nor_do_hellos_that_a_lost_packet_holds_up_after_a_reboot(servers, is_wall_fast, monkeypatch):
+    """A fast wall clock looks the same to the server, if its own half of the handshake is what was late."""
     world, connect = await serving(servers, block_s=2, blocks=20), Network.connect
 
     async def late(network, caller, address):
         socket = await connect(network, caller, address)
-        if address in world.install.addresses:
+        if address in world.install.addresses and is_wall_fast:
+            await asyncio.sleep(0.4)
+        elif address in world.install.addresses:
             write, later = socket.write, asyncio.get_running_loop().call_later
             socket.write = lambda data: later(0.4, write, data)
         return socket
 
     monkeypatch.setattr(Network, "connect", late)
-    await restart(world, 10, reboot=True)
+    await restart(world, 10, 300_000 * is_wall_fast, reboot=True)
     await has_time(world)
-    assert max(map(abs, errors_us(world))) < 20_000
+    times = [machine.server.core.time.now() for machine in world.install.machines.values()]
+    assert all(now.low_us <= true_us() <= now.high_us for now in times)
 
 
 @pytest.mark.parametrize("reboot", [False, True])

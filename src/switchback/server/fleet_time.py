@@ -14,7 +14,7 @@ and a jump forward would seal blocks empty, so neither happens across an experim
 accepts it. Fleet time that is off by a constant harms nobody.
 
 A keeper whose clock has stood still does not set it back either: see `time_checks`. Nor does a server that
-restarts take a time from before it left off, unless its wall clock or a majority shows that time went back.
+restarts take a time from before it left off, unless time may have been set back on purpose.
 
 After a restart of all the servers, each carries on by its monotonic clock. After a reboot of all, the nodes
 that ran through it say how long it took. Only without them must the keeper believe the wall clocks.
@@ -49,7 +49,9 @@ __all__ = ["AskTime", "FleetTime", "Reading"]
 
 TIME = "time"
 ACCEPTED_JUMP = "accepted-jump"
-TIME_KEYS = TIME, ACCEPTED_JUMP
+SET_BACK_FROM = "time-set-back-from"
+"""The latest time from which a keeper has jumped back."""
+TIME_KEYS = TIME, ACCEPTED_JUMP, SET_BACK_FROM
 """Each heartbeat reads them."""
 _READING_LASTS_US = 2_500_000
 _KEEPER_LAPSES_US = 5 * SECOND_US
@@ -67,6 +69,8 @@ _REBOOT_ERROR_US = 25_000
 """How far a good wall clock, or a node's word, may be from the time that was kept before a reboot."""
 _REPORTED_AFTER_US = 3 * BATCH_INTERVAL_US
 _ACCEPTANCE_LASTS_US = 30 * SECOND_US
+_UNAWARE_US = 3600 * SECOND_US
+"""A server that was cut off at a jump back may have run on this long without it."""
 _START_AGREE_US = 5 * SECOND_US
 """Without a majority this close, time starts only once every server's wall clock has been read."""
 
@@ -116,6 +120,8 @@ class FleetTime:
         self._checks = TimeChecks()
         self._set_us = -inf
         """When this server last set fleet time, by a jump or a start."""
+        self._set_back_from_us = self._noted_set_back_us = 0
+        """By this server, and by the metadata."""
         self._borrowed_us = -inf
         """When it took another server's time, having none."""
         self._stale: dict[str, bool] = {}
@@ -175,15 +181,20 @@ class FleetTime:
 
     def puts(self) -> dict[str, bytes]:
         """To write with a heartbeat."""
-        return {TIME: str(now.middle_us).encode()} if (now := self.now()) else {}
+        puts = {TIME: str(now.middle_us).encode()} if (now := self.now()) else {}
+        if self._set_back_from_us > self._noted_set_back_us:
+            puts[SET_BACK_FROM] = str(self._set_back_from_us).encode()
+        return puts
 
     def read(self, outcome: Outcome) -> None:
         """Of a read of `TIME_KEYS`."""
+        if accepted := outcome.entries.get(ACCEPTED_JUMP):
+            self._accepted = msgspec.json.decode(accepted.value, type=Jump)
+        if noted := outcome.entries.get(SET_BACK_FROM):
+            self._noted_set_back_us = int(noted.value)
         self._reached_us = int(outcome.entries[TIME].value) if TIME in outcome.entries else 0
         if self.fix is None and self._reached_us and self._is_before_leaving_off(self._reached_us):
             self._reached_us = self.left_off_us()  # A server whose clock stood still has written since.
-        if accepted := outcome.entries.get(ACCEPTED_JUMP):
-            self._accepted = msgspec.json.decode(accepted.value, type=Jump)
 
     async def accept(self, jump: Jump) -> None:
         await self._meta.transact(put={ACCEPTED_JUMP: msgspec.json.encode(jump)})
@@ -268,10 +279,13 @@ class FleetTime:
         return self._clock.monotonic_us() - self._set_us < 2 * HOLD_US
 
     def _is_before_leaving_off(self, time_us: int) -> bool:
-        """Fleet time goes back on purpose only to the wall clocks, and ours would then be nearer to it."""
+        """Unless a jump back may explain it. One that left no note went to the wall clocks, so ours tells."""
         if self._recalled is None:
             return False
         left_us = self._recalled.fleet_us - self._recalled.error_us
+        accepted_us = self._accepted.from_us if self._accepted and self._accepted.by_us < 0 else 0
+        if left_us < max(accepted_us, self._noted_set_back_us) + _UNAWARE_US:
+            return False
         return time_us < left_us - APART_US and 2 * self._clock.wall_us() > time_us + left_us
 
     def _is_new(self) -> bool:
@@ -356,6 +370,8 @@ class FleetTime:
         most_us, jump = elapsed_us * _STEER_PPM // 1_000_000, self.wanted_jump()
         if jump and self._jumps(jump, now_us):
             self._set_us = now_us
+            if jump.by_us < 0:
+                self._set_back_from_us = max(self._set_back_from_us, jump.from_us)
             return _exactly(jump.from_us + jump.by_us)
         if now.low_us < now.high_us:
             return Interval(
@@ -383,9 +399,10 @@ class FleetTime:
                 time_us = median_high(witnessed_us)
                 if abs(time_us - wall_us) <= _REBOOT_ERROR_US:
                     return _exactly(time_us)
-                latest_us = (now_us + each.high_us for each in self._witnesses.values())
-                if time_us < wall_us <= _REBOOT_ERROR_US + min(us for us in latest_us if us >= time_us):
-                    return _exactly(wall_us)  # Their word may have been that long on its way.
+                highs_us = (now_us + each.high_us for each in self._witnesses.values())
+                latest_us = min(us for us in highs_us if us >= time_us) + _REBOOT_ERROR_US
+                if time_us < wall_us <= min(latest_us, time_us + JUMP_US):
+                    return Interval(time_us, wall_us)  # Their word may have been that long on its way.
                 if len(witnessed_us) >= _ENOUGH_WITNESSES:  # A slow network makes all of them seem behind.
                     return (
                         Interval(time_us, wall_us)
