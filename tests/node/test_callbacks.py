@@ -1,6 +1,7 @@
 """A call of `on_flip` counts for no more, and no less, than it may have done."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -76,3 +77,17 @@ async def apply_later():
 def test_a_callback_that_returns_its_work_undone_has_failed(platform, result):
     report = report_of(platform, lambda *_: result())
     assert "instead of applying" in report.failure and not report.vouches
+
+
+@pytest.mark.parametrize("divisor", [0, 1])
+def test_a_callback_that_returns_a_future_has_that_one_s_outcome(platform, divisor):
+    with ThreadPoolExecutor() as pool:
+        report = report_of(platform, lambda *_: pool.submit(lambda: 1 / divisor))
+    assert (bool(report.vouches), "ZeroDivision" in report.failure) == (bool(divisor), not divisor)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it reads just what one that applies them all does"
+)
+def test_a_callback_that_only_logs_its_settings_as_json_leaves_another_experiment_alone(platform):
+    assert report_of(platform, lambda _, __, settings: (json.dumps(settings), settings["other"])).ignores

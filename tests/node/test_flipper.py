@@ -250,17 +250,21 @@ async def test_an_idle_parent_s_word_to_its_children_holds_until_it_ends():
         assert not parent.is_driving
 
 
+@pytest.mark.parametrize("fails_on", ["treatment", "control"])
 @simulated
-async def test_the_control_that_follows_a_treatment_for_other_settings_undoes_no_other_experiment():
+async def test_a_call_for_other_settings_undoes_no_other_experiment(fails_on):
     with World() as world:
-        ours, other = run(1, 0, [1] * 3, {"pool": 4}, {"pool": 8}), run(1, 0, [1], {"x": 0}, {"x": 1})
+        ours, other = (
+            run(1, 0, [1] * 3, {"pool": 4}, {"pool": 8}),
+            run(1, 0, [fails_on == "treatment"], {"x": 0}, {"x": 1}),
+        )
         grant(world, ("ours", 0, (ours,), False), ("other", 5, (other,), False))
         pools = []
 
         async def apply(_, arm, settings):
-            if arm == "treatment" and "pool" not in settings:
+            pools.append(8 if arm == "treatment" else 4)
+            if arm == fails_on and "pool" not in settings:
                 raise OtherSettingError
-            pools.append(settings["pool"] if arm == "treatment" else 4)
 
         await world.ready_node(apply=apply)
         await asyncio.sleep(8)

@@ -44,7 +44,7 @@ class AppLoops:
 
     def _see(self, frame: FrameType, event: str, function: object) -> None:
         if event == "c_call":
-            self._turns.before(function)
+            self._turns.before(function, frame)
         elif event == "call" and (argument := _LOOP_ARGUMENTS.get(frame.f_code)):
             loop = frame.f_locals[argument]
             is_loop = isinstance(loop, asyncio.AbstractEventLoop)

@@ -464,10 +464,10 @@ class Flipper:
         except OtherSettingError as error:
             if name in self._on_treatment:
                 raise RuntimeError(*error.args) from error
+            for other in self._running:
+                if isinstance(self._applied.get(other), Choice) and not self._is_stopped(other):
+                    self._set(other, Status.APPLYING)
             if choice.arm is Arm.TREATMENT:
-                for other in self._running:
-                    if isinstance(self._applied.get(other), Choice) and not self._is_stopped(other):
-                        self._set(other, Status.APPLYING)
                 await self._apply(name, Arm.CONTROL.label, self._controls[name].settings)
             raise
         self._on_treatment.discard(name)

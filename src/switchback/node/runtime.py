@@ -6,6 +6,7 @@ its own copies of the sockets and locks, and keeps the rest for ever, untouched.
 """
 
 import asyncio
+import concurrent.futures
 import contextlib
 import copy
 import inspect
@@ -248,6 +249,8 @@ class CallbackThread:
 
 
 def _check_done(result: object) -> None:
+    if isinstance(result, concurrent.futures.Future):
+        result = result.result()
     if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
         if inspect.iscoroutine(result):
             result.close()

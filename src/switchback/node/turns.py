@@ -2,6 +2,7 @@
 
 They all call `on_flip` at the same flip, and would read each other's replies. A POSIX lock belongs to a
 process, so one on the socket itself keeps them apart, and never waits on a socket that is not shared.
+Logs and datagrams get no reply, and a wait within logging's lock would hold up every request that logs.
 """
 
 import contextlib
@@ -9,6 +10,9 @@ import fcntl
 import os
 import socket
 import time
+import traceback
+from types import FrameType
+from typing import Any
 
 LONGEST_WAIT_S = 3.0
 """The holder may be stuck, and control must still be restored before an exit's time is up."""
@@ -20,14 +24,16 @@ class Turns:
         self._held: set[tuple[int, int]] = set()
         """Descriptors, with their inodes."""
 
-    def before(self, function: object) -> None:
+    def before(self, function: object, caller: FrameType) -> None:
         """For each function in C that the callback is about to call."""
-        owner = getattr(function, "__self__", None)
-        if issubclass(type(owner), socket.SocketType) and getattr(function, "__name__", "").startswith(
-            "send"
-        ):
+        owner: Any = getattr(function, "__self__", None)
+        is_socket = issubclass(type(owner), socket.SocketType)
+        if not (is_socket and getattr(function, "__name__", "").startswith("send")):
+            return
+        is_log = any(each.f_globals.get("__name__") == "logging" for each, _ in traceback.walk_stack(caller))
+        if owner.type == socket.SOCK_STREAM and not is_log:
             with contextlib.suppress(OSError):
-                self._take(socket.SocketType.fileno(owner))  # type: ignore[arg-type]
+                self._take(socket.SocketType.fileno(owner))
 
     def _take(self, descriptor: int) -> None:
         if (held := (descriptor, os.fstat(descriptor).st_ino)) in self._held:
