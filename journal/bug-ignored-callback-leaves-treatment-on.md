@@ -10,8 +10,11 @@ Only `[]` and `get` counted as reading a setting, and an ignored experiment owed
 ## Fix
 
 Going through the settings, or copying them, counts too, so such a callback fails and its cluster is excluded. Since it may also act on the arm alone, a call
-for treatment that lacks a setting is followed by one for control, and other experiments are then applied again. After a treatment that succeeded, any error is a failure.
+for treatment that lacks a setting is followed by one for control, and other experiments are applied again after either. After a treatment that succeeded, any error is a failure.
+
+A model tester of this fix showed that a call for control undid another experiment too, which is fixed. It also showed that a callback which only logs its settings
+as JSON now excludes an unrelated experiment. That stays open, since it reads just what one that applies them does.
 
 ## Tests
 
-`tests/node/test_callbacks.py`, and `test_the_control_that_follows_a_treatment_for_other_settings_undoes_no_other_experiment` in `tests/node/test_flipper.py`.
+`tests/node/test_callbacks.py`, and `test_a_call_for_other_settings_undoes_no_other_experiment` in `tests/node/test_flipper.py`.

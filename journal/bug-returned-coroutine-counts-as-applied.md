@@ -8,8 +8,8 @@ A model tester of the clients found it. A lambda called an asynchronous client, 
 
 ## Fix
 
-An awaitable or a generator is now a failure, which `status` shows.
+An awaitable or a generator is now a failure, which `status` shows. A model tester of that fix showed the same with a thread's future, which is now waited for.
 
 ## Tests
 
-`test_a_callback_that_returns_its_work_undone_has_failed` in `tests/node/test_callbacks.py`.
+`test_a_callback_that_returns_its_work_undone_has_failed` and `test_a_callback_that_returns_a_future_has_that_one_s_outcome` in `tests/node/test_callbacks.py`.
