@@ -265,6 +265,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The headline did not tell of a suspension](bug-headline-ignored-a-suspension.md)
 - [`mark` showed a scrape URL's token in the history](bug-history-shows-scrape-token.md)
 - [`--hits` included another server's past, and named no gap](bug-hits-across-gaps.md)
+- [Errors that hovered at a limit were halted at the start](bug-hover-at-the-start-halted.md)
 - [A hung target was not named, and a dead one went on counting in gauges](bug-hung-and-dead-targets.md)
 - [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
 - [An idle forked child took its parent's replies](bug-idle-child-takes-its-parent-s-replies.md)

@@ -174,3 +174,10 @@ async def test_harm_that_returns_with_each_short_block_is_suspended_again(metric
     )
     await rig.run_until(900)
     assert len(suspensions(rig)) > 1
+
+
+async def test_a_lasting_change_just_before_the_start_costs_minutes_and_not_hours():
+    """The hour before had only quick requests."""
+    rig = await beside_another(lambda at, _: 1.5 if at < 3000 else 40.5, start_s=3660)
+    await rig.run_until(4700)
+    assert all(one.until_us for one in suspensions(rig))

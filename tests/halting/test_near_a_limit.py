@@ -9,6 +9,7 @@ from switchback.analysis.halting.suspending import Suspender
 from switchback.schedule.versions import History, Suspension, Trip
 from tests.halting.test_suspending import LIMITED, PLAIN, live
 from tests.schedule.world import T0, S, experiment
+from verification.calibration.suites.halting import CASES
 
 HOUR_US = 3600 * S
 
@@ -96,3 +97,9 @@ def test_harm_that_flickers_is_halted_with_no_limit_too(spell_s):
 def test_a_flicker_that_takes_no_notice_of_treatment_halts_nothing(spell_s, every_s):
     run = live(LIMITED, lambda second, *_: 0.5 * (second > 600 and second % every_s < spell_s), 6 * 3600)
     assert run.spans_s and run.trip is None
+
+
+def test_errors_that_hover_at_the_limit_from_the_start_halt_nothing():
+    """They take nearly two minutes to be suspended, and then fall back by chance."""
+    (case,) = (each for each in CASES if each.name == "halting/near-the-limit/1c-60/30")
+    assert not case.trial(case._random(940_004)).halted

@@ -50,7 +50,7 @@ class Bars:
         self._better = np.zeros((3, *shape))
         """A reading of the time for which control has been far better than usual."""
         self.lowered = np.zeros(shape, bool)
-        """What is usual rests on such a time, which may have been the odd one itself."""
+        """What is usual rests on such a time, or one well before the start. That may be the odd one."""
 
     @property
     def learned(self) -> Flags:
@@ -133,7 +133,7 @@ class Bars:
         self._sums = self._sums * np.where(fades, kept, 1) + self._pending * calm
         self._pending[:, calm] = 0
 
-    def reconsider(self, reading: Floats, untreated: Flags, passed_s: float) -> None:
+    def reconsider(self, reading: Floats, untreated: Flags, calm: Flags, passed_s: float) -> None:
         """What was first taken for usual may have been an incident, or harm. Control then does far better."""
         self._untreated_s += passed_s * untreated
         doubted = untreated & (self._untreated_s <= DOUBTED_S) & ~self.traffic & np.isnan(self.limit)
@@ -143,7 +143,7 @@ class Bars:
         self._better = (self._better + reading) * better
         lowered = heard & (self._better_s >= BETTER_S) & (self._better[2] >= 5 * LEAST_MEASUREMENTS)
         self._sums[:3, lowered], self._sums[3, lowered] = self._better[:, lowered], 0
-        self.lowered = lowered | (self.lowered & (self._untreated_s <= DOUBTED_S))
+        self.lowered = lowered | (self.lowered & ~(untreated & calm & (self._untreated_s > DOUBTED_S)))
 
     def _raised(self, levels: Floats, factor: Floats | float) -> Floats:
         return np.asarray(levels + self._times_as_bad(np.abs(levels), factor) - np.abs(levels))

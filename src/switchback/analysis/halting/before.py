@@ -52,6 +52,11 @@ class Before:
             found[:, :, column] *= self._reporting() & (signal.limit is None)
         return np.asarray(found)
 
+    def overruled(self) -> Flags:
+        """By cluster and signal: only the earlier minutes say that the last two were an incident."""
+        worse = self._odd(self._hour)[0][..., :2] & ~self._odd(self._latest)[0][..., :2]
+        return np.asarray(worse.any(axis=2))
+
     def broke_limit(self) -> Flags:
         """By cluster and signal: in the start's own minute, or the one before."""
         signs, limits = np.array([(each.sign, each.limit) for each in self._signals], float).T[..., None]

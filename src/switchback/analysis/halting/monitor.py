@@ -183,6 +183,7 @@ class Monitor:
 
     def recall_before(self, before: Before) -> None:
         self.recall(before.typical(), before.is_fresh)
+        self.bars.lowered |= before.overruled() & np.isnan(self.bars.limit)
         self.traffic.recall_bins(before.bins())
 
     def take_over(self, old: "Monitor", cells: Cells) -> None:
@@ -237,7 +238,7 @@ class Monitor:
         lasts = (self._tested_s >= LASTING_S) & np.isnan(self.bars.limit)
         passing = ~np.isnan(self._accepted) & ~lasts
         self.bars.learn(reading, treated, calm & ~passing, self.bad | passing, passed_s)
-        self.bars.reconsider(reading, settled & ~passing, passed_s)
+        self.bars.reconsider(reading, settled & ~passing, calm, passed_s)
         self.traffic.learn(requests, worked_s, passed_s, *self._of_traffic(np.array([calm, self.bad])) > 0)
 
     def _of_traffic(self, values: Floats | Flags) -> Floats:

@@ -34,6 +34,8 @@ LEAST_HARM_US = 30 * SECOND_US
 """Before a suspension by the default rule. A limit waits only until the monitor is sure."""
 LEAST_LOCAL_HARM_US = 75 * SECOND_US
 """For harm to less than `MUCH_TRAFFIC` of what is on treatment, or harm inside a washout."""
+PLAIN_WITHIN_US = 75 * SECOND_US
+"""A metric that takes longer to show itself past its limit is hovering there, and falls back by chance."""
 MOST_PATIENCE_FOR_TRAFFIC_US = 90 * SECOND_US
 LONGEST_WAIT_US, LONGEST_HEALING_US, LONGEST_GRAVE_WAIT_US = (each * MINUTE_US for each in (15, 60, 360))
 """For harm to end. A meltdown may be slow to drain, and must not get its cause back meanwhile."""
@@ -245,6 +247,8 @@ class Suspender:
         start_us, column = self._experiment.start_us, cell[1]
         from_the_start = one.harmed_us <= start_us and one.from_us <= start_us + FIRST_MINUTES_US
         if self.signals[column].limit is None or not from_the_start or evidence.lag_us(one) > 2 * BLUR_US:
+            return False
+        if one.from_us - max(start_us, self.monitor.since_s * SECOND_US) > PLAIN_WITHIN_US:
             return False
         on_control = np.isfinite(self.monitor.untreated_spell_s[self.monitor.treated_s == 0, column]).any()
         return not (on_control or self.broken_before[cell])
