@@ -8,4 +8,6 @@
 
 **Fix.** `halt` also names a cache that has an earlier agent whose stream has not ended, for one lease after it was last heard. The servers cannot tell a dead agent from a cut-off one, so an agent that was lost with its folder now needs `mark --gone` within that time. Three tests that replace one in this way gained that mark.
 
+**What failed.** Counting the name's streams on the roster missed a replacement that had stopped and been forgotten. The cache's own list of its agents now counts too.
+
 **Test.** `test_halt_names_an_agent_that_was_replaced_and_may_only_be_cut_off`, in `tests/agent/test_overlapping_agents.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** It still retires the cache at once, since its container may be about to end. But it watches for 15 s more, and takes the retirement back if the cache answers.
 
-**Test.** `test_a_cache_that_only_restarts_as_its_agent_stops_is_not_retired`, in `tests/agent/test_absent_caches.py`.
+**What failed.** At first the watchdog also restored control on the cache that had returned. A model tester of the fixes showed that a new agent in another folder took that for a rollback by hand. It now only reads, and says nothing if another agent has reported.
+
+**Test.** `test_a_cache_that_only_restarts_as_its_agent_stops_is_not_retired` and `test_a_watchdog_leaves_a_restarted_cache_to_its_new_agent`, in `tests/agent/test_absent_caches.py`.

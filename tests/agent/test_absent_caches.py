@@ -4,10 +4,11 @@ import signal
 import threading
 import time
 
+import psutil
 import pytest
 
 import switchback
-from tests.agent.rig import Agent, Cache, free_port
+from tests.agent.rig import LFU, Agent, Cache, free_port
 from tests.waiting import until
 
 
@@ -67,6 +68,21 @@ def test_a_cache_that_only_restarts_as_its_agent_stops_is_not_retired(rig, cache
     cache.start()
     until(lambda: rig.troubles() == {"v": "unconfirmed"}, patience_s=20)
     assert not next_block(rig)["included"]
+
+
+def test_a_watchdog_leaves_a_restarted_cache_to_its_new_agent(rig, cache):
+    own = "--cluster", rig.create(), "--name", "v", "--valkey", cache.url, "--state-dir"
+    old = Agent(rig, *own, rig.folder / "old")
+    until(lambda: cache.policy() == LFU)
+    (watchdog,) = psutil.Process(old.process.pid).children()
+    cache.kill()
+    old.process.terminate()
+    old.process.wait(60)
+    Agent(rig, *own, rig.folder / "new")
+    cache.start()
+    until(lambda: not watchdog.is_running() or watchdog.status() == psutil.STATUS_ZOMBIE)
+    assert "watchdog has applied" not in old.said()
+    until(lambda: cache.policy() == LFU and not rig.troubles())
 
 
 def test_an_idle_replica_excludes_nothing_until_it_is_read(rig, cache, traffic):

@@ -5,6 +5,7 @@ import signal
 import time
 
 import psutil
+import pytest
 
 from tests.agent.rig import LFU, Agent
 from tests.agent.test_halt_reach import kill_with_its_watchdog
@@ -50,13 +51,19 @@ def test_the_agent_that_leaves_takes_no_debt_of_the_one_that_stays(rig, cache):
     assert (halted.returncode, cache.policy()) == (1, LFU)
 
 
-def test_halt_names_an_agent_that_was_replaced_and_may_only_be_cut_off(rig, cache):
-    own = "--cluster", (cluster := rig.create()), "--valkey", cache.url, "--name", "cache", "--state-dir"
+@pytest.mark.parametrize("replacement", ["stays", "is forgotten"])
+def test_halt_names_an_agent_that_was_replaced_and_may_only_be_cut_off(rig, cache, replacement):
+    cluster = rig.create(block="2s", clusters=("a",), more='missing_after = "3s"')
+    own = "--cluster", cluster, "--valkey", cache.url, "--name", "cache", "--state-dir"
     old = Agent(rig, *own, rig.folder / "old")
     until(lambda: cache.policy() == LFU)
     kill_with_its_watchdog(old)  # To the servers, that is the same.
-    Agent(rig, *own, rig.folder / "new")
+    new = Agent(rig, *own, rig.folder / "new")
     until(lambda: rig.troubles() == {} and cache.policy() == LFU)
+    if replacement == "is forgotten":
+        new.process.terminate()
+        new.process.wait(60)
+        rig.sealed_past("e", cluster, time.time() + 2)
     halted = rig.cli("halt", "e", "--json", check=False)
     (exposure,) = json.loads(halted.stdout)["exposures"]
     assert halted.returncode == 1 and f"switchback mark {cluster} cache --gone" in exposure["text"]

@@ -26,8 +26,10 @@ class CacheName(msgspec.Struct, frozen=True):
     name: str
 
 
-async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> None:
-    """`state` is given the present time."""
+async def send_notice(
+    cache: CacheName, state: CacheState, *, retire: bool, unless_taken_over: bool = False
+) -> None:
+    """`state` is given the present time. A retired cache is taken over once an agent has reported on it."""
     link_config = link_config_of(cache.config, cache.cluster)
     stream = open_stream(link_config, MemoryFolder(), new_stream_id(first_shard=True), cache.name, "app")
     stream.describe = lambda: NodeReport(asked=())
@@ -38,7 +40,7 @@ async def send_notice(cache: CacheName, state: CacheState, *, retire: bool) -> N
                 await stream.news.wait()
                 stream.news.clear()
     now = stream.now() if stream.ready else None
-    if now and (last := stream.first_state):
+    if now and (last := stream.first_state) and not (unless_taken_over and last.agent):
         state = replace(state, at_us=now.high_us, rolled_back=last.rolled_back, members=last.members)
         if not retire:  # It is the watchdog, which has read the cache.
             debt = LeftBehind.of(last.debt).stored_with(msgspec.json.decode(state.debt or b"{}", type=Debt))

@@ -209,16 +209,16 @@ class _Restorer:
                 return
             self._tell(done=True)
         if self._await_change(time.monotonic() + RESTART_S):
-            self._tell(done=True)
-            self.restore()
+            assert self._last  # It sets nothing here, since an agent in another folder may have taken over.
+            self._debt = self._debt.keeping(self._debt.unpaid(self._actuator, self._last))
+            self._tell(done=True, unless_taken_over=True)
 
     def _await_change(self, until_s: float) -> bool:
         """True if the cache stops, or answers again, in time and before it has a new agent."""
         was_down = self._down
         while time.monotonic() < until_s:
             try:
-                self._actuator.read()
-                self._down = False
+                self._last, self._down = self._actuator.read(), False
             except ActuatorError as error:
                 self._down |= isinstance(error, CacheDownError)
             if self._down != was_down:
@@ -242,7 +242,7 @@ class _Restorer:
                 held = True
             yield held or os.getppid() == self._orders.agent_pid
 
-    def _tell(self, done: bool) -> None:
+    def _tell(self, done: bool, unless_taken_over: bool = False) -> None:
         if self._orders.cache is None:
             return
         state = CacheState(0, "down" if self._down else None, debt=self._debt.encode())
@@ -250,7 +250,11 @@ class _Restorer:
             state = CacheState(0, "left_on_treatment", self._problem[:MAX_DETAIL_CHARACTERS], state.debt)
         try:
             with contextlib.suppress(NotFoundError):
-                asyncio.run(send_notice(self._orders.cache, state, retire=self._down))
+                asyncio.run(
+                    send_notice(
+                        self._orders.cache, state, retire=self._down, unless_taken_over=unless_taken_over
+                    )
+                )
         except UnavailableError as error:
             log.warning("The watchdog could not tell the servers. %s", error)
 

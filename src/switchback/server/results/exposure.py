@@ -100,7 +100,10 @@ def _replaced(state: State, connected: Collection[str]) -> Iterator[Replaced]:
     agents = {key: entry for key, entry in state.roster.streams.items() if entry.role == "agent"}
     lives = Counter(entry.node for entry in agents.values())
     for key, entry in agents.items():
-        if lives[entry.node] > 1 and entry.ended_us is None and key not in connected and entry.report:
+        if entry.ended_us is not None or key in connected or not entry.report:
+            continue
+        tenures = cache.tenures if (cache := state.caches.known.get(entry.node)) else []
+        if lives[entry.node] > 1 or any(each.from_us > entry.heard_us for each in tenures):
             yield Replaced(entry.node, list(entry.report.drives), state.worked_us - entry.heard_worked_us)
 
 
