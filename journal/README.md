@@ -348,7 +348,6 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A restore undid a shipped setting, or forgot that a cache could be on treatment](bug-restore-and-agents-debts.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [After one bad bit in a checkpoint, a restore dropped all of a cluster's raw rows](bug-restore-drops-rows-behind-a-bad-state.md)
-- [A backup from before the start lacks what an agent came to owe](bug-restore-forgets-an-agents-debt.md)
 - [A restore forgave every `on_flip` node](bug-restore-forgives-drivers.md)
 - [A restore onto servers of 0.4.0 succeeded, and no cluster could work](bug-restore-onto-old-servers.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
