@@ -9,12 +9,12 @@ The callback may set the child's own copy of a setting, or reach outside through
 
 ## Fix
 
-A callback now locks each Python stream socket that it sends on, until it returns, so the processes take turns. At first that held for a log's socket too, and a model
-tester found requests waiting 3 s for logging's lock. Logs and datagrams now take no turns.
+It is open. A lock on each socket that a callback sends on made the processes take turns, and was undone. A model tester found requests waiting 3 s, since a callback
+waited for its turn while it held logging's lock. Any lock of the app's could do the same.
 
-It stays open for a connection that the app's other threads use, for TLS, for clients in C, and under gevent or a profiler. Skipping a callback that seems to reach outside
+Skipping a callback that seems to reach outside
 was tried and undone, as it may set a copy too. Failing its I/O was rejected: that leaves a command in the client's buffer, and breaks a connection that the child owns.
 
 ## Tests
 
-`tests/node/test_inherited_sockets.py`, whose second test is expected to fail.
+Both tests of `tests/node/test_inherited_sockets.py` are expected to fail.

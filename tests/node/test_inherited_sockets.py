@@ -1,7 +1,6 @@
 """A forked child calls `on_flip` too, perhaps on a connection that it shares with its parent."""
 
 import contextlib
-import logging.handlers
 import os
 import select
 import signal
@@ -10,12 +9,10 @@ import subprocess
 
 import pytest
 
-from switchback.node.app_loops import AppLoops
 from tests.node.processes import python
 
 PROGRAM = """
-import socket, switchback.node.turns
-switchback.node.turns.LONGEST_WAIT_S = 900
+import socket
 cache = socket.socket(fileno={descriptor})
 def ask(line):
     cache.sendall(line.encode())
@@ -45,10 +42,11 @@ def cache_of(program, platform):
             os.killpg(parent.pid, signal.SIGKILL)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both call it at the same flip")
 def test_a_parent_and_its_child_take_turns_on_a_connection_that_on_flip_uses(platform):
     with cache_of(PROGRAM.replace("{then}", "print(flush=True)\ntime.sleep(900)"), platform) as cache:
         assert cache.recv(1) == b"f"
-        assert not select.select([cache], [], [], 2)[0]
+        assert not select.select([cache], [], [], 30)[0]
         cache.sendall(b"+")
         assert cache.recv(1) == b"f"
 
@@ -64,17 +62,3 @@ def test_an_idle_child_leaves_alone_a_connection_on_which_the_app_awaits_a_reply
     with cache_of(program, platform) as cache:
         assert cache.recv(1) == b"a"
         assert not select.select([cache], [], [], 30)[0]
-
-
-@pytest.mark.parametrize(
-    ("kind", "logs", "locks"),
-    [(socket.SOCK_STREAM, False, 1), (socket.SOCK_STREAM, True, 0), (socket.SOCK_DGRAM, False, 0)],
-)
-def test_logs_and_datagrams_wait_for_no_turn(monkeypatch, kind, logs, locks):
-    taken, (ours, theirs) = [], socket.socketpair(type=kind)
-    monkeypatch.setattr("fcntl.lockf", lambda *call: taken.append(call))
-    with ours, theirs, AppLoops(None).watching():
-        handler = logging.handlers.SocketHandler("unused", 0)
-        handler.sock = ours
-        handler.handle(logging.makeLogRecord({})) if logs else ours.send(b"x")
-        assert theirs.recv(1) and len(taken) == locks

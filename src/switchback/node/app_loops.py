@@ -13,7 +13,6 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from types import FrameType
 
 from switchback.node import unpatched
-from switchback.node.turns import Turns
 
 _LOOP_ARGUMENTS = {
     asyncio.run_coroutine_threadsafe.__code__: "loop",
@@ -26,7 +25,6 @@ class AppLoops:
         """`before_end` is awaited on the loop that is ending."""
         self._before_end = before_end
         self._pid = os.getpid()
-        self._turns = Turns()
         self._hooks: dict[asyncio.AbstractEventLoop, AsyncGenerator[None, None]] = {}
 
     @contextlib.contextmanager
@@ -40,12 +38,9 @@ class AppLoops:
             yield
         finally:
             sys.setprofile(None)
-            self._turns.end()
 
-    def _see(self, frame: FrameType, event: str, function: object) -> None:
-        if event == "c_call":
-            self._turns.before(function, frame)
-        elif event == "call" and (argument := _LOOP_ARGUMENTS.get(frame.f_code)):
+    def _see(self, frame: FrameType, event: str, _: object) -> None:
+        if event == "call" and (argument := _LOOP_ARGUMENTS.get(frame.f_code)):
             loop = frame.f_locals[argument]
             is_loop = isinstance(loop, asyncio.AbstractEventLoop)
             if is_loop and loop not in self._hooks and loop is not asyncio._get_running_loop():
