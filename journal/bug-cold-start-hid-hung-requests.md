@@ -11,10 +11,11 @@ by whether a flip followed, and that passed for noise. Treatment's own cold star
 ## Fix
 
 Blocks that a flip ends are compared with each other, and so are the rest. The number of `mixed` requests is also read, since a cold start is not in it.
-If clearly more of them outlast one arm, all the harm that is charged to that arm counts. Servers make their summaries of the seals again, once.
+If twice as many outlast one arm, all the harm that is charged to that arm counts. A tenth more was tried first, and a second model tester saw
+that withhold a change that was only a little slower. Servers make their summaries of the seals again, once.
 
 A cold start whose own requests are `mixed` still hides them, if it is treatment's alone or varies widely. Only totals by stamped arm, in a new format of seal, could tell.
 
 ## Tests
 
-`test_a_cold_start_hides_no_hung_requests` in `tests/analysis/test_untreated.py`. The test after it is expected to fail.
+`test_a_cold_start_hides_no_hung_requests` in `tests/analysis/test_untreated.py`. So do the two after it, of which one is expected to fail.

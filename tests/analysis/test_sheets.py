@@ -177,3 +177,21 @@ def test_small_sums_that_are_whole_now_and_then_are_read(answer, step, form):
     sums = (5 * SUMS[0] / COUNTS[0] / step).round() * step
     found = answer(one_cluster(5, sums, form.format))
     assert found["verdict"] == "better" and found["metrics"][0]["control"] == pytest.approx(20, abs=1)
+
+
+def with_one_fraction(usual, fraction):
+    sums = np.random.default_rng(0).poisson(usual, COUNTS.shape[1:]) * 1.0
+    sums[ARMS.argmax(), 8] = fraction
+    return one_cluster(5000, sums, "{:g}".format)
+
+
+@pytest.mark.parametrize(("usual", "fraction", "code"), [(60, 60.5, 0), (60, 60.512, 1), (3, 1.2, 1)])
+def test_a_lone_fraction_among_whole_numbers_is_refused_if_it_could_well_be_a_burst(
+    run, usual, fraction, code
+):
+    assert run(with_one_fraction(usual, fraction)).exit_code == code
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has the bytes of a plain decimal.")
+def test_a_round_burst_of_over_ten_thousand_that_was_saved_as_a_decimal_is_refused(run):
+    assert run(with_one_fraction(12, 12_500 / 1000)).exit_code == 1

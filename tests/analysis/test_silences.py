@@ -260,3 +260,30 @@ def test_a_daily_cycle_is_no_leap_though_holds_always_end_at_one_hour(days):
     table = World(effect=-3).table(experiment(16, 36 * days, **fields))
     load = 1 + 0.3 * np.sin(np.arange(72 * days) * 2 * np.pi / 72)
     assert table.schedule.rounds and "silent_holds" not in doubts(analyze(keeping(table, load[None])))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_quiet_nights_are_no_silence_in_a_run_of_two_days(seed):
+    table = World(effect=-3).table(structs.replace(PLAN, blocks=48, seed=seed))
+    load = np.where((HOURS[:48] + 6 * seed) % 24 < 8, 0.15, 1)
+    assert "silent_holds" not in doubts(analyze(keeping(table, load[None])))
+
+
+def test_traffic_that_moved_away_days_ago_is_no_decline():
+    table = World(effect=-3).table(structs.replace(PLAN, seed=0))
+    assert analyze(keeping(table, np.where(HOURS > 170, 0.7, 1)[None])).verdict == "better"
+
+
+def test_a_collapse_that_lasts_does_not_become_the_usual_traffic():
+    blocks = np.maximum.accumulate(FIRST & (stay(1) > 14), axis=1)
+    assert "silent_holds" in doubts(analyze(silent(blocks, left=0.05)))
+
+
+def test_a_short_silence_that_comes_in_every_hold_is_no_accident():
+    assert "silent_holds" in doubts(analyze(silent((stay(1) > 14) & (stay(1) < 18), left=0.1)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like requests that go unrecorded.")
+def test_a_holiday_in_the_hold_that_ends_the_run_withholds_nothing():
+    table = World(effect=-3).table(structs.replace(PLAN, seed=0))
+    assert analyze(keeping(table, np.where(HOURS >= 312, 0.7, 1)[None])).verdict == "better"

@@ -225,7 +225,7 @@ def test_requests_that_hang_only_in_holds_count_against_a_quantile(arms, outcome
     assert hanging(plan, arms, ms=200, every=3) == outcome
 
 
-def after_cold_starts(metrics, ms, hung, cold, cold_is_mixed=False):
+def after_cold_starts(metrics, ms, hung, cold, cold_is_mixed=False, under_way=(5, 5)):
     """`hung` requests a block wait for treatment's end. `cold` takes an arm, and gives those of its start."""
     plan = experiment(1, 24, metrics={"latency_ms": Metric("lower")} | metrics)
 
@@ -235,7 +235,8 @@ def after_cold_starts(metrics, ms, hung, cold, cold_is_mixed=False):
 
     sealed, stay, first = recorded(plan, draw), 0, np.arange(SLICES) == 0
     for block in range(1, plan.blocks):
-        arm, stay, stuck, slow, usual = sealed[block].plan.arm, stay + 1, 0, 0, 5 + block % 3
+        arm, stay, stuck, slow, usual = sealed[block].plan.arm, stay + 1, 0, 0, block % 3
+        usual += under_way[sealed[block - 1].plan.arm]
         if arm != sealed[block - 1].plan.arm:
             stuck, slow, stay = hung * stay * (not arm), cold(arm, block), 0
         sums = {"latency_ms": ms * (stuck + slow) + 19 * usual, "error": stuck + slow}
@@ -273,6 +274,11 @@ def test_a_cold_start_hides_no_hung_requests(metrics, ms, cold):
     assert after_cold_starts(metrics, ms, 0, cold).verdict == "better"
     found = after_cold_starts(metrics, ms, 30, cold)
     assert found.verdict == "withheld" and "requests that outlast their block" in found.headline
+
+
+def test_an_arm_with_somewhat_more_requests_under_way_is_not_charged_a_cold_start():
+    metrics = {"error": Metric("lower", margin=0.001)}
+    assert after_cold_starts(metrics, 19, 0, lambda *_: 600, under_way=(400, 500)).verdict == "better"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Seals do not say where a request began.")

@@ -121,6 +121,8 @@ class Columns:
             return
         if sizes.max() >= 1000 or sizes[marked].min() < 1 or _has(text, r"[.,]\d{4}|[eE]"):
             return
+        if sizes[marked].min() >= 10 and not _has(text, r"[.,]\d\d[1-9]"):
+            return  # Each would have to be ten thousand or more, and happen to end in a zero.
         logs = np.log(np.where(sizes * per > 0, ratio(sizes, np.asarray(per)), 1))
         gap, noise = logs[whole].mean() - logs[marked].mean(), logs[marked].std() / np.sqrt(whole.sum())
         stands_out = logs[whole].max() > logs[marked].max() + np.log(_FAR_LARGER)

@@ -28,8 +28,9 @@ TAIL_SHARE = 0.25
 """Of the requests beyond a quantile. So many more would move it."""
 FAR = 4
 """In distances from the mean to a quantile, for each root of their count. Usual requests add up to less."""
-MORE, CLEARLY_MORE = 0.1, 3
-"""So many more requests outlast an arm that holds them back: as a share, and in standard errors."""
+MORE, CLEARLY_MORE = 1.0, 3
+"""So many more requests outlast an arm that holds them back: as a share, and in standard errors. An arm
+that is only slower has more too, in proportion."""
 _STEP = "Run a new experiment, with a washout that is longer than the slowest request."
 
 

@@ -21,6 +21,8 @@ from switchback.wire.stamp import Arm
 
 COLLAPSE = 0.25
 """Of the usual measurements."""
+GONE = 0.1
+"""Of the first day's. With so few, a block is part of a gap."""
 QUIET_COUNT = 10
 """With fewer measurements in a block, an empty one is no surprise."""
 SHORT_STAY = 2
@@ -60,8 +62,8 @@ def _silence(measure: Measure, outages: Outages, stay: Integers, known: Flags) -
     block_us, found = table.block_us or ASSUMED_BLOCK_US, {}
     for row in np.flatnonzero((low & held).sum(axis=1) > 1).tolist():
         since_first = np.maximum.accumulate(counts[row] > 0) & known
-        usual = _usual(counts[row], since_first, since_first & ~held[row], block_us)
         lost = outages.blocks[row] & (counts[row] > 0 if table.confirmed is None else _named(measure, row))
+        usual = _usual(counts[row], since_first, since_first & ~held[row] & ~lost, block_us)
         silent = lost | (counts[row] < COLLAPSE * usual) & (usual >= QUIET_COUNT)
         if ages := _unsurvived(stay[row] * known, silent & since_first, since_first & ~silent):
             found[row] = ages
@@ -111,7 +113,8 @@ def _leaps(steps: Floats, others: Flags, hours: Integers, block: int) -> bool:
     left = steps - _medians(steps, hours * by_hour, others)
     chance = max(LEAP_DEVIATIONS * np.median(np.abs(left[others])), LARGE_SHIFT)
     rare = LEAP_TIMES * np.quantile(left[others], LEAP_QUANTILE)
-    return bool(steps[block] > 0 and left[block] > max(chance, rare))
+    daily = 0 if by_hour else LEAP_TIMES * steps[others & (hours == hours[block])].max(initial=0)
+    return bool(steps[block] > daily and left[block] > max(chance, rare))
 
 
 def _decline(measure: Measure, stay: Integers) -> Check | None:
@@ -125,7 +128,10 @@ def _decline(measure: Measure, stay: Integers) -> Check | None:
     window = max(round(WINDOW_SHARE * stay.max()), LEAST_WINDOW)
     if stay[-1] < max(stay.max(), window) or (len(counts) - window) * block_us < 7 * UNITS_US["d"]:
         return None
-    usual = _usual(counts, counts > 0, (counts > 0) & (stay <= SHORT_STAY), block_us)[-window:]
+    plain = (counts > 0) & (stay <= SHORT_STAY)
+    latest = plain & (plain[::-1].cumsum()[::-1] * block_us <= 2 * max(UNITS_US["d"], block_us))
+    lately = _medians(counts, _phases(len(counts), block_us, days=1), latest)
+    usual = np.minimum(_usual(counts, counts > 0, plain, block_us), lately)[-window:]
     short = (counts[-window:] > 0) & (counts[-window:] < DECLINE * usual - CLEAR * usual**0.5)
     if short.mean() <= 0.5:
         return None
@@ -153,8 +159,10 @@ def _named(measure: Measure, row: int) -> Flags:
 
 def _usual(counts: Floats, known: Flags, plain: Flags, block_us: int) -> Floats:
     """By block: the median of that time of day in the `plain` blocks, or the most in any week if less."""
-    gaps = np.cumsum(counts > 0)
-    empty_days = (np.bincount(gaps, counts == 0)[gaps] * (counts == 0)) * block_us / UNITS_US["d"]
+    first_day = counts[known][: max(UNITS_US["d"] // block_us, 1)]
+    empty = counts <= GONE * first_day.sum() / max(len(first_day), 1)
+    gaps = np.cumsum(~empty)
+    empty_days = np.bincount(gaps, empty)[gaps] * empty * block_us / UNITS_US["d"]
     # A gap that fills a whole day or week is no habit of that time of it.
     known, plain = known & (empty_days < 7), plain & (empty_days < 1)
     daily = _medians(counts, _phases(len(counts), block_us, days=1), plain)
@@ -169,11 +177,11 @@ def _phases(blocks: int, block_us: int, days: int) -> Integers:
 
 
 def _medians(values: Floats, phases: Integers, used: Flags) -> Floats:
-    """By block: the upper median of its phase, or of all if that has one value, which is no habit."""
+    """By block: the upper median of its phase, or the least of all if that has none."""
     ordered = values[used][np.lexsort((values[used], phases[used]))]
     sizes = np.bincount(phases[used], minlength=phases.max() + 1)
     medians = np.append(ordered, 0)[sizes.cumsum() - sizes + sizes // 2]
-    return np.where(sizes > 1, medians, np.median(ordered) if ordered.size else 0)[phases]
+    return np.where(sizes > 0, medians, ordered.min() if ordered.size else 0)[phases]
 
 
 def _unsurvived(stay: Integers, silent: Flags, alive: Flags) -> int:
@@ -186,4 +194,6 @@ def _unsurvived(stay: Integers, silent: Flags, alive: Flags) -> int:
     window = max(round(WINDOW_SHARE * stay.max()), LEAST_WINDOW)
     filled = np.convolve(ages, np.ones(window))[window - 1 :] > window / 2
     filled[-2:] |= ages[-2:].all()
+    repeats = (fell > 1) & (fell > lived)
+    filled[:-1] |= repeats[:-1] & repeats[1:]
     return int((ages & filled).argmax())
