@@ -14,7 +14,12 @@ The woken one can store through the others before they have a time. So an owner 
 that no accepted jump has gone back through. An earlier release leaves no note of such a jump, so it waits only 30 s if the experiment seems not to have begun.
 
 **What did not work.** The wall clock alone could not tell a jump back on purpose. A second model tester had a server, which was down at such a jump and whose clock was still fast,
-take the fleet ten minutes ahead. So a keeper now notes each jump back in the metadata, and the rule leaves out a server that left off before it, or within an hour after.
+take the fleet ten minutes ahead. So a keeper now notes each jump back in the metadata, and the rule leaves out a time that such a jump explains.
+The same tester showed that an owner which waited only until its time reached its last seal still forgot the last 10 s of seals. It now takes no step that would forget one.
+
+**What is left.** Until another server is back, the woken one gives nodes its old time. Their rows are then late or excluded, and their blocks name nobody.
+Refusing a node that is ahead would also keep halts from one whose own clock is wrong, so we did not.
+`test_a_server_that_wakes_alone_gives_no_node_its_old_time` is expected to fail.
 
 **What we did not do.** The stored time is no floor for a server that runs. One clock that leapt ahead would then take the whole fleet with it.
 

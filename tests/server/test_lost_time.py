@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from switchback.api.status import Jump
 from switchback.clock import SECOND_US, Interval
 from switchback.server.placement.workers import Slot
 from switchback.server.steady_clock import SteadyClock
@@ -61,10 +62,14 @@ async def test_a_server_that_reboots_beside_such_a_keeper_sets_nobody_back(pause
 
 
 @pytest.mark.parametrize("how", ["restart", "reboot", "reboot one"])
-@pytest.mark.parametrize("stops_wall", [False, True])
+@pytest.mark.parametrize(("stops_wall", "accepted_s"), [(False, 0), (True, 0), (False, -5)])
 @simulated
-async def test_servers_that_restart_as_another_wakes_run_no_sealed_block_again(how, stops_wall):
+async def test_servers_that_restart_as_another_wakes_run_no_sealed_block_again(how, stops_wall, accepted_s):
     world = await serving(3, block_s=2, blocks=44)
+    server = world.install.machines["s1"].server
+    await server.process.spawn(
+        server.core.time.accept(Jump(true_us() - 60 * SECOND_US, accepted_s * SECOND_US))
+    )
     paused, *others = world.install.machines.values()
     paused.server.process.pause()
     await asyncio.sleep(30)
@@ -111,6 +116,22 @@ async def test_a_server_that_was_down_as_time_went_back_takes_nobody_ahead(accep
     assert all(times)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Alone, it cannot tell whose clock is wrong.")
+@simulated
+async def test_a_server_that_wakes_alone_gives_no_node_its_old_time():
+    world = await serving(3, block_s=2, blocks=44)
+    paused, *others = world.install.machines.values()
+    paused.server.process.pause()
+    await asyncio.sleep(30)
+    for machine in others:
+        machine.server.process.kill()
+    paused.clock.hold_back(30 * SECOND_US)
+    paused.server.process.resume()
+    for _ in range(150):
+        await asyncio.sleep(0.1)
+        assert all(true_us() - node.stream.now().high_us < SECOND_US for node in world.nodes)
+
+
 def assert_every_row_is_counted_or_late(world):
     log, ends_us = Stored(world.install).logs[CLUSTER], world.histories()[0].end_us
     first_us = log.seals[0].plan.start_us
@@ -118,15 +139,17 @@ def assert_every_row_is_counted_or_late(world):
     assert counted == sum(first_us <= row.time_us < ends_us for row in log.rows)
 
 
+@pytest.mark.parametrize("steps_s", [(-20, 20), (-20,), (-6,), (4, -4)])
 @simulated
-async def test_an_owner_takes_no_step_while_its_time_is_behind_its_seals():
+async def test_an_owner_takes_no_step_while_its_time_is_behind_its_seals(steps_s):
     world = await serving(1, block_s=2, blocks=30)
     await asyncio.sleep(22)
     fleet_time = world.install.machines["s1"].server.core.time
-    for by_s in -20, 20:
+    for by_s in steps_s:
         fix = fleet_time.fix
         fleet_time.fix = fix._replace(then=Interval(*(us + by_s * SECOND_US for us in fix.then)))
         await asyncio.sleep(8)
+    await asyncio.sleep(20)
     await world.settle()
     assert_every_row_is_counted_or_late(world)
 

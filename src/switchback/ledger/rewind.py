@@ -26,10 +26,10 @@ def is_due(state: State, at_us: int) -> bool:
     return max(state.heard_us, state.sealed.until_us) > at_us + NEWBORN_WAIT_US
 
 
-def sealed_after(state: State, at_us: int) -> list[str]:
-    """The experiments whose sealed blocks would run again from then."""
+def would_forget(state: State, at_us: int) -> list[str]:
+    """The experiments that a rewind to then would forget a seal of."""
     spans = state.sealed.spans.items()
-    return [name for name, some in spans if some and some[-1].end_us > at_us + NEWBORN_WAIT_US]
+    return [name for name, some in spans if some and some[-1].end_us > at_us - UNNOTICED_US]
 
 
 def rewind(state: State) -> None:

@@ -381,13 +381,16 @@ class LogWriter:
         self._chapter_at_us = max([self._chapter_at_us, *(step.at_us for _, step in tail)])
         return tail
 
+    def is_well_past(self, time_us: int) -> bool:
+        return self._chapter_at_us > time_us + NEWBORN_WAIT_US
+
     def set_back(self, to_us: int, sealed: SealedTime) -> bool:
         """If the log's dates are well past that, the next step must end the chapter, which gets that date.
 
         Otherwise every later block would seem to need the chapters before it. The blocks that are `sealed`
         do need them, so their experiments keep the old date.
         """
-        if self._chapter_at_us <= to_us + NEWBORN_WAIT_US:
+        if not self.is_well_past(to_us):
             return False
         later = (
             name for name, spans in sealed.spans.items() if spans and spans[-1].end_us > to_us - UNNOTICED_US

@@ -49,9 +49,9 @@ __all__ = ["AskTime", "FleetTime", "Reading"]
 
 TIME = "time"
 ACCEPTED_JUMP = "accepted-jump"
-SET_BACK_FROM = "time-set-back-from"
-"""The latest time from which a keeper has jumped back."""
-TIME_KEYS = TIME, ACCEPTED_JUMP, SET_BACK_FROM
+SET_BACK = "time-set-back"
+"""The keepers' jumps back, as one: from the latest of their times, and by their sum."""
+TIME_KEYS = TIME, ACCEPTED_JUMP, SET_BACK
 """Each heartbeat reads them."""
 _READING_LASTS_US = 2_500_000
 _KEEPER_LAPSES_US = 5 * SECOND_US
@@ -120,7 +120,7 @@ class FleetTime:
         self._checks = TimeChecks()
         self._set_us = -inf
         """When this server last set fleet time, by a jump or a start."""
-        self._set_back_from_us = self._noted_set_back_us = 0
+        self._set_back = self._noted_set_back = Jump(0, 0)
         """By this server, and by the metadata."""
         self._borrowed_us = -inf
         """When it took another server's time, having none."""
@@ -182,16 +182,16 @@ class FleetTime:
     def puts(self) -> dict[str, bytes]:
         """To write with a heartbeat."""
         puts = {TIME: str(now.middle_us).encode()} if (now := self.now()) else {}
-        if self._set_back_from_us > self._noted_set_back_us:
-            puts[SET_BACK_FROM] = str(self._set_back_from_us).encode()
+        if self._set_back.by_us < self._noted_set_back.by_us:
+            puts[SET_BACK] = msgspec.json.encode(self._set_back)
         return puts
 
     def read(self, outcome: Outcome) -> None:
         """Of a read of `TIME_KEYS`."""
         if accepted := outcome.entries.get(ACCEPTED_JUMP):
             self._accepted = msgspec.json.decode(accepted.value, type=Jump)
-        if noted := outcome.entries.get(SET_BACK_FROM):
-            self._noted_set_back_us = int(noted.value)
+        if noted := outcome.entries.get(SET_BACK):
+            self._noted_set_back = msgspec.json.decode(noted.value, type=Jump)
         self._reached_us = int(outcome.entries[TIME].value) if TIME in outcome.entries else 0
         if self.fix is None and self._reached_us and self._is_before_leaving_off(self._reached_us):
             self._reached_us = self.left_off_us()  # A server whose clock stood still has written since.
@@ -283,9 +283,10 @@ class FleetTime:
         if self._recalled is None:
             return False
         left_us = self._recalled.fleet_us - self._recalled.error_us
-        accepted_us = self._accepted.from_us if self._accepted and self._accepted.by_us < 0 else 0
-        if left_us < max(accepted_us, self._noted_set_back_us) + _UNAWARE_US:
-            return False
+        for jump in filter(None, (self._accepted, self._noted_set_back)):
+            explains = jump.by_us < -JUMP_US and left_us + jump.by_us - JUMP_US <= time_us
+            if explains and left_us < jump.from_us + _UNAWARE_US:
+                return False
         return time_us < left_us - APART_US and 2 * self._clock.wall_us() > time_us + left_us
 
     def _is_new(self) -> bool:
@@ -371,7 +372,8 @@ class FleetTime:
         if jump and self._jumps(jump, now_us):
             self._set_us = now_us
             if jump.by_us < 0:
-                self._set_back_from_us = max(self._set_back_from_us, jump.from_us)
+                before = min(self._set_back, self._noted_set_back, key=lambda each: each.by_us)
+                self._set_back = Jump(max(before.from_us, jump.from_us), before.by_us + jump.by_us)
             return _exactly(jump.from_us + jump.by_us)
         if now.low_us < now.high_us:
             return Interval(

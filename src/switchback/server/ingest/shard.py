@@ -179,13 +179,17 @@ class Shard:
 
     def step(self, at_us: int, worked_us: int, budget_bytes: int, marks: Sequence[Mark]) -> Ready | None:
         """Do about `budget_bytes` of work. `worked_us` is how long this process has worked, in all."""
-        if self._waits_for_time(at_us, worked_us) or (plans := self.plans_due(at_us)) is None:
+        if (plans := self.plans_due(at_us)) is None:
             return None
         ledger, state = self.ledger, self.ledger.state
         unsealed = [*state.unsealed(), *plans]
+        latest_us = max([at_us, *(plan.start_us for plan in unsealed)])
+        rewinds = self.log.is_well_past(latest_us) or rewind.is_due(state, at_us)
+        if self._waits_for_time(rewinds, at_us, worked_us):
+            return None
         also_s = [*self._unknown_keeps_s(), *self._late_lanes.keeps_s(state.worked_us)]
         self._lane = step_lane(unsealed, self._catalog.histories, at_us, also_s)
-        is_set_back = self.log.set_back(max([at_us, *(plan.start_us for plan in unsealed)]), state.sealed)
+        is_set_back = self.log.set_back(latest_us, state.sealed)
         wants_checkpoint = is_set_back or self.log.wants_checkpoint or self.log.leaves_lane(self._lane)
         state_before = ledger.checkpoint() if wants_checkpoint else None
         # The time before a new owner's first step was not its own, and the old owner may have counted it.
@@ -197,7 +201,7 @@ class Shard:
         step.has_met_earlier_life = self._has_met_earlier_life
         if state.format < LATEST_FORMAT:
             step.apply(Upgrade(LATEST_FORMAT))
-        if is_set_back or rewind.is_due(state, at_us):
+        if rewinds:
             step.apply(Rewind())
         for plan in plans:
             step.apply(Open(plan))
@@ -226,17 +230,17 @@ class Shard:
         must_log |= self._ready_blocks != self.log.head.ready
         return self._ready(step, state_before, unfinished, marked, acts, cost_bytes, share_bytes, must_log)
 
-    def _waits_for_time(self, at_us: int, worked_us: int) -> bool:
-        """Whether this server's time is behind the seals, though nobody has set it back through them.
+    def _waits_for_time(self, rewinds: bool, at_us: int, worked_us: int) -> bool:
+        """Whether a step would forget seals, though nobody has set time back through them.
 
-        Its clock has stood still, and rows for those blocks would be neither counted nor late. But an earlier
-        release leaves no note when it sets time back, so the wait has an end if the experiment seems not to
-        have begun.
+        A server's clock has stood still, and rows for those blocks would be neither counted nor late. But an
+        earlier release leaves no note when it sets time back, so the wait has an end if the experiment seems
+        not to have begun.
         """
         state, histories = self.ledger.state, self._catalog.histories
         starts_us = [
             history.experiment.start_us
-            for name in (rewind.sealed_after(state, at_us) if state.format > 3 else ())
+            for name in (rewind.would_forget(state, at_us) if rewinds and state.format > 3 else ())
             if (history := histories.get(name)) and history.repeated_from_us is None
         ]
         if not starts_us:
