@@ -17,19 +17,21 @@ labels, so each worker's sample replaced the last.
 ## Fix
 
 Among an agent's exporters, only the first to give a series with a given start is counted from 0. Another's first value waits for up to two of its
-exports. It counts if the eldest of them had counted nothing, as after `add(0)`, and is otherwise named. This holds for Python and Ruby, and for an
+exports. It counts if the eldest of them had counted nothing, as after `add(0)`, and all that have counted began within 2 s. Otherwise it is named. This holds for Python and Ruby, and for an
 unnamed SDK whose start is finer than a millisecond. Two Node.js processes share a start by chance.
 
-Several processes are known to share a resource if a series returns to a connection that it had left, or if a counter's points of different starts
-interleave. Their gauges are then named and not counted, and so are counters that share a start across such connections.
+Several processes are known to share a resource if a counter's points of different starts interleave. Their gauges are then named and not counted.
+
+A return to an earlier connection was taken as proof too. A model tester of the fixes showed that nginx's pool does that to a healthy process, which then
+had 848 of 6,653 counted, so it was undone. The same tester showed that the eldest's zero alone let a worker's count through again in its own children.
 
 The agent keeps up to 200,000 starts. Children's first deltas are named even if their parent was idle, since it then exports nothing to show that.
 
 ## What is still open
 
-Through a Collector, workers under one resource that have only gauges, or count in step from one start, have the bytes of one process that flushes.
-Their gauge is not named if all their counters began in the parent. An SDK that sends no `User-Agent` of its own, as 1.27, is taken for a Collector.
-One's lost delta has those of an idle worker. A worker's own child is taken for its sibling, so its first value counts if their eldest had counted nothing.
+Workers under one resource that have only gauges, or count in step from one start, have the bytes of one process that flushes.
+Their gauge is not named if all their counters began in the parent.
+One's lost delta has those of an idle worker. A child that a worker forks in its first 2 s is taken for its sibling.
 
 ## Test
 

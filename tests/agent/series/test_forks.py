@@ -3,7 +3,7 @@
 import pytest
 
 from switchback.agent.series.forks import Forks
-from tests.agent.series.meters import Bench, counter, level
+from tests.agent.series.meters import Bench, counter, gauge, level
 from tests.agent.series.test_first_values import NODE, PYTHON
 from tests.agent.series.test_gauges import MEMORY
 from tests.agent.series.test_increases import ONE
@@ -72,48 +72,65 @@ def test_a_start_in_the_same_millisecond_proves_no_fork(delta, sdk):
     assert stored(benches) == 3 * 40 + 400 and not any(each.named("one") for each in benches)
 
 
-def one_resource(metrics_of, lines, rules=(ONE, MEMORY)):
+@pytest.mark.parametrize("later_s", [5, pytest.param(1, marks=same_bytes_as("a sibling"))])
+def test_a_worker_s_count_is_not_counted_again_in_its_own_child(later_s):
+    master, worker, helper = (Bench(ONE, forks=forks) for forks in [Forks()] * 3)
+    for at_s in 10, 20, 30, 40:
+        master.export(counter("asked_total", (1, at_s, 0)), **PYTHON)
+        worker.export(counter("asked_total", (1, at_s + 1, 10 * at_s)), **PYTHON)
+        helper.export(counter("asked_total", (1, at_s + 1 + later_s, 10 * later_s)), **PYTHON)
+    assert worker.settle().stored["one"] <= 400 and not helper.settle().stored
+
+
+@same_bytes_as("a parent and its child")
+def test_the_first_deltas_of_an_idle_parent_s_workers_are_counted():
+    assert stored(family(0, delta=True, order=(1, 2))) == 400
+
+
+def one_resource(metrics_of):
     """Three processes export every 10 s, a moment apart."""
-    bench = Bench(*rules, uncounted_from_s=0)
+    bench = Bench(ONE, MEMORY, uncounted_from_s=0)
     for at_s in range(10, 100, 10):
-        for index, bench.line in enumerate(lines):
+        for index in range(3):
             bench.export(*metrics_of(index, at_s + index / 100))
     return bench.settle()
 
 
-DIRECT, RELAYED = [object() for _ in range(3)], [None] * 3
-
-
-def in_step(_, at_s):
-    return [counter("asked_total", (5, at_s, round(at_s)))]
-
-
-@pytest.mark.parametrize(
-    "lines", [DIRECT, pytest.param(RELAYED, marks=same_bytes_as("one process that flushes"))]
-)
-def test_workers_that_share_a_series_and_count_in_step_are_named(lines):
-    bench = one_resource(in_step, lines)
+@same_bytes_as("one process that flushes")
+def test_workers_that_share_a_series_and_count_in_step_are_named():
+    bench = one_resource(lambda _, at_s: [counter("asked_total", (5, at_s, round(at_s)))])
     assert all(is_named(bench, "one", at_s) for at_s in range(11, 90))
-    assert "service.instance.id" in bench.said("one") and not is_named(bench, "memory", 15)
 
 
+@pytest.mark.parametrize("delta", [False, True])
 @pytest.mark.parametrize(
-    ("lines", "name", "delta"),
-    [
-        (DIRECT, None, False),
-        *((RELAYED, name, delta) for name in ("asked_total", "unwanted") for delta in (False, True)),
-        pytest.param(RELAYED, None, False, marks=same_bytes_as("one process that flushes")),
-    ],
+    "name", ["asked_total", "unwanted", pytest.param(None, marks=same_bytes_as("one process that flushes"))]
 )
-def test_one_worker_s_gauge_is_not_taken_for_the_sum_of_those_that_share_its_resource(lines, name, delta):
+def test_one_worker_s_gauge_is_not_taken_for_the_sum_of_those_that_share_its_resource(name, delta):
     def metrics_of(index, at_s):
         point = (at_s - 10, at_s, 10) if delta else (1 + index, at_s, round(at_s))
         return [level("memory.bytes", at_s, 5), *([counter(name, point, delta=delta)] if name else [])]
 
-    bench = one_resource(metrics_of, lines)
+    bench = one_resource(metrics_of)
     assert all(is_named(bench, "memory", at_s) for at_s in range(11, 90))
     assert not any(at_s > 10 for at_s in bench.ticks_s["memory"])
     assert bench.stored["one"] == 270 * (name == "asked_total")
+
+
+def test_a_process_whose_proxy_uses_its_connections_by_turns_is_counted():
+    bench, lines = Bench(ONE, MEMORY, uncounted_from_s=0), [object(), object()]
+    for at_s, bench.line in zip(range(10, 70, 10), lines * 3, strict=True):
+        bench.export(level("memory.bytes", at_s, 5), counter("asked_total", (5, at_s, at_s)))
+    assert bench.settle().stored == {"one": 60, "memory": 50} and not bench.named("one")
+
+
+def test_two_providers_of_one_process_keep_their_gauges():
+    bench, lines = Bench(MEMORY, gauge("up", "up"), uncounted_from_s=0), [object(), object()]
+    for at_s in range(10, 70, 10):
+        for index, bench.line in enumerate(lines):
+            own = [level("memory.bytes", at_s, 5)] * (index == 0)
+            bench.export(*own, counter("other", (index, at_s + index, 1)), scope={"name": str(index)})
+    assert bench.settle().included("memory") == (50, 250) and not is_named(bench, "up", 35)
 
 
 def test_one_process_that_reconnects_flushes_and_has_a_series_twice_is_not_taken_for_several():

@@ -1,7 +1,8 @@
 """Counts that a forked process has from its parent. No I/O, and no clock.
 
 A child goes on from its parent's counts, with their starts. So only the first process to give a series with a
-start is counted from 0. Another is too if the eldest of them shows that there was nothing to inherit.
+start is counted from 0. Another is too if the eldest of them shows that there was nothing to inherit, and all
+that have counted anything began together, so that none is another's parent.
 """
 
 import math
@@ -10,9 +11,12 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from switchback.agent.series.points import MAX_SERIES, Point, Series, identity_of, is_coarse, language_of
+from switchback.clock import SECOND_US
 
 INHERITED = "began in another process, as before a fork, so its first value is not counted"
 _FORKING = "python", "ruby"
+_TOGETHER_US = 2 * SECOND_US
+"""A server takes about so long to fork its workers."""
 
 
 @dataclass(slots=True)
@@ -24,6 +28,8 @@ class Family:
     eldest_us: int
     zero_until_us: float = 0
     """The eldest had counted nothing by then."""
+    counting_us: tuple[float, float] = math.inf, 0
+    """The first and the last of those that have counted anything."""
 
 
 class Member(NamedTuple):
@@ -32,7 +38,10 @@ class Member(NamedTuple):
 
     def see(self, point: Point) -> None:
         """A delta has all that a child can have inherited, since a later child's has a later start."""
-        if not point and self.since_us == self.family.eldest_us:
+        if point:
+            first_us, last_us = self.family.counting_us
+            self.family.counting_us = min(first_us, self.since_us), max(last_us, self.since_us)
+        elif self.since_us == self.family.eldest_us:
             self.family.zero_until_us = math.inf if point.delta else point.end_us
 
     def heir(self) -> "Heir | None":
@@ -50,7 +59,10 @@ class Heir:
     """None until that is known."""
 
     def weigh(self, final: bool) -> None:
-        if self.member.family.zero_until_us >= self.member.since_us:
+        family, since_us = self.member
+        if any(abs(each - since_us) > _TOGETHER_US for each in family.counting_us):
+            self.is_own = False
+        elif family.zero_until_us >= since_us:
             self.is_own = True
         elif final or not self.readings_left:
             self.is_own = False

@@ -54,7 +54,6 @@ TURNS = (
     "keeps falling, so it is not counted. If several processes answer at this address, give each its own, or "
     'use the multiprocess mode of its client. If it is a gauge, add gauge = "mean"'
 )
-SHARED = "comes from several processes with one resource. Give each its own service.instance.id"
 TWICE = "has several series with the same labels. Keep the attribute that tells them apart"
 
 
@@ -206,8 +205,8 @@ class Increases:
         page, whole, tracks = reading.page, reading.whole, self._tracks
         self._probe_if(self.read_us is None)
         self._beginnings.see(reading, self._round)
-        if not whole:
-            self.writers.see(reading, longest_us, bool(rules.gauges))
+        if rules.gauges and not whole:
+            self.writers.see(reading, longest_us)
         if page.has_copies:
             self.note_counted_until(reading.high_us)
         if rules is not self._rules:
@@ -271,7 +270,7 @@ class Increases:
         if (reading := self._reading) is None:
             return [], []
         increases, doubts, round_ = self._increases, self._doubts, self._round
-        taking_turns, shared = self._taking_turns(), self.writers.taking_turns
+        taking_turns = self._taking_turns()
         self.complete_us, self.usual_us = reading.low_us, self._longest_us
         shown, gone, kept_count, self.may_be_mixed = set[str](), [], False, False
         for key, track in self._tracks.items():
@@ -279,8 +278,6 @@ class Increases:
                 if key in taking_turns or track.series.name in taking_turns:
                     track.base, track.why = None, TURNS
                     track.from_us = min(track.from_us, self._checked_us or track.from_us)
-                if key in shared:
-                    track.base, track.why = None, SHARED
                 kept_count = kept_count or bool(track.base and track.base.count > _REGROWN)
                 if not reading.whole and (track.falls or round_ - track.late_in <= _SOON):
                     self.may_be_mixed |= _outruns_its_past(track)
