@@ -47,8 +47,8 @@ from switchback.wire.vouch import CacheQuestion
 ROUND_STEPS = 10
 """However far behind a shard is, every sender is answered within this many steps."""
 _UPKEEP_EVERY_US = 10 * SECOND_US
-_TRANSIT_US = 200_000
 _WAIT_FOR_TIME_US = 30 * SECOND_US
+_TRANSIT_US = 200_000
 """For a report to get here once it is cut."""
 _MARKED_GONE = Refuse("unavailable", "the stream was marked gone, and must register again")
 
