@@ -20,14 +20,17 @@ What does not come straight from an SDK is compared point by point, within a ser
 | Two resources have a point with the same times | They are |
 |---|---|
 | With different values | Never copies. If they had been joined, they are parted, and that time is named. |
-| With one value, an instance id and a time finer than a millisecond, in different requests | One process |
-| With one value otherwise | Unknown. The later point is named and not counted. |
+| With one count | Unknown. The later point is named and not counted, and so are their equal gauges. |
+
+An equal point with an instance id and a fine time was first taken to show one process. A model tester of the fixes showed that this halved, in silence,
+equal gauges that one Collector had made two resources of. So that was undone.
 
 A wholly identical request still joins two names. If their times are rounded, they are parted once their timers are seen to be a moment apart.
 The agent keeps the last 200,000 points, and a copy that lags by more is not recognised.
 
 ## What is still open
 
+A gauge still counts twice if no count shows the copy, and it has no instance id or is cut differently.
 Two providers with one id that count alike in the same milliseconds have the bytes of copies, and count once. Exports that a load balancer spreads over
 Collectors with different attributes have no point in common, so a cumulative series counts once for each Collector.
 

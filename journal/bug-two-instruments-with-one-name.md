@@ -14,10 +14,14 @@ Equal deltas with the same labels and times were taken for a retry. The second o
 
 ## Fix
 
-A series of deltas, or a gauge, is also known by its instrument's spelling, kind, unit and description. Adding the two up within a request
+A series of deltas is also known by its instrument's spelling, kind, unit and description. Adding the two up within a request
 was rejected, since a retry that is cut elsewhere would then count again.
+
+## What is still open
+
+The same for gauges was undone. A model tester of the fixes showed that a reworded description then left the old gauge named missing.
 
 ## Test
 
 `test_two_instruments_with_one_name_count_once_each_however_they_are_cut_and_repeated` in `tests/agent/series/test_split_exports.py`,
-and `test_two_gauges_with_one_name_in_one_scope_add_up` in `test_gauges.py`.
+and `test_two_gauges_with_one_name_in_one_scope_add_up` in `test_gauges.py`, which is expected to fail.

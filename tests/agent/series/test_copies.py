@@ -7,11 +7,15 @@ from collections import Counter
 
 import pytest
 
+from switchback.agent.series.copies import Copies
+from switchback.agent.series.otlp import by_source, exports_of, parse_export
 from switchback.agent.series.receiver import Receiver
+from switchback.agent.series.rules import rules_of
 from switchback.agent.series.source import Source
 from switchback.errors import InputError
-from tests.agent.series.meters import counter, request
+from tests.agent.series.meters import counter, level, request, us
 from tests.agent.series.test_first_values import NODE, PYTHON
+from tests.agent.series.test_gauges import MEMORY
 from tests.agent.series.test_increases import ONE
 from tests.agent.series.test_known_issues import same_bytes_as
 from tests.agent.series.test_outages import Line, experiment
@@ -78,8 +82,8 @@ SAME_CUTS, OTHER_CUTS = (
 
 
 @pytest.mark.parametrize("delta", [False, True])
-@pytest.mark.parametrize("cuts", SAME_CUTS + OTHER_CUTS, ids=str)
-def test_copies_count_once_wherever_they_are_cut(port, cuts, delta):
+@pytest.mark.parametrize("cuts", SAME_CUTS, ids=str)
+def test_identical_copies_count_once(port, cuts, delta):
     assert port(copies(cuts, delta, PYTHON | ID, FINE_S)) == (120, [])
 
 
@@ -91,7 +95,11 @@ def test_identical_copies_with_rounded_times_count_once(port, cuts, delta):
 
 @pytest.mark.parametrize("delta", [False, True])
 @pytest.mark.parametrize("cuts", OTHER_CUTS, ids=str)
-@pytest.mark.parametrize(("resource", "late_s"), [(NODE | ID, 0), (PYTHON, FINE_S)], ids=["rounded", "no id"])
+@pytest.mark.parametrize(
+    ("resource", "late_s"),
+    [(NODE | ID, 0), (PYTHON | ID, FINE_S), (PYTHON, FINE_S)],
+    ids=["rounded", "fine", "no id"],
+)
 def test_what_only_may_be_a_copy_is_named_and_never_counted_twice(port, resource, late_s, cuts, delta):
     count, named = port(copies(cuts, delta, resource, late_s))
     assert 0 < count <= 120 and named == [(0, named[-1][1])] and named[-1][1] >= 40
@@ -157,3 +165,27 @@ def test_exports_that_are_spread_over_two_collectors_count_once(port):
     vias = zip(TIMES_S, "xyxy", strict=True)
     requests = [part(at_s, "a", False, NODE | ID | {"via": via}) for at_s, via in vias]
     assert port(requests)[0] <= 40
+
+
+def repeated(resource, start_of, *names):
+    """How many points are taken for copies in the second of two resources, whose gauges are equal."""
+    copies, rules = Copies(), rules_of(frozenset([ONE, MEMORY]))
+    for index, db in enumerate("ab"):
+        counters = (counter(name, (start_of(index), 10 + FINE_S, 7)) for name in names)
+        body = request(level("memory.bytes", 10 + FINE_S, 10), *counters, db=db, **resource)
+        found = by_source(parse_export(json.dumps(body).encode(), True, rules.names))
+        exports = {name: exports_of(each, rules, us(10)) for name, each in found.items()}
+        (likeness,) = copies.compare(found, exports).values()
+    return sum(map(len, likeness.repeated.values()))
+
+
+def test_equal_gauges_are_copies_only_beside_an_equal_count():
+    assert repeated(PYTHON | ID, lambda index: index, "asked_total") == 0
+    assert (
+        repeated(PYTHON | ID, lambda _: 0, "asked_total") == repeated(NODE, lambda _: 0, "asked_total") == 2
+    )
+
+
+@same_bytes_as("equal gauges that a Collector has regrouped")
+def test_a_gauge_alone_that_comes_through_two_collectors_is_named():
+    assert repeated(NODE, lambda _: 0)

@@ -87,6 +87,17 @@ def test_the_first_deltas_of_an_idle_parent_s_workers_are_counted():
     assert stored(family(0, delta=True, order=(1, 2))) == 400
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows which of them is the parent.")
+def test_workers_that_flush_before_their_parent_exports_its_zero_are_counted():
+    parent, *workers = (Bench(ONE, forks=forks) for forks in [Forks()] * 3)
+    for at_s in range(2, 20):
+        for index, worker in enumerate(workers):
+            worker.export(counter("asked_total", (1, at_s + index / 100, at_s)), **PYTHON)
+        if at_s == 11:
+            parent.export(counter("asked_total", (1, at_s, 0)), **PYTHON)
+    assert stored(each.settle() for each in workers) == 38
+
+
 def one_resource(metrics_of):
     """Three processes export every 10 s, a moment apart."""
     bench = Bench(ONE, MEMORY, uncounted_from_s=0)

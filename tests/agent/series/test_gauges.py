@@ -193,6 +193,16 @@ def test_a_new_process_s_gauge_is_named_for_the_interval_before_its_first_export
     assert bench.included("memory") == (40, 200)
 
 
+def test_a_gauge_whose_description_is_reworded_is_the_same_gauge():
+    bench = Bench(MEMORY, uncounted_from_s=10)
+    for at_s in range(10, 200, 10):
+        bench.export(level("memory.bytes", at_s, 5) | {"description": str(at_s > 30)})
+    assert bench.settle().stored["memory"] == 180 and not bench.named("memory")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A description may be reworded, so it names no series."
+)
 def test_two_gauges_with_one_name_in_one_scope_add_up():
     bench = Bench(MEMORY)
     for at_s in 10, 20:

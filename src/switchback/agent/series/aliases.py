@@ -90,7 +90,7 @@ class Aliases:
         scopes = (scope for part in resource.parts for scope in part.scope_metrics)
         export = hash((identity, *(scope.SerializeToString() for scope in scopes)))
         own = self._by_name.pop(name, None)
-        alike = self._by_export.get(export), *map(self._by_name.get, sorted(likeness.same))
+        alike = self._by_export.get(export)
         agreeing = (
             each
             for each in self._by_name.values()
@@ -100,7 +100,7 @@ class Aliases:
             and all(labels.get(key, value) == value for key, value in each.labels.items())
         )
         process = (
-            next((each for each in alike if each and name not in each.barred), None)
+            (alike if alike and name not in alike.barred else None)
             or own
             or next(agreeing, _Process(name, identity, labels, set(likeness.apart)))
         )

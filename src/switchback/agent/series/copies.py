@@ -1,8 +1,9 @@
 """Points that come twice under different resources, as through two Collectors. No I/O, and no clock.
 
 Collectors may cut an export at different places, so it is compared point by point. Two resources whose values
-have ever differed are no copies. Until then, a time that is finer than a millisecond shows one process. A
-coarser one proves nothing, since two providers in one Node.js process often share it.
+have ever differed are no copies. Until then, an equal count may be a copy, but proves nothing: a Collector
+may make several resources of one export, and two providers in Node.js often share a millisecond. Equal gauges
+are too common to raise a doubt by themselves.
 """
 
 from collections import OrderedDict, defaultdict
@@ -12,7 +13,6 @@ from dataclasses import dataclass, field
 from switchback.agent.series.otlp import Export, Identity, Resource
 from switchback.agent.series.points import (
     MAX_SERIES,
-    UP,
     Page,
     Point,
     Series,
@@ -33,10 +33,8 @@ _NEAR_US = [ms * 1000 for ms in range(-20, 21) if ms]
 class Likeness:
     """Of one resource in one request, to those of other names."""
 
-    same: set[str] = field(default_factory=set)
-    """They are of its process."""
     apart: set[str] = field(default_factory=set)
-    """They may not be."""
+    """They may not be of its process."""
     repeated: dict[str, set[int]] = field(default_factory=lambda: defaultdict(set))
     """By name, the keys of its points that may be copies."""
     has_points: bool = False
@@ -47,19 +45,20 @@ class Copies:
     def __init__(self) -> None:
         self._seen: OrderedDict[int, tuple[tuple[str, int], ...]] = OrderedDict()
         """By key, the first few names that had the point, each with a hash of its value."""
-        self._differing: OrderedDict[frozenset[str], None] = OrderedDict()
+        self._alike: OrderedDict[frozenset[str], bool] = OrderedDict()
+        """By pair of names: True once a count was equal, and False for good once a value differed."""
 
     def compare(
         self, resources: dict[str, Resource], exports: dict[str, list[Export]]
     ) -> dict[str, Likeness]:
         found = {name: self._compare(name, each.identity, exports[name]) for name, each in resources.items()}
         for name, likeness in found.items():
-            for other in likeness.same | likeness.repeated.keys():
-                if differs := frozenset((name, other)) in self._differing:
-                    likeness.repeated.pop(other, None)
-                if differs or other in resources:  # A Collector may make several resources of one export.
-                    likeness.same.discard(other)
-        for kept in self._seen, self._differing:
+            likeness.repeated = {
+                other: keys
+                for other, keys in likeness.repeated.items()
+                if self._alike.get(frozenset((name, other)))
+            }
+        for kept in self._seen, self._alike:
             while len(kept) > _KEPT:
                 kept.popitem(last=False)
         return found
@@ -71,16 +70,13 @@ class Copies:
                 likeness.has_points = True
                 if (language := language_of(series.shared)) is None or not (has_id or language):
                     continue
-                key, is_fine = (
-                    _key(identity, series, point),
-                    not (is_coarse(point.start_us) and is_coarse(point.end_us)),
-                )
+                key = _key(identity, series, point)
                 equal, unequal = self._note(name, key, hash((point.count, repr(point.total))))
                 likeness.apart |= unequal
-                likeness.same.update(equal if is_fine and has_id and series.name != UP.name else ())
-                # Unrelated processes often have equal gauges in one millisecond.
-                for other in equal if (point if is_counter else is_fine or has_id) else ():
+                for other in equal if point or not is_counter else ():
                     likeness.repeated[other].add(key)
+                    if is_counter:
+                        self._alike.setdefault(frozenset((name, other)), True)
             if has_id and page.points and is_coarse(page.points[0][1].end_us):
                 likeness.apart |= self._a_moment_apart(name, identity, *page.points[0])
         return likeness
@@ -94,7 +90,7 @@ class Copies:
         # One name may have several such points, if a Collector has dropped the attribute that parted them.
         names = {other for other, _ in earlier}
         unequal = names - equal if name not in names else set()
-        self._differing.update((frozenset((name, other)), None) for other in unequal)
+        self._alike.update((frozenset((name, other)), False) for other in unequal)
         return equal, unequal
 
     def _a_moment_apart(self, name: str, identity: Identity, series: Series, point: Point) -> set[str]:

@@ -238,8 +238,7 @@ def _add(page: Page, family: Series, metric: proto.Metric, rules: Rules, wall_us
     temporality = getattr(data, "aggregation_temporality", _CUMULATIVE)
     points: dict[tuple[Series, int, int], Point] = {}
     repeated = []
-    adds_up = is_gauge or temporality == _DELTA
-    instrument = hash((metric.name, metric.unit, metric.description, kind)) if adds_up else 0
+    instrument = hash((metric.name, metric.unit, metric.description, kind)) if temporality == _DELTA else 0
     for each in data.data_points:
         if each.flags & proto.DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK:
             continue
@@ -251,7 +250,7 @@ def _add(page: Page, family: Series, metric: proto.Metric, rules: Rules, wall_us
             continue
         if (first := points.setdefault(key := (series, point.start_us, point.end_us), point)) is point:
             continue
-        if adds_up:  # As when a Collector has dropped an attribute. These just add up.
+        if point.delta or is_gauge:  # As when a Collector has dropped an attribute. These just add up.
             points[key] = first.plus(point)
         else:
             repeated.append((series, point))

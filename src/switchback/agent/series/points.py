@@ -44,7 +44,7 @@ class Series(msgspec.Struct, frozen=True, cache_hash=True, gc=False):
     shared: Labels = frozenset()
     """Those of an OTLP resource and scope."""
     instrument: int = 0
-    """Tells apart the deltas or the gauges of two instruments that have one name in one scope."""
+    """Tells apart the deltas of two instruments that have one name in one scope."""
 
 
 def identity_of(series: Series) -> tuple[object, ...]:
