@@ -26,7 +26,7 @@ A return to an earlier connection was taken as proof too. A model tester of the 
 had 848 of 6,653 counted, so it was undone. The same tester showed that the eldest's zero alone let a worker's count through again in its own children.
 
 The agent keeps up to 200,000 starts. Children's first deltas are named even if their parent was idle, since it then exports nothing to show that.
-So are the first values of workers that flush before their parent exports.
+So are the first values of workers that flush before their parent exports, and of children that are forked one after another.
 
 ## What is still open
 

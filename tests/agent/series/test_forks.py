@@ -98,6 +98,16 @@ def test_workers_that_flush_before_their_parent_exports_its_zero_are_counted():
     assert stored(each.settle() for each in workers) == 38
 
 
+@same_bytes_as("a worker's own child")
+def test_jobs_that_are_forked_one_after_another_are_counted():
+    parent, *jobs = (Bench(ONE, forks=forks) for forks in [Forks()] * 3)
+    for at_s, job in zip((10, 20), jobs, strict=True):
+        parent.export(counter("asked_total", (1, at_s, 0)), **PYTHON)
+        job.export(counter("asked_total", (1, at_s + 5, 100)), **PYTHON)
+    parent.export(counter("asked_total", (1, 30, 0)), **PYTHON)
+    assert stored(each.settle() for each in jobs) == 200
+
+
 def one_resource(metrics_of):
     """Three processes export every 10 s, a moment apart."""
     bench = Bench(ONE, MEMORY, uncounted_from_s=0)
