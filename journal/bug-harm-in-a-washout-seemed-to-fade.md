@@ -6,6 +6,8 @@
 
 **Cause.** Harm counted as getting better whenever it was a tenth below its worst, however long ago that was.
 
-**Fix.** It must have reached a new low, by a tenth, in the last 75 s.
+**Fix.** It must have reached a new low, by a tenth, in the last fifth of the washout, or 75 s if that is longer.
+
+**What lost.** 75 s for every washout. A model tester of the fix showed that it suspended caches which warm up steadily over twenty minutes.
 
 **Test.** `test_grave_harm_in_a_washout_is_suspended_once_it_has_stopped_falling`.

@@ -14,8 +14,11 @@ by its median. And in the first half hour on control, 30 s that are twice as goo
 That better time may be the odd one, as when an outage fails requests quickly. So may the earlier hour, if the metric has changed for good.
 Harm against such a level does not count as severe, and costs 15 minutes and not six hours.
 
-**What lost.** Letting treatment correct it too: a change that halves a metric would make control look harmed. Judging by the smoothed level: one burst of a good thing held it up for minutes.
+If control is bad by the new level, the old one returns for good, and that spell is no evidence. No ten minutes of the earlier hour outweigh the latest.
+
+**What lost.** A correction that could not be undone: a model tester of the fix showed that one good minute on control then got a harmless treatment suspended.
+Letting treatment correct it too: a change that halves a metric would make control look harmed. Judging by the smoothed level: one burst of a good thing held it up for minutes.
 
 **Cost.** A metric that has doubled for good in the 40 minutes before the start gets a suspension of 15 minutes. The reader keeps twenty minutes of totals for each cluster, where it kept ten.
 
-**Tests.** The five on the time before the start and the first control block, in `tests/halting/test_after_incidents.py`.
+**Tests.** Those on the time before the start and the first control block, in `tests/halting/test_after_incidents.py`.

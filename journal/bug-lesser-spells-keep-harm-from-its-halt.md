@@ -10,7 +10,8 @@ Without one, it came with [the fix that keeps the bar at twice the usual level](
 **Fix.** `analysis/halting/background.py`. After a spell that is twice as far from usual as any of the last hour's without treatment, the bar stands just above those for an hour.
 That needs two spells which treatment did not cause. Lesser harm can run for that hour.
 
-**What lost.** Raising the bar above grave spells too: fourfold harm then ran for an hour in all, where it had been ten minutes.
+**What lost.** Raising the bar above grave spells too: fourfold harm then ran for an hour in all, where it had been ten minutes. Counting only the settled part of a spell on control: a model tester
+of the fix showed that an incident's spike then dwarfed its own tail, and raised the bar (`test_spiky_incidents_on_control_hide_no_steady_harm`).
 
 **What is left.** A limit is never raised, nor is the bar where the other spells are grave or nearly as bad. Each spell is then withdrawn, but none is proof. Counting them all the same would halt the harmless neighbour of a harmful experiment.
 

@@ -181,3 +181,31 @@ async def test_a_lasting_change_just_before_the_start_costs_minutes_and_not_hour
     rig = await beside_another(lambda at, _: 1.5 if at < 3000 else 40.5, start_s=3660)
     await rig.run_until(4700)
     assert all(one.until_us for one in suspensions(rig))
+
+
+@pytest.mark.parametrize("times", [1, 5])
+async def test_a_good_minute_on_control_does_not_stay_usual(times):
+    def mean(second, treated):
+        return 6.5 if 200 <= second < 260 else 20.5 * (times if treated else 1)
+
+    rig = await beside_another(mean, block_s=240, first="CT")
+    await rig.run_until(480)
+    assert [one.recovered_us is not None for one in suspensions(rig)][:1] == [True] * (times > 1)
+
+
+async def test_spiky_incidents_on_control_hide_no_steady_harm():
+    def mean(second, treated):
+        into_s = min((second - at for at in (160, 290) if second >= at), default=99)
+        return 120.5 if treated else 2500.5 if into_s < 3 else 140.5 if into_s < 50 else 20.5
+
+    rig = await beside_another(mean, block_s=300, first="CT")
+    await rig.run_until(520)
+    assert suspensions(rig)
+
+
+def test_one_burst_of_cheap_requests_does_not_overrule_the_last_ten_minutes():
+    before = Before(1, signals_of(experiment(metrics={"x": PLAIN}, primary="x")), 6000 * S, 6000 * S)
+    for age in range(12):
+        before.add(0, 99 - age, {"x": (60_000, 240_000.5) if age == 11 else (600, 12_000.5)})
+    total, divisor, _ = before.typical()
+    assert np.isclose(total[0, 0] / divisor[0, 0], 20, 0.01)

@@ -158,14 +158,14 @@ def test_half_a_hang_in_a_washout_is_suspended_though_it_began_with_silence():
     assert live(PLAIN, steady, 900, requests, every_s=5, washout_us=1800 * S).spans_s[0][0] < 720
 
 
-@pytest.mark.parametrize("worst", [lambda second: second < 650, lambda second: second % 400 < 240])
+@pytest.mark.parametrize("worst", [lambda second: second < 650, lambda second: second % 1200 < 640])
 def test_grave_harm_in_a_washout_is_suspended_once_it_has_stopped_falling(worst):
     """It began with a spike, or another experiment's flips move it."""
 
     def latency(second, age_s, _):
         return 10 if age_s is None or second < 600 else 200 if worst(second) else 150
 
-    assert live(PLAIN, latency, 800, washout_us=1800 * S).spans_s
+    assert live(PLAIN, latency, 1150, washout_us=1800 * S).spans_s
 
 
 def test_a_watch_that_takes_over_harm_suspends_at_its_second_report():
@@ -190,3 +190,14 @@ def test_a_slowdown_in_a_washout_excuses_only_the_traffic_that_it_explains(slowe
     latency, requests = from_second(600, 10, 10 * slower), from_second(600, 100, 100 * left)
     run = live(PLAIN, latency, 750, requests, every_s=every_s, washout_us=1800 * S)
     assert bool(run.spans_s) == suspended
+
+
+@pytest.mark.parametrize(
+    "times",
+    [lambda s: 60 if s < 40 else 1 + 39 / (1 + s / 300), lambda s: 30 if s < 40 else max(20 - s / 63, 1)],
+)
+def test_a_cache_that_warms_up_slowly_in_a_long_washout_is_not_suspended(times):
+    def latency(second, *_):
+        return 10.5 if second < 300 else 10.5 * times(second - 300)
+
+    assert not live(PLAIN, latency, 1500, washout_us=1800 * S).spans_s

@@ -49,6 +49,8 @@ class Bars:
         self._untreated_s, self._better_s = np.zeros((2, *shape))
         self._better = np.zeros((3, *shape))
         """A reading of the time for which control has been far better than usual."""
+        self._former = np.zeros((4, *shape))
+        """The sums before they were `lowered`."""
         self.lowered = np.zeros(shape, bool)
         """What is usual rests on such a time, or one well before the start. That may be the odd one."""
 
@@ -66,6 +68,11 @@ class Bars:
         self._sums[:3, known], self._sums[3, known] = typical[:, known], 0
         self._only_treated &= ~known.any(axis=1)
         self._note_kinds(typical)
+
+    def doubt(self, other: Floats) -> None:
+        """Where this reading has anything, it may be more usual than what was recalled."""
+        cells = (other[1] > 0) & np.isnan(self.limit) & ~self.traffic
+        self._former[:3, cells], self._former[3, cells], self.lowered[cells] = other[:, cells], 0, True
 
     def take_over(self, old: "Bars", cells: Cells) -> None:
         """From the watch over an earlier version of the experiment."""
@@ -133,17 +140,25 @@ class Bars:
         self._sums = self._sums * np.where(fades, kept, 1) + self._pending * calm
         self._pending[:, calm] = 0
 
-    def reconsider(self, reading: Floats, untreated: Flags, calm: Flags, passed_s: float) -> None:
-        """What was first taken for usual may have been an incident, or harm. Control then does far better."""
-        self._untreated_s += passed_s * untreated
-        doubted = untreated & (self._untreated_s <= DOUBTED_S) & ~self.traffic & np.isnan(self.limit)
+    def reconsider(self, reading: Floats, untreated: Flags, calm: Flags, passed_s: float) -> Flags:
+        """What was first taken for usual may have been an incident, or harm. Control then does far better.
+
+        If control is ever bad by the new level, the metric only swings, and the old one returns for good.
+        Return where it has just done so.
+        """
         heard = reading[1] > 0
+        undone = self.lowered & untreated & (self.sign * (over(*reading[:2]) - self.bar) > 0)
+        self._sums[:, undone], self.lowered[undone] = self._former[:, undone], False
+        self._untreated_s = np.where(undone, np.inf, self._untreated_s + passed_s * untreated)
+        doubted = untreated & (self._untreated_s <= DOUBTED_S) & ~self.traffic & np.isnan(self.limit)
         better = doubted & (self.is_worse(over(*self._sums[:2]), over(*reading[:2]), FACTOR) | ~heard)
         self._better_s = (self._better_s + passed_s) * (better & (self._better[2] > 0))
         self._better = (self._better + reading) * better
         lowered = heard & (self._better_s >= BETTER_S) & (self._better[2] >= 5 * LEAST_MEASUREMENTS)
+        self._former = np.where(lowered & ~self.lowered, self._sums, self._former)
         self._sums[:3, lowered], self._sums[3, lowered] = self._better[:, lowered], 0
         self.lowered = lowered | (self.lowered & ~(untreated & calm & (self._untreated_s > DOUBTED_S)))
+        return np.asarray(undone)
 
     def _raised(self, levels: Floats, factor: Floats | float) -> Floats:
         return np.asarray(levels + self._times_as_bad(np.abs(levels), factor) - np.abs(levels))

@@ -11,6 +11,8 @@ from switchback.schedule.experiment import MINUTE_US
 LATEST_MINUTES = 10
 EARLIER_MINUTES = 50
 """Before those, in bins of ten. They show whether the latest were an incident."""
+_MOST_EARLIER_WEIGHT = 0.4
+"""Of one such bin, as a share of the latest minutes'. So no one bin overrules them."""
 _MINUTES_A_BIN = BIN_S // 60
 _LEAST_S, _LEAST_REQUESTS = 10, 100
 """To know a rate from."""
@@ -52,10 +54,10 @@ class Before:
             found[:, :, column] *= self._reporting() & (signal.limit is None)
         return np.asarray(found)
 
-    def overruled(self) -> Flags:
-        """By cluster and signal: only the earlier minutes say that the last two were an incident."""
+    def overruled(self) -> Floats:
+        """The last two minutes, where only the earlier ones say that they were an incident."""
         worse = self._odd(self._hour)[0][..., :2] & ~self._odd(self._latest)[0][..., :2]
-        return np.asarray(worse.any(axis=2))
+        return np.asarray((self._latest[..., :2] * worse).sum(axis=3))
 
     def broke_limit(self) -> Flags:
         """By cluster and signal: in the start's own minute, or the one before."""
@@ -89,7 +91,11 @@ class Before:
         totals, falls = np.where(is_share & falls, divisors - totals, totals), falls & ~is_share
         levels = over(totals, divisors)
         order = np.argsort(levels, axis=2)
-        so_far = np.take_along_axis(divisors, order, axis=2).cumsum(axis=2)
+        weights, latest = divisors.copy(), divisors[..., :LATEST_MINUTES].sum(axis=2, keepdims=True)
+        weights[..., LATEST_MINUTES:] = np.minimum(
+            weights[..., LATEST_MINUTES:], _MOST_EARLIER_WEIGHT * latest
+        )
+        so_far = np.take_along_axis(weights, order, axis=2).cumsum(axis=2)
         place = np.argmax(so_far >= so_far[..., -1:] / np.where(falls, 2, 3), axis=2, keepdims=True)
         level = np.take_along_axis(levels, np.take_along_axis(order, place, axis=2), axis=2)
         by_chance = MOST_EVENTS * np.where(is_share, 1, level * over(divisors, counts))

@@ -39,8 +39,8 @@ ACCEPTED_PER_AGE = 4
 """Harm may take an incident's place unseen. So a level is accepted for this many times its age."""
 EASED_FACTOR = 1.5
 """Or until it has fallen by this much."""
-FADING_S = 75
-"""Harm that has not fallen by a tenth in this long is not getting better."""
+FADING_S, FADING_SHARE = 75, 0.2
+"""Harm that has not fallen by a tenth in this long, nor in this share of the washout, is no better."""
 FLICKER_S = 180
 """Harm that comes and goes is judged by its mean over about this much time on treatment."""
 LONG_S = 3600
@@ -96,6 +96,8 @@ class Monitor:
         """When it was last near what is usual, before its latest spell."""
         self.cut_short_s, self._was_treated = np.full(shape, -np.inf), np.zeros((clusters, 1), bool)
         """When treatment last ended, if that was in a bad spell and none has come without it since."""
+        self.mistaken = np.zeros(shape, bool)
+        """Its spell was bad only by a level that proved not to be usual."""
         self.on_time = np.zeros(shape, bool)
         """So far, its bad spell is just like a scheduled job's, which says nothing about treatment."""
 
@@ -124,10 +126,10 @@ class Monitor:
         """Grave, where what is usual is beyond doubt."""
         return np.asarray(self.grave & self.bars.learned & ~self.bars.lowered)
 
-    @property
-    def fading(self) -> Flags:
+    def fading(self, washout_s: float) -> Flags:
         """It has fallen from its worst, and has not stopped falling."""
-        return np.asarray(self._fell_s > self._looked_s - FADING_S)
+        lately = self._fell_s > self._looked_s - max(FADING_S, FADING_SHARE * washout_s)
+        return np.asarray(lately & (self._beyond(self.bars.usual) < 0.9 * self.worst))
 
     @property
     def healing(self) -> Flags:
@@ -183,7 +185,7 @@ class Monitor:
 
     def recall_before(self, before: Before) -> None:
         self.recall(before.typical(), before.is_fresh)
-        self.bars.lowered |= before.overruled() & np.isnan(self.bars.limit)
+        self.bars.doubt(before.overruled())
         self.traffic.recall_bins(before.bins())
 
     def take_over(self, old: "Monitor", cells: Cells) -> None:
@@ -230,7 +232,9 @@ class Monitor:
         self._bad_untreated_s = (self._bad_untreated_s + passed_s) * (self.bad & settled)
         kept = np.exp(-2 * passed_s / TESTED_S)
         self._bad_untreated = (self._bad_untreated * kept + reading) * (self.bad & settled)
-        self._background.hear(self.bars.sign * (over(*self._bad_untreated[:2]) - self.bars.usual), now_s)
+        never_treated = self.bad & ~treated[:, None] & (self.began_s >= flipped_s[:, None])
+        without = self.bars.sign * (over(*self._bad_untreated[:2]) - self.bars.usual)
+        self._background.hear(np.where(never_treated, self.worst, without), now_s)
         self.found_bad &= ~(heard & calm & ~np.isnan(self.bars.bar))
         self._note_spells(was_bad, treated[:, None], flipped_s[:, None], passed_s)
         self.began_s[calm] = now_s
@@ -238,7 +242,8 @@ class Monitor:
         lasts = (self._tested_s >= LASTING_S) & np.isnan(self.bars.limit)
         passing = ~np.isnan(self._accepted) & ~lasts
         self.bars.learn(reading, treated, calm & ~passing, self.bad | passing, passed_s)
-        self.bars.reconsider(reading, settled & ~passing, calm, passed_s)
+        undone = self.bars.reconsider(reading, settled & ~passing, calm, passed_s)
+        self.mistaken = undone | (self.mistaken & was_bad)
         self.traffic.learn(requests, worked_s, passed_s, *self._of_traffic(np.array([calm, self.bad])) > 0)
 
     def _of_traffic(self, values: Floats | Flags) -> Floats:

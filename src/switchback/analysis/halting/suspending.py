@@ -158,6 +158,7 @@ class Suspender:
             left_us = max(int(monitor.left_usual_s[cell] * SECOND_US), one.treated_us)
             crept_us = max(one.harmed_us - left_us, 0) * bool(monitor.fell_back[cell])
             total = evidence.after_recovery(one, earlier, returned, monitor.spells[cell], block_us, crept_us)
+            total = 0 if monitor.mistaken[cell] else total
             suspect = evidence.is_suspect(total, share, sum(not each.suspect for each in before))
             if confounded:
                 total = min(total, earlier[-1].evidence if earlier else 0)
@@ -343,7 +344,8 @@ class Suspender:
             # A cold cache is what a washout is for. It is bad at first, and then steadily less so.
             least_us = LEAST_LOCAL_HARM_US
             lasts = any(each.trip == one.trip and _outlasted(each, washout_us) for each in suspensions)
-            if monitor.fading[cell] or not (monitor.grave[cell] or (not warms_up and (lasts or came_late))):
+            fading = monitor.fading(washout_us / SECOND_US)[cell]
+            if fading or not (monitor.grave[cell] or (not warms_up and (lasts or came_late))):
                 return math.inf
         return 0 if monitor.flickers[cell] else max(wait_us, habit_us, least_us)
 
