@@ -235,6 +235,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Seven cases in existing metrics have the same bytes as their opposites](bug-faults-that-look-healthy.md)
 - [Too few events gave intervals of almost no width](bug-few-events-had-no-error.md)
 - [A first start could strand an etcd member for good](bug-first-start-strands-a-member.md)
+- [Fleet time can follow a leap of its keeper's clock](bug-fleet-time-follows-a-leap.md)
 - [Errors that flickered were never halted, and could be left to run](bug-flickering-harm.md)
 - [A child that was forked under treatment kept the setting for good](bug-forked-child-keeps-treatment.md)
 - [A pool's workers kept the request that forked them](bug-forked-worker-keeps-its-request.md)
@@ -268,6 +269,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Errors that hovered at a limit were halted at the start](bug-hover-at-the-start-halted.md)
 - [A hung target was not named, and a dead one went on counting in gauges](bug-hung-and-dead-targets.md)
 - [A hung worker outlived its server, and blocked the next one](bug-hung-worker-outlives-its-server.md)
+- [An idle forked child takes 7 s to exit if no server answers](bug-idle-child-exits-slowly.md)
 - [An idle forked child took its parent's replies](bug-idle-child-takes-its-parent-s-replies.md)
 - [A first retention deleted what young blocks needed](bug-idle-pins-expire-young-blocks.md)
 - [A callback that had applied treatment was taken not to drive it](bug-ignored-callback-leaves-treatment-on.md)
@@ -290,6 +292,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a reboot, late Hellos set fleet time back](bug-late-hello-sets-time-back.md)
 - [Requests and nodes that were lost only late in a hold were missed](bug-late-losses-in-a-hold.md)
 - [Late rows ignored their experiment's `keep_raw`](bug-late-rows-ignore-keep-raw.md)
+- [A leap of a server's clock leaves nodes with no stamp for a minute](bug-leap-leaves-nodes-unstamped.md)
 - [An agent that left cleared the debt of the one that stayed](bug-leaving-agent-cleared-the-debt.md)
 - [Spells without treatment keep real harm from its final halt](bug-lesser-spells-keep-harm-from-its-halt.md)
 - [A cluster that was left alone seemed to have carry-over](bug-lone-cluster-seemed-to-carry-over.md)
@@ -356,6 +359,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A callback that returned a coroutine counted as applied](bug-returned-coroutine-counts-as-applied.md)
 - [A reused seed address made the agent drive another deployment](bug-reused-seed-address.md)
 - [A record call that was written anew counted again at another agent](bug-rewritten-call-counts-twice.md)
+- [A ring of blocked calls stops all acknowledgements](bug-ring-of-blocked-calls.md)
 - [In a rolling upgrade, some clusters stopped sealing](bug-rolling-upgrade-stops-clusters.md)
 - [After a credential's rotation, mixed requests were included](bug-rotation-breaks-baggage.md)
 - [After a token was rotated, agents refused each other's stamps](bug-rotation-splits-agents-stamps.md)
@@ -368,6 +372,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A driver that exited while cut off undid the others' treatment](bug-shared-driver-exits-in-a-cut.md)
 - [After a short pause of a server's machine, rows were included in the wrong block](bug-short-pause-misdates-rows.md)
 - [A treatment that silenced its clusters late in a hold shipped](bug-silent-holds-shipped.md)
+- [The simulator's operator marks live nodes, and seed 5250 misses its limit](bug-simulated-operator-marks-live-nodes.md)
 - [Correcting one server's clock excluded healthy nodes' rows](bug-slewed-server-excludes-the-fleet.md)
 - [Harm that heals slowly was never halted among ordinary incidents](bug-slow-harm-among-incidents.md)
 - [Harm that creeps or heals slowly runs for hours](bug-slow-harm.md)

@@ -1,0 +1,13 @@
+# A ring of blocked calls stops all acknowledgements
+
+**Found by** a model tester of the core, with lasting cuts between real servers.
+
+**How it showed.** s1 could not call s2, nor s2 s3, nor s3 s1, though every pair could still connect the other way. Nothing was acknowledged for the minute that this lasted.
+Acknowledgements resumed at the heal, and `audit` passed.
+
+**Cause.** etcd loses its quorum. It seems to keep writing to the connections from before the cut, whose packets vanish with no error: when we reset them during the cut,
+it took writes again within 3 s. The simulator has no such etcd, and there the servers work through a ring of blocked calls.
+
+**Fix.** None, and none was tried. A ring that drops every packet is another matter, since no two servers can then talk at all.
+
+**Test.** `test_etcd_takes_writes_though_each_server_cannot_call_the_next`, which is expected to fail.
