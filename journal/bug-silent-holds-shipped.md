@@ -10,12 +10,13 @@ control evened it out. Two empty blocks with no missing node were taken for an i
 
 ## Fix
 
-The check `silent_holds` asks of each metric whether each cluster came through each time on treatment, in most of the holds that got so far. Control's
-gaps excuse nothing. Only a lull that comes at that time of every day, or of every week, is expected. A silence that began under control is not
+The check `silent_holds` asks of each metric whether each cluster came through each time on treatment, in most of the holds that got so far. A gap or two
+under control excuse nothing. A lull that comes at that time of every day, or of every week, is expected. A silence that began under control is not
 treatment's doing, but it is no time on treatment either: nine tenths of the fleet must have had data after the time to settle.
 
 A second model tester found quiet nights withheld in runs of a few days, so one plain day now sets the usual traffic. That tester also shipped a collapse that
-lasted until it was usual, and a short one that came in every hold. Both now count.
+lasted until it was usual, and a short one that came in every hold. Both now count. A third found bursts and batch clusters withheld, so one burst sets no
+usual traffic, and lulls that are a habit under control are borne.
 
 It withholds a sound run whose longest hold on treatment has an outage or a drain of five hours or more. That can be set aside. A run of under two weeks
 cannot know a weekend, if that has under a quarter of the usual traffic.

@@ -287,3 +287,23 @@ def test_a_short_silence_that_comes_in_every_hold_is_no_accident():
 def test_a_holiday_in_the_hold_that_ends_the_run_withholds_nothing():
     table = World(effect=-3).table(structs.replace(PLAN, seed=0))
     assert analyze(keeping(table, np.where(HOURS >= 312, 0.7, 1)[None])).verdict == "better"
+
+
+@pytest.mark.parametrize("first", [0, 4])
+def test_one_burst_is_not_the_usual_traffic_of_its_hours(first):
+    table = World(effect=-3).table(structs.replace(PLAN, blocks=48, seed=0))
+    load = np.where((HOURS[:48] >= first) & (HOURS[:48] < first + 5), 6, 1)
+    assert "silent_holds" not in doubts(analyze(keeping(table, load[None])))
+
+
+@pytest.mark.parametrize("left", [0, 0.05])
+def test_a_cluster_that_often_idles_may_do_so_in_a_hold_but_not_for_days(left):
+    idle = FIRST & (np.random.default_rng(1).random(84) < 0.4).repeat(4)
+    assert "silent_holds" not in doubts(analyze(silent(idle, left=left)))
+    assert "silent_holds" in doubts(analyze(silent(idle | FIRST & (stay(1) > 30), left=left)))
+
+
+def test_nights_that_sometimes_run_late_excuse_no_silent_day():
+    nights = FIRST & (HOURS % 24 < 10 + (HOURS // 24 % 4 == 0) + (HOURS // 24 % 5 == 1))
+    assert "silent_holds" not in doubts(analyze(silent(nights)))
+    assert "silent_holds" in doubts(analyze(silent(nights | FIRST & (stay(1) > 40) & (stay(1) < 60))))

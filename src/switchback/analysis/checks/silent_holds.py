@@ -1,6 +1,6 @@
 """A cluster that falls silent in a hold on treatment, as when a leak ends in a crash or a hang.
 
-A run has only a few holds, so no test by arm can tell that from an accident, and a gap under control says
+A run has only a few holds, so no test by arm can tell that from an accident, and one gap under control says
 nothing about it. But a launch would come to that time on treatment and stay there. So the verdict needs the
 cluster to have come through it in most of the holds that got so far.
 
@@ -23,6 +23,8 @@ COLLAPSE = 0.25
 """Of the usual measurements."""
 GONE = 0.1
 """Of the first day's. With so few, a block is part of a gap."""
+HABIT = 3
+"""What happens so often is a habit. A lull may then last so many times as long as those did."""
 QUIET_COUNT = 10
 """With fewer measurements in a block, an empty one is no surprise."""
 SHORT_STAY = 2
@@ -64,7 +66,8 @@ def _silence(measure: Measure, outages: Outages, stay: Integers, known: Flags) -
         since_first = np.maximum.accumulate(counts[row] > 0) & known
         lost = outages.blocks[row] & (counts[row] > 0 if table.confirmed is None else _named(measure, row))
         usual = _usual(counts[row], since_first, since_first & ~held[row] & ~lost, block_us)
-        silent = lost | (counts[row] < COLLAPSE * usual) & (usual >= QUIET_COUNT)
+        lulls = (counts[row] < COLLAPSE * usual) & (usual >= QUIET_COUNT) & since_first
+        silent = lost | _unusual(lulls, counts[row], table.schedule.arms[row] == Arm.CONTROL)
         if ages := _unsurvived(stay[row] * known, silent & since_first, since_first & ~silent):
             found[row] = ages
     traffic = ratio(counts.sum(axis=1), (counts > 0).sum(axis=1))
@@ -77,6 +80,19 @@ def _silence(measure: Measure, outages: Outages, stay: Integers, known: Flags) -
         f"{format_duration((found[row] - 1) * block_us)} on treatment{others}. A launch would get that far."
     )
     return Check("silent_holds", table.doubt, finding, _STEP)
+
+
+def _unusual(lulls: Flags, counts: Floats, control: Flags) -> Flags:
+    """Without those of a length that is a habit of the cluster's under control."""
+    if not lulls.any():
+        return lulls
+    # An hour that is often idle neither ends a lull nor lengthens it.
+    low = lulls | (counts < COLLAPSE * np.median(counts[counts > 0]))
+    starts = low & ~np.append(False, low[:-1])
+    numbers = starts.cumsum()
+    lengths = np.bincount(numbers, lulls)[numbers]
+    own = np.sort(lengths[starts & control & (lengths > 0)])
+    return lulls & (lengths > HABIT * own[-HABIT]) if len(own) >= HABIT else lulls
 
 
 def _recovery(measure: Measure, stay: Integers) -> Check | None:
@@ -165,7 +181,10 @@ def _usual(counts: Floats, known: Flags, plain: Flags, block_us: int) -> Floats:
     empty_days = np.bincount(gaps, empty)[gaps] * empty * block_us / UNITS_US["d"]
     # A gap that fills a whole day or week is no habit of that time of it.
     known, plain = known & (empty_days < 7), plain & (empty_days < 1)
-    daily = _medians(counts, _phases(len(counts), block_us, days=1), plain)
+    hours, busy = _phases(len(counts), block_us, days=1), counts[plain & (counts > 0)]
+    daily = _medians(counts, hours, plain)
+    if busy.size:  # One or two days can show a quiet hour, but a busy one may be a burst.
+        daily = np.where(np.bincount(hours, plain)[hours] < HABIT, np.minimum(daily, np.median(busy)), daily)
     week = _phases(len(counts), block_us, days=7)
     most = np.zeros(week.max() + 1)
     np.maximum.at(most, week[known], counts[known])
