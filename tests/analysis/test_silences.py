@@ -304,6 +304,6 @@ def test_a_cluster_that_often_idles_may_do_so_in_a_hold_but_not_for_days(left):
 
 
 def test_nights_that_sometimes_run_late_excuse_no_silent_day():
-    nights = FIRST & (HOURS % 24 < 10 + (HOURS // 24 % 4 == 0) + (HOURS // 24 % 5 == 1))
+    nights = FIRST & (10 + (HOURS // 24 % 4 == 0) + (HOURS // 24 % 5 == 1) > HOURS % 24)
     assert "silent_holds" not in doubts(analyze(silent(nights)))
     assert "silent_holds" in doubts(analyze(silent(nights | FIRST & (stay(1) > 40) & (stay(1) < 60))))
