@@ -19,6 +19,7 @@ If control is bad by the new level, the old one returns for good, and that spell
 **What lost.** A correction that could not be undone: a model tester of the fix showed that one good minute on control then got a harmless treatment suspended.
 Letting treatment correct it too: a change that halves a metric would make control look harmed. Judging by the smoothed level: one burst of a good thing held it up for minutes.
 
-**Cost.** A metric that has doubled for good in the 40 minutes before the start gets a suspension of 15 minutes. The reader keeps twenty minutes of totals for each cluster, where it kept ten.
+**Cost.** A metric that is far better for the last half minute before an early flip gets one short suspension.
+A metric that has doubled for good in the 40 minutes before the start gets a suspension of 15 minutes. The reader keeps twenty minutes of totals for each cluster, where it kept ten.
 
 **Tests.** Those on the time before the start and the first control block, in `tests/halting/test_after_incidents.py`.
