@@ -158,14 +158,16 @@ def test_half_a_hang_in_a_washout_is_suspended_though_it_began_with_silence():
     assert live(PLAIN, steady, 900, requests, every_s=5, washout_us=1800 * S).spans_s[0][0] < 720
 
 
-@pytest.mark.parametrize("worst", [lambda second: second < 650, lambda second: second % 1200 < 640])
-def test_grave_harm_in_a_washout_is_suspended_once_it_has_stopped_falling(worst):
+@pytest.mark.parametrize(
+    ("worst", "within_s"), [(lambda second: second < 650, 480), (lambda second: second % 400 < 240, 210)]
+)
+def test_grave_harm_in_a_washout_is_suspended_once_it_has_stopped_falling(worst, within_s):
     """It began with a spike, or another experiment's flips move it."""
 
     def latency(second, age_s, _):
         return 10 if age_s is None or second < 600 else 200 if worst(second) else 150
 
-    assert live(PLAIN, latency, 1150, washout_us=1800 * S).spans_s
+    assert live(PLAIN, latency, 600 + within_s, washout_us=1800 * S).spans_s
 
 
 def test_a_watch_that_takes_over_harm_suspends_at_its_second_report():
