@@ -10,4 +10,6 @@
 
 **What failed.** At first the watchdog also restored control on the cache that had returned. A model tester of the fixes showed that a new agent in another folder took that for a rollback by hand. It now only reads, and says nothing if another agent has reported.
 
+**What is left.** A new cache at the same address, whose agent has a new name, looks like the old one restarted. The old name is then missed until it is retired. That excludes rows, where the old bug gave them the wrong label, so the fix stays.
+
 **Test.** `test_a_cache_that_only_restarts_as_its_agent_stops_is_not_retired` and `test_a_watchdog_leaves_a_restarted_cache_to_its_new_agent`, in `tests/agent/test_absent_caches.py`.

@@ -9,7 +9,7 @@ import pytest
 
 import switchback
 from tests.agent.rig import LFU, Agent, Cache, free_port
-from tests.waiting import until
+from tests.waiting import alive, until
 
 
 @pytest.fixture
@@ -80,9 +80,25 @@ def test_a_watchdog_leaves_a_restarted_cache_to_its_new_agent(rig, cache):
     old.process.wait(60)
     Agent(rig, *own, rig.folder / "new")
     cache.start()
-    until(lambda: not watchdog.is_running() or watchdog.status() == psutil.STATUS_ZOMBIE)
+    until(lambda: not alive(watchdog))
     assert "watchdog has applied" not in old.said()
     until(lambda: cache.policy() == LFU and not rig.troubles())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to the old watchdog it has only restarted")
+def test_a_cache_that_is_replaced_at_once_under_a_new_name_stays_retired(rig, cache):
+    own = "--cluster", rig.create(), "--valkey", cache.url, "--name"
+    old = Agent(rig, *own, "old")
+    until(lambda: cache.policy() == LFU)
+    (watchdog,) = psutil.Process(old.process.pid).children()
+    cache.kill()
+    old.process.terminate()
+    old.process.wait(60)
+    until(lambda: rig.troubles() == {})
+    cache.start()
+    Agent(rig, *own, "new")
+    until(lambda: not alive(watchdog))
+    assert "old" not in rig.troubles()
 
 
 def test_an_idle_replica_excludes_nothing_until_it_is_read(rig, cache, traffic):

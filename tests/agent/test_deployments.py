@@ -11,7 +11,7 @@ import pytest
 import switchback
 from switchback.agent.cache.topology import parse_cluster_nodes
 from tests.agent.rig import LFU, LRU, Agent, Cache, free_port, program
-from tests.waiting import until
+from tests.waiting import alive, until
 
 
 def cluster_server(rig):
@@ -143,7 +143,7 @@ def test_the_next_agent_needs_no_seed_and_retires_what_left_meanwhile(rig, serve
     (watchdog,) = psutil.Process(agent.process.pid).children()
     agent.process.terminate()
     agent.process.wait(60)
-    until(lambda: not watchdog.is_running() or watchdog.status() == psutil.STATUS_ZOMBIE)
+    until(lambda: not alive(watchdog))
     servers[3].kill()
     until(lambda: all("slave,fail " in ask(cache, "NODES") for cache in servers[:3]))
     assert name(servers[3]) in rig.troubles()

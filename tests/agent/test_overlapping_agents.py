@@ -9,7 +9,7 @@ import pytest
 
 from tests.agent.rig import LFU, Agent
 from tests.agent.test_halt_reach import kill_with_its_watchdog
-from tests.waiting import until
+from tests.waiting import alive, until
 
 
 def test_lookups_that_two_agents_read_are_named_and_not_counted_twice(rig, cache):
@@ -31,8 +31,8 @@ def test_lookups_that_two_agents_read_are_named_and_not_counted_twice(rig, cache
     look_up(100)
     blocks = rig.sealed_past("e", "a", time.time())
     assert sum(sum(block["counts"].values()) for block in blocks) == 101
-    missing = [gap for block in blocks for gap in block["missing"]]
-    assert [(gap["reason"], gap["count"]) for gap in missing] == [("dropped", 10)] * 2
+    gaps = {(gap["stream"], gap["reason"], gap["count"]) for block in blocks for gap in block["missing"]}
+    assert [gap[1:] for gap in gaps] == [("dropped", 10)] * 2  # A gap can be in two blocks.
 
 
 def test_the_agent_that_leaves_takes_no_debt_of_the_one_that_stays(rig, cache):
@@ -79,5 +79,5 @@ def test_a_killed_agents_watchdog_leaves_the_cache_to_the_agent_that_stays(rig, 
     new = Agent(rig, *own, "--state-dir", rig.folder / "new")
     until(lambda: "Another agent" in new.said() and cache.policy() == LFU)
     old.process.send_signal(signal.SIGKILL)
-    until(lambda: not watchdog.is_running() or watchdog.status() == psutil.STATUS_ZOMBIE, patience_s=40)
+    until(lambda: not alive(watchdog), patience_s=40)
     until(lambda: cache.policy() == LFU and not rig.troubles())

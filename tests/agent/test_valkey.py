@@ -19,7 +19,7 @@ from switchback.agent.cache.valkey import DEFAULT_PARAMETERS, Valkey
 from switchback.agent.cache.watchdog import Duty, Orders, Watchdog
 from switchback.agent.state_dir import StateDir
 from tests.agent.rig import LFU, LRU, Agent
-from tests.waiting import until
+from tests.waiting import alive, until
 
 
 def treating(rig, cache, *options, **experiment):
@@ -35,7 +35,7 @@ def test_control_returns_however_the_agent_ends(rig, cache, number):
     agent.process.send_signal(number)
     assert agent.process.wait(60) == (0 if number == signal.SIGTERM else -signal.SIGKILL)
     until(lambda: cache.policy() == LRU)
-    until(lambda: not watchdog.is_running() or watchdog.status() == psutil.STATUS_ZOMBIE)
+    until(lambda: not alive(watchdog))
 
 
 def test_a_lock_that_outlives_its_agent_is_not_taken_for_a_new_agents(rig, cache):

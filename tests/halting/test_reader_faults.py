@@ -11,8 +11,8 @@ import psutil
 import switchback
 from switchback.cli.client import Client
 from switchback.wire.stamp import Status
-from tests.server.test_workers import alive, processes_of
-from tests.waiting import until
+from tests.server.test_workers import processes_of
+from tests.waiting import alive, until
 
 CLUSTERS = [f"cache-{number}" for number in range(4)]
 FILE = """

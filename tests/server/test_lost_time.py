@@ -61,8 +61,14 @@ async def test_a_server_that_reboots_beside_such_a_keeper_sets_nobody_back(pause
     assert max(map(abs, errors_us(world))) < 50_000
 
 
+EXPLAINED_AWAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The jump explains that time.")
+
+
 @pytest.mark.parametrize("how", ["restart", "reboot", "reboot one"])
-@pytest.mark.parametrize(("stops_wall", "accepted_s"), [(False, 0), (True, 0), (False, -5)])
+@pytest.mark.parametrize(
+    ("stops_wall", "accepted_s"),
+    [(False, 0), (True, 0), (False, -5), pytest.param(False, -600, marks=EXPLAINED_AWAY)],
+)
 @simulated
 async def test_servers_that_restart_as_another_wakes_run_no_sealed_block_again(how, stops_wall, accepted_s):
     world = await serving(3, block_s=2, blocks=44)
@@ -139,7 +145,7 @@ def assert_every_row_is_counted_or_late(world):
     assert counted == sum(first_us <= row.time_us < ends_us for row in log.rows)
 
 
-@pytest.mark.parametrize("steps_s", [(-20, 20), (-20,), (-6,), (4, -4)])
+@pytest.mark.parametrize("steps_s", [(-20, 20), (-20,), (-6,), (4, -4), (-80, *[0] * 9)])
 @simulated
 async def test_an_owner_takes_no_step_while_its_time_is_behind_its_seals(steps_s):
     world = await serving(1, block_s=2, blocks=30)

@@ -11,11 +11,7 @@ from msgspec.structs import replace
 import switchback
 from switchback.cli.client import Client
 from switchback.server.placement.workers import CORES_VARIABLE
-from tests.waiting import until
-
-
-def alive(process):
-    return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+from tests.waiting import alive, until
 
 
 def processes_of(install, name, *slot):

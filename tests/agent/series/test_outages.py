@@ -1,6 +1,7 @@
 """A source's watermark passes a time only if that is counted, excluded or named. The test is its server."""
 
 import asyncio
+import itertools
 import json
 from random import Random
 from unittest.mock import AsyncMock
@@ -188,8 +189,17 @@ def test_a_port_that_comes_back_names_the_time_in_which_it_took_no_export(line, 
     assert line.named("one") == [(22, 27)] * bool(away_from_s)
 
 
-@pytest.mark.parametrize("first_export", [None, "unheard", "refused", "unwanted"])
-def test_a_large_first_value_is_named_if_the_port_may_have_missed_an_export(line, monkeypatch, first_export):
+@pytest.mark.parametrize(
+    ("first_export", "exports_s"),
+    [
+        (None, (25,)),
+        pytest.param(None, (25, 35, 45), marks=pytest.mark.xfail(strict=True, reason="a loss looks alike")),
+        *itertools.product(["unheard", "refused", "unwanted"], [(25,), (25, 35, 45)]),
+    ],
+)
+def test_a_large_first_value_is_named_if_the_port_may_have_missed_an_export(
+    line, monkeypatch, first_export, exports_s
+):
     """The series begins at second 14. It has an export at second 25, and may have had one at 15."""
     monkeypatch.setattr("switchback.agent.series.source.CLOSE_TIMEOUT_S", 0)
     headers = {"Content-Type": "application/json", "User-Agent": "OTel-OTLP-Exporter-Python"}
@@ -219,12 +229,14 @@ def test_a_large_first_value_is_named_if_the_port_may_have_missed_an_export(line
             line.now_s, body = 15, json.dumps(request(counter("asked_total", (14, 15, 50_000))))
             await port._take_all(body.encode(), True, None, False)
         line.grant(own, granted)
-        await export(port, 25)
+        for at_s in exports_s:
+            await export(port, at_s)
         port.stop()
         await running
 
     asyncio.run(run())
-    assert any(from_s <= 14 and to_s >= 25 for from_s, to_s in line.named("one")) == bool(first_export)
+    ends_s = [to_s for from_s, to_s in line.named("one") if from_s <= 14]
+    assert (25 in ends_s if len(exports_s) > 1 else any(to_s >= 25 for to_s in ends_s)) == bool(first_export)
 
 
 def exported_once(line, count):

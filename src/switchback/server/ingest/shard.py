@@ -47,7 +47,6 @@ from switchback.wire.vouch import CacheQuestion
 ROUND_STEPS = 10
 """However far behind a shard is, every sender is answered within this many steps."""
 _UPKEEP_EVERY_US = 10 * SECOND_US
-_WAIT_FOR_TIME_US = 30 * SECOND_US
 _TRANSIT_US = 200_000
 """For a report to get here once it is cut."""
 _MARKED_GONE = Refuse("unavailable", "the stream was marked gone, and must register again")
@@ -111,7 +110,7 @@ class Shard:
         self._resumed = True
         self._owner_worked_us = 0
         self._upkeep_worked_us = 0
-        self._behind_since_us: int | None = None
+        self._is_behind = False
 
     def resume(self) -> None:
         """The time since the last step was an outage."""
@@ -185,7 +184,13 @@ class Shard:
         unsealed = [*state.unsealed(), *plans]
         latest_us = max([at_us, *(plan.start_us for plan in unsealed)])
         rewinds = self.log.is_well_past(latest_us) or rewind.is_due(state, at_us)
-        if self._waits_for_time(rewinds, at_us, worked_us):
+        was_behind, self._is_behind = self._is_behind, rewinds and self._waits_for_time(at_us)
+        if self._is_behind:
+            if not was_behind:
+                log.warning(
+                    "the shard of %s waits, as this server's time is behind its seals", self.log.shard
+                )
+            self.resume()
             return None
         also_s = [*self._unknown_keeps_s(), *self._late_lanes.keeps_s(state.worked_us)]
         self._lane = step_lane(unsealed, self._catalog.histories, at_us, also_s)
@@ -230,27 +235,16 @@ class Shard:
         must_log |= self._ready_blocks != self.log.head.ready
         return self._ready(step, state_before, unfinished, marked, acts, cost_bytes, share_bytes, must_log)
 
-    def _waits_for_time(self, rewinds: bool, at_us: int, worked_us: int) -> bool:
-        """Whether a step would forget seals, though nobody has set time back through them.
+    def _waits_for_time(self, at_us: int) -> bool:
+        """Whether a rewind to then would forget seals, though nobody has set time back through them.
 
-        A server's clock has stood still, and rows for those blocks would be neither counted nor late. But an
-        earlier release leaves no note when it sets time back, so the wait has an end if the experiment seems
-        not to have begun.
+        A server's clock has stood still, and rows for those blocks would be neither counted nor late.
         """
         state, histories = self.ledger.state, self._catalog.histories
-        starts_us = [
-            history.experiment.start_us
-            for name in (rewind.would_forget(state, at_us) if rewinds and state.format > 3 else ())
-            if (history := histories.get(name)) and history.repeated_from_us is None
-        ]
-        if not starts_us:
-            self._behind_since_us = None
-            return False
-        if self._behind_since_us is None:
-            self._behind_since_us = worked_us
-            log.warning("the shard of %s waits, as this server's time is behind its seals", self.log.shard)
-        self.resume()
-        return min(starts_us) <= at_us or worked_us - self._behind_since_us < _WAIT_FOR_TIME_US
+        return state.format > 3 and any(
+            (history := histories.get(name)) and history.repeated_from_us is None
+            for name in rewind.would_forget(state, at_us)
+        )
 
     def split_step(self) -> Ready | None:
         """If the shard has outgrown a core: a step that gives half of its range to a new shard."""
