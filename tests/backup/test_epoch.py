@@ -2,15 +2,18 @@
 
 import random
 
+import pytest
 from msgspec.structs import replace
 
 from switchback.clock import Interval
+from switchback.ledger import lost
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.changes import MAX_HISTORY_BYTES, end_by_restore, halt
 from switchback.schedule.grants import Schedule
 from switchback.schedule.versions import Suspension, Trip, decode_history
 from switchback.server.catalog.catalog import Catalog, restoration_puts
 from switchback.server.catalog.restore_state import Restoration
+from tests.ledger.driver import Driver
 from tests.reports.logs import BLOCK_S, T0, S, history
 
 BLOCK_US = BLOCK_S * S
@@ -25,6 +28,15 @@ def test_a_running_experiment_stays_taken_for_a_lease_after_the_restore():
     assert ended.end_us >= ended.leases_end_us > now_us + ended.experiment.lease_us
     assert Schedule(ended).grant("a", now_us).halted
     assert end_by_restore(ended, {"a": ended.blocks, "b": ended.blocks}, now_us + S) is ended
+
+
+@pytest.mark.parametrize(("restored_s", "noted"), [(-500, True), (30, True), (65, False), (900, False)])
+def test_a_restore_notes_a_jump_back_that_the_last_release_did_not(restored_s, noted):
+    (driver := Driver()).open(0)
+    (seal,) = driver.settle(60)
+    now_us = seal.plan.start_us + restored_s * S
+    (found,) = lost.with_jumps_noted([history()], [driver.ledger], now_us)
+    assert found.repeated_from_us == (now_us if noted else None)
 
 
 def test_only_an_experiment_that_was_sealed_to_its_end_is_left_alone():

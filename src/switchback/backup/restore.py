@@ -266,7 +266,7 @@ async def _new_epoch(
 
     for _, ledger in logs.values():
         owed.presume(ledger.state, histories, backup.snapshot.at_us, now_us)
-    histories = list(map(ended, histories))
+    histories = lost.with_jumps_noted(map(ended, histories), (each for _, each in logs.values()), now_us)
     for log, ledger in logs.values():
         step = Step(now_us, ledger.state.worked_us, lost.farewells(ledger))
         ledger.replay(step)

@@ -8,6 +8,9 @@ none that is on the roster is waited for.
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
+from switchback.ledger import rewind
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import RESTORE, Mark, Record, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT
@@ -42,6 +45,16 @@ def catch_up(ledger: Ledger, sealed: Iterable[BlockPlan]) -> None:
             state.caches.forget(plan)
     state.tallies[:] = [tally for tally in state.tallies if tally.plan.place not in places]
     state.parts[:] = [part for part in state.parts if part.plan.place not in places]
+
+
+def with_jumps_noted(histories: Iterable[History], ledgers: Iterable[Ledger], now_us: int) -> list[History]:
+    """A restore is later than its backup, so seals that lie ahead show a jump back. 0.4.0 noted none."""
+    ahead = (ledger.state for ledger in ledgers if rewind.is_due(ledger.state, now_us))
+    names = {name for state in ahead for name in rewind.would_forget(state, now_us)}
+    return [
+        replace(each, repeated_from_us=each.repeated_from_us or now_us) if each.name in names else each
+        for each in histories
+    ]
 
 
 def farewells(ledger: Ledger) -> list[Record]:
