@@ -348,6 +348,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A restarted agent forgot a write that had yet to land](bug-restarted-agent-forgot-a-write.md)
 - [An agent that was restarted with a new `--setting` never excluded anything again](bug-restarted-agent-never-excludes.md)
 - [A cache that only restarted as its agent stopped was retired](bug-restarting-cache-was-retired.md)
+- [A restore of a backup from after a jump back by 0.4.0 stopped its shards](bug-restore-after-an-old-jump-back.md)
 - [A restore undid a shipped setting, or forgot that a cache could be on treatment](bug-restore-and-agents-debts.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [After one bad bit in a checkpoint, a restore dropped all of a cluster's raw rows](bug-restore-drops-rows-behind-a-bad-state.md)

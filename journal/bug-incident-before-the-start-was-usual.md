@@ -23,3 +23,5 @@ Letting treatment correct it too: a change that halves a metric would make contr
 A metric that has doubled for good in the 40 minutes before the start gets a suspension of 15 minutes. The reader keeps twenty minutes of totals for each cluster, where it kept ten.
 
 **Tests.** Those on the time before the start and the first control block, in `tests/halting/test_after_incidents.py`.
+
+**Found last, and still open.** A model tester of the fixes showed that one slow look on control undoes the correction for good, and that a lull which ends with the block on control suspends a harmless treatment once. The last two tests of `tests/halting/test_after_incidents.py` are expected to fail.

@@ -24,3 +24,5 @@ cannot know a weekend, if that has under a quarter of the usual traffic.
 ## Tests
 
 Those of `tests/analysis/test_silences.py`, from `test_a_cluster_that_falls_silent_late_in_a_hold_is_not_shipped` on.
+
+**Found last, and still open.** A model tester of the fixes showed both sides of the rule on habits. Ten unrelated dips of 2 h hid a collapse of 6 h in every hold, in 3 of 6 runs. And sound runs were withheld: 5 of 10 with daily steps of 15%, 4 of 6 with ten clusters that idle at random, and 2 of 6 with bursty hours. The check stays, since without it every such collapse shipped. The last two tests of `tests/analysis/test_silences.py` are expected to fail.

@@ -307,3 +307,20 @@ def test_nights_that_sometimes_run_late_excuse_no_silent_day():
     nights = FIRST & (10 + (HOURS // 24 % 4 == 0) + (HOURS // 24 % 5 == 1) > HOURS % 24)
     assert "silent_holds" not in doubts(analyze(silent(nights)))
     assert "silent_holds" in doubts(analyze(silent(nights | FIRST & (stay(1) > 40) & (stay(1) < 60))))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lulls of about that length are a habit.")
+def test_short_dips_of_the_fleet_hide_no_collapse_that_comes_in_every_hold():
+    table = World(effect=-3).table(structs.replace(PLAN, seed=0))
+    for seed in range(6):
+        dips = np.isin(HOURS // 2, np.random.default_rng(seed).choice(168, 10, replace=False))
+        left = np.where(dips, 0.1, 1) * np.where((stay(1) > 14) & (stay(1) <= 20), 0.05, 1)
+        assert analyze(keeping(table, left)).verdict != "better"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A step at a hold's end looks like a recovery.")
+def test_traffic_that_steps_from_day_to_day_withholds_nothing():
+    table = World(effect=-3).table(structs.replace(PLAN, seed=0))
+    for seed in range(10):
+        load = np.random.default_rng(seed).lognormal(0, 0.15, 14).repeat(24)
+        assert "silent_holds" not in doubts(analyze(keeping(table, load[None])))

@@ -209,3 +209,20 @@ def test_one_burst_of_cheap_requests_does_not_overrule_the_last_ten_minutes():
         before.add(0, 99 - age, {"x": (60_000, 240_000.5) if age == 11 else (600, 12_000.5)})
     total, divisor, _ = before.typical()
     assert np.isclose(total[0, 0] / divisor[0, 0], 20, 0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one look on control undoes the correction")
+async def test_a_blip_on_control_does_not_make_an_incident_usual_again():
+    def mean(second, treated):
+        return 200.5 if second < 140 else 600.5 if 220 <= second < 222 else 80.5 if treated else 20.5
+
+    rig = await beside_another(mean, block_s=120, first="CT")
+    await rig.run_until(355)
+    assert suspensions(rig)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only control can show that it was a lull")
+async def test_a_lull_that_ends_with_a_block_on_control_suspends_nothing():
+    rig = await beside_another(lambda at, _: 6.5 if 300 <= at < 360 else 20.5, block_s=240, first="CT")
+    await rig.run_until(480)
+    assert not suspensions(rig)
