@@ -82,9 +82,7 @@ class Bars:
         self.is_share &= cells.moved(old.is_share, True)
         self._signed |= cells.moved(old._signed, False)
 
-    def set_for(
-        self, reading: Floats, treated: Flags, calm: Flags, least_gap: Floats, traffic: Traffic
-    ) -> None:
+    def set_for(self, reading: Floats, treated: Flags, calm: Flags, traffic: Traffic) -> None:
         """`treated` is by cluster."""
         self._note_kinds(reading)
         self._only_treated &= treated
@@ -97,10 +95,6 @@ class Bars:
         self._factor[:, self.traffic] = traffic.factor[:, None]
         self._factor[:, self.wary] **= 0.5
         usual, bar = self._against_peers(usual, self._times_as_bad(lenient.clip(0), self._factor))
-        if least_gap.any():
-            least = usual + self.sign * least_gap
-            raised = (self.sign * (least - bar) > 0) & ~self.is_worse(least, usual, GRAVE_FACTOR)
-            bar = np.where(raised & ~self.traffic, least, bar)
         bar[self._signed] = np.nan
         too_near = self.sign * (lenient - self.limit) + LIMIT_CLEARANCE * np.abs(lenient)
         moved = np.minimum(np.fmax(too_near, 0), LIMIT_CLEARANCE * np.abs(self.limit))

@@ -10,7 +10,6 @@ Arrays are by cluster and signal, and times are in seconds.
 
 import numpy as np
 
-from switchback.analysis.halting.background import Background
 from switchback.analysis.halting.bars import FACTOR, Bars
 from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.cells import Cells
@@ -88,7 +87,6 @@ class Monitor:
         """Treatment began in a bad spell, and may yet end it."""
         self._passed = np.full((HABIT_SPELLS, 2, *shape), -np.inf)
         """The end and the length of the latest bad spells that passed by themselves."""
-        self._background = Background(shape)
         self._clockwork, self._any_treated_s = Clockwork(), -np.inf
         self.tally, self._age_s = Tally(), np.full(shape, np.nan)
         """The spells that have ended, and the time on treatment before the present one."""
@@ -212,7 +210,7 @@ class Monitor:
         self._while_treated[:, treated] *= np.exp(-passed_s / FLICKER_S)
         self._while_treated[:, treated] += reading[:2, treated]
         settled = (~treated & (now_s - flipped_s >= SETTLED_S))[:, None]
-        self.bars.set_for(reading, treated, self.calm, self._background.least_gap, self.traffic)
+        self.bars.set_for(reading, treated, self.calm, self.traffic)
         self._accept(settled)
 
         requests, worked_s = self._of_traffic(reading[:2])
@@ -227,14 +225,10 @@ class Monitor:
         self.last_bad_s[full & heard] = now_s
         self._note_ages(was_bad, treated[:, None], flipped_s[:, None])
         self._note_jobs(was_bad, treated)
-        self._background.note_ends(was_bad & ~self.bad, self.worst, self.spells, now_s)
         self._note_course(calm)
         self._bad_untreated_s = (self._bad_untreated_s + passed_s) * (self.bad & settled)
         kept = np.exp(-2 * passed_s / TESTED_S)
         self._bad_untreated = (self._bad_untreated * kept + reading) * (self.bad & settled)
-        never_treated = self.bad & ~treated[:, None] & (self.began_s >= flipped_s[:, None])
-        without = self.bars.sign * (over(*self._bad_untreated[:2]) - self.bars.usual)
-        self._background.hear(np.where(never_treated, self.worst, without), now_s)
         self.found_bad &= ~(heard & calm & ~np.isnan(self.bars.bar))
         self._note_spells(was_bad, treated[:, None], flipped_s[:, None], passed_s)
         self.began_s[calm] = now_s
