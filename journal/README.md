@@ -352,6 +352,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A restore undid a shipped setting, or forgot that a cache could be on treatment](bug-restore-and-agents-debts.md)
 - [A restore copied its backup unchecked](bug-restore-copies-unchecked.md)
 - [After one bad bit in a checkpoint, a restore dropped all of a cluster's raw rows](bug-restore-drops-rows-behind-a-bad-state.md)
+- [A restore after a jump back by 0.4.0 ends a finished experiment](bug-restore-ends-a-finished-experiment.md)
 - [A restore forgave every `on_flip` node](bug-restore-forgives-drivers.md)
 - [A restore onto servers of 0.4.0 succeeded, and no cluster could work](bug-restore-onto-old-servers.md)
 - [An install that had waited an hour refused its restore](bug-restore-refuses-install-that-waited.md)
