@@ -3,6 +3,7 @@
 import json
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 
@@ -61,9 +62,12 @@ def test_an_edit_a_halt_and_a_revocation_reach_a_node(three_servers, cli, tmp_pa
         )
 
         three_servers.send(signal.SIGSTOP, "s1")
-        cli("halt", "live")
-        three_servers.send(signal.SIGCONT, "s1")
-        assert until(lambda: stamp(2, Status.HALTED)).arm is Arm.CONTROL
+        with ThreadPoolExecutor(1) as pool:  # The command can outlast the lease, and so the halted stamps.
+            halted = pool.submit(until, lambda: stamp(2, Status.HALTED))
+            cli("halt", "live")
+            three_servers.send(signal.SIGCONT, "s1")
+        assert halted.result().arm is Arm.CONTROL
+        assert not stamp(2, Status.CONFIRMED)
 
         until(lambda: node.stats().connected)
         cli("credentials", "revoke", issued["id"])
