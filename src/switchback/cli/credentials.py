@@ -118,7 +118,7 @@ def rotate(credential_id: str, grace: str, out: Path | None, as_json: bool) -> N
 @click.argument("credential_id", metavar="ID")
 @json_option
 def revoke(credential_id: str, as_json: bool) -> None:
-    """End a credential at once."""
+    """End a credential, within about two seconds."""
     revoked = Client().post(f"/v1/credentials/{segment(credential_id)}/revoke", type=CredentialView)
     if as_json:
         print_json(revoked)

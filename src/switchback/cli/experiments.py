@@ -102,7 +102,7 @@ def edit(file: BinaryIO, force: bool, as_json: bool) -> None:
 @click.argument("name")
 @json_option
 def halt(name: str, as_json: bool) -> None:
-    """Put an experiment's nodes on control at once. This is final."""
+    """Put an experiment's nodes on control, and wait until they confirm it. This is final."""
     client = Client()
     if not (token := client.config.admin_token or client.config.halt_token):
         raise InputError("This command needs `admin_token` or `halt_token` in the client configuration.")

@@ -19,7 +19,7 @@ COMMANDS = {
     "bundle": ("deploy", "Make the folders that a real deployment's machines start from."),
     "kubernetes": ("deploy", "Make an install for the Helm chart, and print its Secrets."),
     "server": ("server", "Run one machine of a real deployment."),
-    "wait": ("maintain", "Wait until the install can spare a server."),
+    "wait": ("maintain", "Wait until the install is whole."),
     "init": ("maintain", "Open an install that has started empty to its nodes."),
     "remove": ("maintain", "Take a server out of an install, once its data is safe."),
     "rotate": ("maintain", "Replace the servers' certificates or their token."),
