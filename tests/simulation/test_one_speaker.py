@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from switchback.clock import SECOND_US
-from switchback.server.ingest import pace
+from switchback.server.ingest import limits, pace
 from switchback.wire.batch import decode_batch
 from switchback.wire.messages import Ping, Send
 from switchback.wire.stamp import Status
@@ -78,6 +78,46 @@ async def test_of_two_clones_one_goes_on_under_a_new_id(cut_off_s):
     )
     assert sum(each.client.last_stats.acknowledged for each in (node, clone)) - shared == len(log.rows)
     assert {missing.reason for seal in log.seals for missing in seal.missing} >= {"dropped"}
+
+
+async def parted(world, *clones):
+    """Wait until one of them has gone on as a new stream, and return that one's spool."""
+    spools = [each.stream.spool for each in clones]
+    shared = spools[0].origin.stream
+    await world.until("the clones part", lambda: len({each.origin.stream for each in spools}) == 2, 600, 0.05)
+    return next(each for each in spools if each.origin.stream != shared)
+
+
+@pytest.mark.parametrize("cut_off_s", [5, 6, 7, 8])
+@simulated
+async def test_a_clone_s_new_stream_reports_without_waiting_for_its_turn(cut_off_s):
+    world, node = await running(60, rate=50)
+    heal = world.network.cut(("cache-01",), ("s",))
+    clone = node.clone()
+    await asyncio.sleep(cut_off_s)
+    heal()
+    spool = await parted(world, node, clone)
+    (link,) = (each.stream.link for each in (node, clone) if each.stream.spool is spool)
+    await world.until("it has a grant", lambda: link.on_roster, 60, 0.01)
+    await asyncio.sleep(0.05)
+    assert spool.progress.watermark_us > true_us() - SECOND_US
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Held-back clones are found one after another.")
+@simulated
+async def test_a_cluster_that_is_far_behind_finds_its_clones_together(monkeypatch):
+    monkeypatch.setattr(limits, "OPEN_SUMMARIES", 3)
+    monkeypatch.setattr(limits, "SPLIT_STREAMS", 2)
+    world, first = await running(2, blocks=60)
+    nodes = [first, *(world.node("cache-01") for _ in range(5))]
+    await asyncio.sleep(4)
+    heal, pairs = world.network.cut(("cache-01",), ("s",)), []
+    for node in nodes:
+        pairs.append((node, node.clone()))
+        await asyncio.sleep(15)
+    heal()
+    found_us = [await each and true_us() for each in asyncio.as_completed([parted(world, *p) for p in pairs])]
+    assert found_us[-1] - found_us[0] < 10 * SECOND_US
 
 
 @pytest.mark.parametrize(("block_s", "frozen_s"), [(5, 12), (20, 12), (20, 19), (20, 45)])

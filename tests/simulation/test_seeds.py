@@ -12,8 +12,6 @@ from verification.simulation.scenario import run_seed
 from verification.simulation.servers import STEPS
 
 SEEDS, GROUP = 400, 10
-MANY_CLONES = 339
-"""Its blocks seal late, which is an open bug with a test of its own."""
 
 
 def command(*arguments, **environment):
@@ -30,15 +28,9 @@ def command(*arguments, **environment):
 def test_every_promise_holds(first):
     results = [run_seed(seed) for seed in range(first, first + GROUP)]
     failures = {(each.seed, check): said for each in results for check, said in each.failures.items()}
-    failures.pop((MANY_CLONES, "progress"), None)
     assert failures == {}
     counts = sum((result.counts for result in results), Counter())
     assert counts["tally.included"] and counts["tally.excluded"] and counts["seals"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Held-back clones are found one after another.")
-def test_blocks_seal_in_time_after_an_outage_with_many_clones():
-    assert "progress" not in run_seed(MANY_CLONES).failures
 
 
 @pytest.mark.parametrize("step", STEPS)

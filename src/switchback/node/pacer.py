@@ -18,6 +18,7 @@ class Pacer:
         self._phase = link.random.random()
         self._timer: asyncio.TimerHandle | None = None
         self._last_us = self._due_us = 0
+        self._stream = link.spool.origin.stream
 
     def start(self) -> None:
         self._plan_from(self._now_us())
@@ -32,6 +33,9 @@ class Pacer:
         if self._timer:
             now_us = self._now_us()
             self._due_us = min(self._due_us, self._next_us(max(now_us, self._last_us)))
+            if self._link.on_roster and self._stream != self._link.spool.origin.stream:
+                # A clone goes on as a new stream, which owes a report for every block since it was cloned.
+                self._stream, self._due_us = self._link.spool.origin.stream, now_us
             self._set_timer(now_us)
 
     def _now_us(self) -> int:
