@@ -3,7 +3,7 @@
     switchback bundle DIR a=ADDRESS b=ADDRESS c=ADDRESS                          # then copy DIR to each
     switchback server DIR/servers/a --data DATA 2>> RESULTS/a.log                # on each server
     python -m benchmarks.machines meter DIR/servers/a >> RESULTS/a.meter         # beside it
-    switchback wait DIR                                                          # on one machine
+    switchback wait DIR && switchback --config DIR/client.toml init              # on one machine
     python -m benchmarks.machines send DIR RESULTS --index 0 --count 4 --row ROW # on each sender
     python -m benchmarks.machines conduct DIR RESULTS --row ROW                  # on one machine
     python -m benchmarks.machines collect DIR RESULTS                            # there, after the senders

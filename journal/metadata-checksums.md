@@ -59,14 +59,12 @@ have to confirm every transaction, which adds a round trip to each commit. That 
 | Refuse nodes that look older than the install | What 0.5.0 did. A node born meanwhile looks like a first one. Deleted. |
 | A note in the bundle, spent at the first start | A Secret or an image cannot spend it, and those are the very cases. |
 | The first `create` | A job that repeats its `create` would open an install that only lacks its disk. |
-| Always `switchback init` | Sound, but every documented way to install would gain a step. |
-| A note in the operator's folder, spent by its first command, and `init` for all else | Chosen. `up`, `wait` and `status` were the documented next steps already. |
+| Always `switchback init` | Chosen in the end, for every install but those of `up`. It costs a step. |
+| A note in the operator's folder, spent by its first command, and `init` for all else | Tried first, as `up`, `wait` and `status` were the documented next steps already. |
 
 An empty store now starts in the state that waits for a restore, so `await-restore` only has to refuse `init`.
 
-The note has one hole, which an independent check found on a real server. If the install is initialized from elsewhere, the folder keeps its note,
-and its first command reopens the install after a loss of every disk. `init` now says to delete the note, and a folder that cannot delete it
-initializes nothing. Only "always `init`" would close the rest, so it has an expected failure.
+The note had [one hole](bugs/leftover-note-opens-an-empty-install.md), which an independent check found on a real server.
 
 ## Tests
 

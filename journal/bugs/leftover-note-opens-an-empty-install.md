@@ -14,12 +14,14 @@ Every command took the file `uninitialized` as proof that the install was new.
 
 ## Fix
 
-Only `up`, `wait` and `init` open an install. Any other command only deletes the note, if it finds the install open. The manual's steps for
-Kubernetes run `init` from the first folder, before any copy is made.
+Only `init` opens an install that `bundle` or `kubernetes` made. Those write no note, and `wait` ignores an old one. `up` still opens the
+install that it makes: its servers run from that very folder, which notes that they had data, so it refuses to start them without.
 
-**Still open:** `wait` believes a note in a folder that has never seen the install open. Tying the note to one folder does not help, since the first
-folder's is the stale one. The whole fix is that only `init` opens an install on real machines, which adds a step to every script that makes one.
+Two tries kept `wait` as a way to open one, and failed. Having other commands delete the note leaves it in a folder that never saw the install open.
+Tying the note to one folder does not help, since the first folder's is the stale one.
+
+The cost is one more step in each script that makes an install on real machines.
 
 ## Test
 
-`test_an_install_that_was_initialized_from_elsewhere_is_not_opened_again_by_its_folder` in `tests/deploy/test_missing_disk.py`. Its case `wait` is expected to fail.
+`test_an_install_that_was_initialized_from_elsewhere_is_not_opened_again_by_its_folder` in `tests/deploy/test_missing_disk.py`.

@@ -55,6 +55,7 @@ def add_machines(install, cli, zones):
     for n in new:
         run_machine(install, f"s{n + 1}")
     cli("wait", install.folder)
+    cli("--config", install.config_path, "init")
 
 
 def test_remove_outlasts_a_pause_of_etcd(three_servers, monkeypatch):

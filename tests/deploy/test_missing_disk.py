@@ -1,7 +1,6 @@
 """A server that has no note of its data starts without its disk. Only an operator can open it to nodes."""
 
 import json
-import os
 import shutil
 import subprocess
 import sys
@@ -13,7 +12,6 @@ import pytest
 
 import switchback
 from switchback.cli.client import Client
-from switchback.deploy.initializing import initialize_if_new
 from switchback.deploy.ports import free_ports
 from switchback.deploy.remote import fetch
 from switchback.errors import InputError
@@ -172,32 +170,22 @@ def is_empty(install):
     return any("This install is empty" in p for p in Client(install.config).get("/v1/status")["problems"])
 
 
-@pytest.mark.parametrize("first", ["wait", "init", "status"])
-def test_a_new_install_is_initialized_only_once(install, cli, container, first):
+def test_only_init_opens_an_install_that_bundle_made(install, cli, container):
     with container():
-        if first == "status":  # It only finds that somebody else has done it.
-            Client(install.config).post("/v1/init", {})
-        cli(first, *[install.folder] * (first == "wait"), check=False)
+        assert "switchback init" in cli("wait", install.folder).stdout
+        assert is_empty(install)
+        cli("init")
         assert not is_empty(install)
     with container():
         cli("wait", install.folder)
         assert is_empty(install)
 
 
-def test_a_folder_that_cannot_be_written_initializes_nothing(install, container, monkeypatch):
-    with container():
-        monkeypatch.setattr(os, "access", lambda *_: False)
-        initialize_if_new(install.folder, install.config)
-        assert is_empty(install)
-
-
-UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The folder has not heard of it.")
-
-
-@pytest.mark.parametrize("command", ["status", pytest.param("wait", marks=UNHEARD)])
+@pytest.mark.parametrize("command", ["status", "wait"])
 def test_an_install_that_was_initialized_from_elsewhere_is_not_opened_again_by_its_folder(
     install, cli, container, command
 ):
+    (install.folder / "uninitialized").touch()  # As `bundle` of 0.6.0 left it.
     with container():
         Client(install.config).post("/v1/init", {})
     with container():

@@ -20,7 +20,6 @@ import msgspec
 
 from switchback.config import CONFIG_VARIABLE, ClientConfig, load_config
 from switchback.deploy.claims import check_config_is_no_copy
-from switchback.deploy.initializing import drop_note_if_open
 from switchback.errors import FormatError, InputError, NotFoundError, SwitchbackError, UnavailableError
 from switchback.http_client import NotSentError
 from switchback.http_client.blocking import request
@@ -60,8 +59,7 @@ def segment(name: str) -> str:
 def own_config() -> ClientConfig:
     """The one that the environment names, unless its addresses lead to another folder's servers."""
     config = load_config()
-    check_config_is_no_copy(path := Path(os.environ[CONFIG_VARIABLE]))
-    drop_note_if_open(path.resolve().parent, config)
+    check_config_is_no_copy(Path(os.environ[CONFIG_VARIABLE]))
     return config
 
 

@@ -94,7 +94,9 @@ def bundle(folder: Path, servers: tuple[str, ...], s3: Bucket | None, trust: str
     for member in manifest.servers:
         say(f"Copy {clean(install.bundle(member.name).folder)} to {member.host}.")
     say("On each, run `switchback server BUNDLE --data DIR`. Restart running servers one at a time.")
-    if before and (before.members != manifest.members or not {*before.servers} <= {*manifest.servers}):
+    if not before:
+        say("When they all run, open the install to nodes with `switchback init`.")
+    elif before.members != manifest.members or not {*before.servers} <= {*manifest.servers}:
         say("Zones or etcd's members have changed, so the running servers need their new bundles too.")
     if manifest.members:
         say(f"etcd runs on {', '.join(member.name for member in manifest.members)}.")

@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from switchback.api.status import EMPTY, Status
-from switchback.cli.client import Client, own_config
+from switchback.cli.client import Client
 from switchback.cli.options import FOLDER, install_folder
 from switchback.cli.output import clean, note, say
 from switchback.clock import SECOND_US
@@ -14,7 +14,7 @@ from switchback.deploy import readiness, removal, rotation
 from switchback.deploy.bundle import Bundle
 from switchback.deploy.etcd import recovery
 from switchback.deploy.faults import unseated
-from switchback.deploy.initializing import INIT_PATH, UNINITIALIZED, initialize_if_new
+from switchback.deploy.initializing import INIT_PATH
 from switchback.deploy.install import Install
 from switchback.errors import SwitchbackError, UnavailableError
 from switchback.schedule.durations import parse_duration_us
@@ -47,7 +47,6 @@ def wait(folder: Path, timeout: str, quick: bool) -> None:
         if (status := _status_of(install)) and status.can_bear:
             note(clean(status.can_bear.text))
         raise
-    initialize_if_new(install.folder, install.config, timeout_s)
     if (status := _status_of(install)) and EMPTY in status.problems:
         return say(f"Every server works. {EMPTY}")
     say("Every server works. No copy was read, so give up no disk." if quick else "The install is whole.")
@@ -66,13 +65,10 @@ def _status_of(install: Install) -> Status | None:
 def init() -> None:
     """Open an empty install to nodes. What they had spooled for an earlier one's experiments is discarded.
 
-    A new install does not need it: the first `up` or `wait` for its folder does the same.
+    Run it once for a new install, unless `up` made it.
     """
     Client().post(INIT_PATH, {})
-    own_config()  # Its folder's note is spent now.
     say("The install is initialized.")
-    say(f"If its folder, or a copy, still has the file `{UNINITIALIZED}`, delete that. Otherwise `wait`")
-    say("from there would initialize the install again if it ever started without its disks.")
 
 
 @click.command()

@@ -2,7 +2,7 @@
 
 DIR/client.toml      for commands and the SDK
 DIR/install.toml     the servers and every secret
-DIR/uninitialized    until the install is first opened
+DIR/uninitialized    until `up` has opened the install that it made
 DIR/servers/NAME/    the server's bundle and its log
 DIR/data/NAME/       all that the server and its etcd member store
 """
@@ -138,8 +138,7 @@ class Install:
                     write_secret(self.data(server.name) / AWAIT_RESTORE, b"")
             self._check_data(manifest)
             self.apply(manifest, timeout_s)
-            if not initialize_if_new(self.folder, self.config, timeout_s):
-                raise UnavailableError("The servers could not be initialized. Run this again.")
+            initialize_if_new(self.folder, self.config, timeout_s)
 
     def down(self) -> None:
         with self.locked():

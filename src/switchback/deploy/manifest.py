@@ -109,7 +109,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     def save(self, folder: Path) -> None:
         """Write the manifest, then all that follows from it. Saving again repairs a lost bundle."""
-        if not (folder / "install.toml").exists():
+        if self.local and not (folder / "install.toml").exists():
             write_secret(folder / UNINITIALIZED, b"")
         write_secret(folder / "install.toml", msgspec.toml.encode(self))
         for server in self.servers:
