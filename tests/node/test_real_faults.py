@@ -139,16 +139,13 @@ def test_a_server_clock_a_month_ahead_seals_nothing(install, set_clock, create, 
     assert seals("e") == []
 
 
-def test_a_date_that_was_accepted_too_far_ahead_is_undone_only_by_a_restore(
-    install, set_clock, create, seals, cli, tmp_path
-):
+def test_an_operator_can_bring_back_fleet_time_that_went_ahead(set_clock, create, seals, cli):
     def ahead_s():
         return json.loads(cli("clock", "--json").stdout)["by_us"] / SECOND_US
 
     create("old", 1200, 4)
     with switchback.connect("cache-01") as node:
         assert node.wait_ready(90)
-        cli("backup", tmp_path / "backup")
         set_clock(30 * DAY_S)
         assert "30d ahead" in cli("clock", "--accept").stdout
         seals("old", 4)
@@ -156,10 +153,7 @@ def test_a_date_that_was_accepted_too_far_ahead_is_undone_only_by_a_restore(
         assert node.flush(60)
         set_clock(0)
         assert ahead_s() < -29 * DAY_S
-        assert "never goes back" in cli("clock", "--accept", check=False).stderr
-        install.down()
-        (install.folder / "data").rename(tmp_path / "ahead")
-        cli("restore", tmp_path / "backup", install.folder)
+        cli("clock", "--accept")
         until(lambda: abs(ahead_s()) < 1 and abs(node.now().middle_us / SECOND_US - time.time()) < 2)
         create("new", 4, 4)
         until(lambda: any(s.experiment == "new" and s.block >= 2 for s in node.begin().stamps))

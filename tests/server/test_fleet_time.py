@@ -72,10 +72,13 @@ async def test_time_starts_from_the_majority(error_s, seed):
 
 
 @simulated
-async def test_time_jumps_to_follow_a_majority():
+async def test_time_jumps_to_follow_a_majority_only_at_an_operator_s_word():
     world = await started(3)
     for name in NAMES[1:]:
         world.install.machines[name].clock.wall_error_us += 30 * SECOND_US
+    assert await worst_error_us(world, 10) < 10_000
+    time = world.install.machines["s1"].server.core.time
+    await time.accept(time.wanted_jump())
     await asyncio.sleep(4)
     assert all(abs(error_us - 30 * SECOND_US) < 10_000 for error_us in errors_us(world))
 
@@ -104,7 +107,7 @@ async def running_experiment(servers):
 
 @pytest.mark.parametrize("servers", [1, 3])
 @simulated
-async def test_time_never_goes_back_even_at_an_operator_s_word(servers):
+async def test_time_goes_back_neither_by_itself_nor_at_an_earlier_release_s_word(servers):
     world = await running_experiment(servers)
     assert await worst_error_us(world, 235) < 100_000
     time = world.install.machines["s1"].server.core.time

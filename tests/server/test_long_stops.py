@@ -1,4 +1,4 @@
-"""A long stop looks like a clock that is ahead. So fleet time goes far only when an experiment needs it."""
+"""A long stop looks like a clock that is ahead. So fleet time goes far only at somebody's word."""
 
 import asyncio
 
@@ -40,6 +40,13 @@ async def catch_up(world, start_us):
     await server.process.spawn(server.core.time.catch_up(start_us))
 
 
+async def accept(world, name="s1"):
+    server = world.install.machines[name].server
+    jump = (time := server.core.time).known_jump()
+    await server.process.spawn(time.set_back() if jump.by_us < 0 else time.accept(jump))
+    await asyncio.sleep(4)
+
+
 @FAR
 @simulated
 async def test_an_idle_install_that_boots_with_its_clocks_ahead_is_right_once_they_are(servers, step_us):
@@ -62,12 +69,15 @@ async def test_after_a_long_stop_it_catches_up_before_an_experiment_is_created(s
 @FAR
 @pytest.mark.parametrize("reboot", [False, True])
 @simulated
-async def test_an_experiment_that_was_waiting_starts_on_time(servers, step_us, reboot):
+async def test_an_experiment_that_waits_is_brought_forward_only_by_an_operator(servers, step_us, reboot):
     world = await started(servers)
     start_us = true_us() + step_us + 5 * MINUTE_US
     assert await world.users.write("create", world.experiment("alpha", [CLUSTER], start_us=start_us))
     await restart(world, 0, step_us, reboot)
     await asyncio.sleep(40)
+    await catch_up(world, start_us)
+    assert max(map(abs, errors_us(world))) < 30 * SECOND_US
+    await accept(world)
     assert all(abs(error_us - step_us) < 100_000 for error_us in errors_us(world))
 
 
@@ -89,12 +99,12 @@ async def test_creating_an_experiment_skips_no_block_of_another():
     assert await worst_error_us(world, 30) < 100_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its first time has only that clock's word.")
 @simulated
-async def test_an_install_that_is_made_while_its_clock_is_ahead_is_right_once_the_clock_is():
+async def test_an_install_that_is_made_while_its_clock_is_ahead_can_be_put_right():
     world = World(1, 1)
     step_clocks(world, 60 * MINUTE_US)
     await world.started()
     step_clocks(world, -60 * MINUTE_US)
     await asyncio.sleep(120)
+    await accept(world)
     assert await worst_error_us(world, 5) < SECOND_US

@@ -1,9 +1,10 @@
-"""Earlier releases could set fleet time back. This one never does, and goes on from what they left."""
+"""Only an operator sets fleet time back, and nothing that is over comes back with it."""
 
 import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
@@ -13,12 +14,20 @@ from switchback.ledger.records import Join, Rewind, Step, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT
 from switchback.log import chain
 from switchback.schedule.grants import Schedule
+from switchback.server.catalog.credentials import Credential
 from switchback.server.http import time as time_routes
 from tests.reports.logs import T0, history
 from tests.server.clients import CLUSTER, started
-from tests.server.test_fleet_time import set_back_as_0_5_0, step_clocks
+from tests.server.test_fleet_time import (
+    errors_us,
+    long_experiment,
+    set_back_as_0_5_0,
+    step_clocks,
+    worst_error_us,
+)
 from tests.storage.test_kept_rows import keeping, looked_at
 from tests.storage.test_retention import keep_house
+from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
 
 HOUR_US = 3600 * SECOND_US
@@ -37,8 +46,9 @@ async def accept(world, by_us, monkeypatch):
 
 @pytest.mark.parametrize("back_s", [25, 60])
 @pytest.mark.parametrize("halts", [False, True])
+@pytest.mark.parametrize("by_0_5_0", [False, True])
 @simulated
-async def test_an_experiment_that_is_over_stays_as_it_was(back_s, halts, monkeypatch):
+async def test_an_experiment_that_is_over_stays_as_it_was(back_s, halts, by_0_5_0, monkeypatch):
     monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 4)
     world, machine = await keeping(3000 * HOUR_US)
     core = machine.server.core
@@ -51,7 +61,8 @@ async def test_an_experiment_that_is_over_stays_as_it_was(back_s, halts, monkeyp
     await world.all_seal()
     before = await looked_at(world, "old")
 
-    await set_back_as_0_5_0(world, back_s * SECOND_US)
+    back_us = back_s * SECOND_US
+    await (set_back_as_0_5_0(world, back_us) if by_0_5_0 else accept(world, -back_us, monkeypatch))
     await asyncio.sleep(5)
     start_us = core.time.now().high_us + 8 * SECOND_US
     assert start_us < core.catalog.history("old").end_us
@@ -117,10 +128,61 @@ async def test_blocks_that_sealed_before_are_still_read_after_a_second_jump_back
 
 
 @simulated
-async def test_a_jump_back_is_refused(monkeypatch):
-    world = await started(1)
-    with pytest.raises(InputError, match="never goes back"):
+async def test_it_is_refused_while_an_experiment_runs(monkeypatch):
+    world = await long_experiment(1)
+    with pytest.raises(InputError, match="Halt it first"):
         await accept(world, -60 * SECOND_US, monkeypatch)
+    assert await worst_error_us(world, 5) < 100_000
+
+
+@simulated
+async def test_it_is_refused_while_a_server_of_an_earlier_release_runs(monkeypatch):
+    time = (world := await started(3)).install.machines["s2"].server.core.time
+    bookmark = time.bookmark
+    monkeypatch.setattr(time, "bookmark", lambda: replace(bookmark(), set_back_us=None))
+    with pytest.raises(InputError, match="s2 cannot"):
+        await accept(world, -60 * SECOND_US, monkeypatch)
+
+
+@pytest.mark.parametrize("absence", ["killed", "paused", "cut off"])
+@pytest.mark.parametrize("others", ["run on", "restart", "reboot"])
+@simulated
+async def test_a_server_that_missed_it_takes_nobody_ahead_again(absence, others, monkeypatch):
+    world = await started(3)
+    *present, absent = world.install.machines.values()
+    world.node(CLUSTER)
+    await asyncio.sleep(3)
+    if absence == "cut off":
+        returns = world.network.cut(("s3",), ("s1", "s2", "etcd"))
+    else:
+        absent.server.process.kill() if absence == "killed" else absent.server.process.pause()
+        returns = absent.start if absence == "killed" else absent.server.process.resume
+    await asyncio.sleep(5)
+    for _ in range(2):
+        await accept(world, -HOUR_US, monkeypatch)
+    await asyncio.sleep(3)
+    for machine in present if others != "run on" else ():
+        machine.server.process.kill()
+        machine.clock.booted_us += 77 * SECOND_US * (others == "reboot")
+        machine.start()
+    returns()
+    await asyncio.sleep(20)
+    assert all(abs(error_us + 2 * HOUR_US) < 100_000 for error_us in errors_us(world))
+
+
+@simulated
+async def test_no_token_s_grace_comes_back_or_grows(monkeypatch):
+    server = (world := await started(1)).install.machines["s1"].server
+    catalog = server.core.catalog
+    tokens = [
+        Credential(sha256=digit * 64, role="reader", expires_us=true_us() + grace_s * SECOND_US)
+        for digit, grace_s in [("a", 1), ("b", 30)]
+    ]
+    await server.process.spawn(catalog.change_credentials(lambda _: tokens))
+    await accept(world, -HOUR_US, monkeypatch)
+    for expected in [False, True], [False, False]:
+        assert [catalog.access.credentials[each.id].works(catalog.now()) for each in tokens] == expected
+        await asyncio.sleep(30)
 
 
 def test_caches_and_sources_that_were_met_in_the_future_count_from_the_present():

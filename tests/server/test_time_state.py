@@ -15,7 +15,7 @@ NOW_US = 100 * SECOND_US
 def settled():
     time = TimeState("me", "boot", 2)
     time.left_off = Bookmark("boot", NOW_US, T0)
-    time.seek(Moment(NOW_US, T0, "a", 3), T0, silent=["a", "b"], runs=[])
+    time.seek(Moment(NOW_US, T0, "a", 3), T0, silent=["a", "b"], ends_us=0)
     assert time.state(NOW_US) is State.SETTLED
     return time
 
@@ -66,10 +66,10 @@ def test_a_jump_is_followed_only_ahead_and_those_that_have_yet_to_hear_do_not_un
 def test_only_a_second_server_that_agrees_checks_the_time():
     time = settled()
     hear(time, "a", -9)
-    time.asked_all(NOW_US, NOW_US)
+    time.asked_all(NOW_US, Moment(NOW_US, T0, "a", 3))
     hear(time, "b", 0, is_new=True)
     assert time.checked_us < NOW_US
-    time.asked_all(NOW_US, NOW_US)
+    time.asked_all(NOW_US, Moment(NOW_US, T0, "a", 3))
     assert time.checked_us == NOW_US
 
 

@@ -7,6 +7,7 @@ import pytest
 from switchback.clock import SECOND_US
 from tests.server.clients import CLUSTER, seals, started
 from tests.server.test_fleet_time import errors_us, step_clocks
+from tests.server.test_long_stops import catch_up
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
 
@@ -70,6 +71,7 @@ async def test_time_jumps_only_once_the_blocks_that_wait_for_a_backlog_are_seale
     step_clocks(world, step_s * SECOND_US)
     heal = world.network.cut((node.place,), ("s",))
     await asyncio.sleep(120)
+    await catch_up(world, true_us() + 600 * SECOND_US)
     assert max(map(abs, errors_us(world))) < 100_000
     heal()
     await asyncio.sleep(20)
@@ -77,6 +79,7 @@ async def test_time_jumps_only_once_the_blocks_that_wait_for_a_backlog_are_seale
     assert not world.unsealed()
     included, excluded = (sum(seal.counts[key] for seal in seals(world)) for key in ("included", "excluded"))
     assert included > 5 * excluded
+    await catch_up(world, true_us() + 600 * SECOND_US)
     await asyncio.sleep(70)
     assert all(abs(error_us - max(step_s, 0) * SECOND_US) < 100_000 for error_us in errors_us(world))
 

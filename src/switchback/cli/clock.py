@@ -10,16 +10,12 @@ from switchback.schedule.durations import format_duration, format_instant
 
 
 @click.command()
-@click.option(
-    "--accept",
-    is_flag=True,
-    help="Jump ahead to the wall clocks, for good. Blocks that this skips seal empty.",
-)
+@click.option("--accept", is_flag=True, help="Jump to the wall clocks. Blocks that this skips seal empty.")
 @json_option
 def clock(accept: bool, as_json: bool) -> None:
     """Compare fleet time with the servers' wall clocks.
 
-    Fleet time never goes back. So it does not jump far ahead by itself, or across an experiment.
+    Fleet time does not jump to them by itself, in case they are wrong.
     """
     jump = Client().post("/v1/clock", {}, type=Jump) if accept else Client().get("/v1/clock", type=Jump)
     if as_json:
@@ -31,11 +27,8 @@ def clock(accept: bool, as_json: bool) -> None:
     say(f"The servers' wall clocks are {apart} {'ahead of' if jump.by_us > 0 else 'behind'} it.")
     if accept:
         say("It will jump to them within a few seconds.")
-    elif jump.by_us > 0:
-        say("If they are wrong, set them. If not, add --accept, which cannot be undone.")
-        say("`create` catches up by itself, unless that would skip another experiment's blocks.")
     else:
-        say("If they are wrong, set them. Fleet time never goes back: it loses 21 s a day until they agree.")
+        say("If they are wrong, set them. If not, add --accept.")
 
 
 COMMANDS = [clock]

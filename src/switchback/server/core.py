@@ -275,10 +275,13 @@ class ServerCore(Core):
     def _after_heartbeat(self, read: CatalogRead | None) -> None:
         if read:
             self._catalog_reads.put_nowait(read)
+        self._hear_witnesses()
+        self._brief(read)
+
+    def _hear_witnesses(self) -> None:
         for report in self.workers.reports().values():
             for stream, (offset_us, delay_us) in report.witnesses.items():
                 self.time.witness(stream, offset_us, delay_us)
-        self._brief(read)
 
     async def _read_catalog(self, read: CatalogRead) -> None:
         await self.catalog.follow(read)
@@ -307,6 +310,7 @@ class ServerCore(Core):
     async def _check_time_for_doors(self) -> None:
         while await self.workers.want_time_check.wait():
             self.workers.want_time_check.clear()
+            self._hear_witnesses()
             await self.time.check(self._ask_time)
             self.workers.brief(self._briefing(None), only="door")
             await asyncio.sleep(_BETWEEN_TIME_CHECKS_S)

@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 import logging
-from math import inf
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
 from switchback.api.status import JUMP_US, Jump
 from switchback.clock import SECOND_US, Fix, Interval, ServerClock
-from switchback.errors import UnavailableError
+from switchback.errors import InputError, UnavailableError
 from switchback.metadata.store import MetaStore, Outcome
 from switchback.schedule.durations import format_instant
 from switchback.schedule.rules import refuse
@@ -17,24 +17,26 @@ from switchback.segments.store import Peer
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.open_blocks import all_sealed
 from switchback.server.placement.health import Health, HealthMonitor
-from switchback.server.placement.heartbeat import Bookmark
+from switchback.server.placement.heartbeat import SERVERS, Bookmark, decode_heartbeat
 from switchback.server.placement.membership import Membership
 from switchback.server.time_calls import ASK_EVERY_US, TURN_US, AskTime, Reading, TimeCalls
 from switchback.server.time_checks import agree
 from switchback.server.time_gaps import GapWatch
-from switchback.server.time_state import Moment, Stakes, State, TimeState
-from switchback.server.time_walls import HEARD_LASTS_US, Runs
+from switchback.server.time_state import Moment, State, TimeState
 
 __all__ = ["AskTime", "FleetTime", "Reading"]
 
 TIME = "time"
 ACCEPTED_JUMP = "accepted-jump"
-TIME_KEYS = TIME, ACCEPTED_JUMP
+SET_BACK_BY = "time-set-back-by"
+TIME_KEYS = TIME, ACCEPTED_JUMP, SET_BACK_BY
 """Each heartbeat reads them."""
 SET_BACK = "time-set-back"
 """Release 0.5.0 wrote it when it set time back. A bookmark that was stored before then is void."""
 _CHECK_WITHIN_S = 0.3
 _JUMPS_WITHIN_US = 5 * SECOND_US
+_GOES_BACK_WITHIN_US = 30 * SECOND_US
+"""An experiment that starts sooner than this might begin first."""
 
 log = logging.getLogger(__name__)
 
@@ -59,8 +61,6 @@ class FleetTime:
         self._reached_us = 0
         """Fleet time at the last heartbeat of any server that knew it."""
         self._accepted: Jump | None = None
-        self._all_sealed_us = -inf
-        """When no block was last found to wait for its seal."""
         self._warned = False
 
     @property
@@ -95,16 +95,20 @@ class FleetTime:
             jumped=state is State.SET,
             is_new=state is State.BORROWED,
             delays_us={stream: each.high_us - each.low_us for stream, each in witnesses.items()},
+            set_back_us=self._time.set_back_us,
         )
 
     def witness(self, stream: str, offset_us: int, delay_us: int = 0) -> None:
         """An admitted node's Hello has put fleet time this far ahead of this machine's monotonic clock."""
         if (fix := self.fix) is None or offset_us > fix.offset_us + JUMP_US:
             self._time.start.witness(stream, offset_us, delay_us)
+            if fix:
+                self._time.make_up_lost_time(self._moment())
+                self._tell_of_move(fix, "the wall clocks and the nodes")
 
     def recall(self, bookmark: Bookmark | None) -> None:
         """This server's last, from before it restarted."""
-        self._time.left_off = bookmark
+        self._time.recall(bookmark)
 
     def left_off_us(self) -> int:
         """Fleet time as this server had it before it last lacked it. 0 if it never did."""
@@ -116,6 +120,12 @@ class FleetTime:
     def wanted_jump(self) -> Jump | None:
         return self._time.wanted_jump(self._moment())
 
+    def known_jump(self) -> Jump:
+        self._catalog.known_now()
+        if (jump := self.wanted_jump()) is None:
+            raise UnavailableError("No majority of the servers' wall clocks agree. Check NTP on each server.")
+        return jump
+
     def puts(self) -> dict[str, bytes]:
         """To write with a heartbeat."""
         return {TIME: str(now.middle_us).encode()} if (now := self.now()) else {}
@@ -124,37 +134,76 @@ class FleetTime:
         """Of a read of `TIME_KEYS`."""
         if accepted := outcome.entries.get(ACCEPTED_JUMP):
             self._accepted = msgspec.json.decode(accepted.value, type=Jump)
+        if total := outcome.entries.get(SET_BACK_BY):
+            self._time.set_back(int(total.value))
         self._reached_us = int(outcome.entries[TIME].value) if TIME in outcome.entries else 0
 
     async def accept(self, jump: Jump) -> None:
         await self._meta.transact(put={ACCEPTED_JUMP: msgspec.json.encode(jump)})
 
+    async def set_back(self) -> Jump:
+        """To the wall clocks, at an operator's word. Experiments that are over stay so."""
+        jump, before_us = self.known_jump(), self._time.set_back_us
+        if jump.by_us >= -JUMP_US:
+            return jump
+        await self._check_all_can_go_back()
+        await self._catalog.read()
+        to_us, passed = jump.from_us + jump.by_us, []
+        for history in self._catalog.histories.values():
+            if history.experiment.start_us < jump.from_us + _GOES_BACK_WITHIN_US and to_us < history.end_us:
+                if history.state(jump.from_us) in ("waiting", "running"):
+                    raise InputError(f"Going back would repeat blocks of {history.name}. Halt it first.")
+                passed.append(history)
+        if any(
+            each.repeated_from_us is None and each.blocks and jump.from_us < each.end_us for each in passed
+        ):
+            raise InputError("A halted experiment has blocks left to seal. Try again once they are sealed.")
+        if passed and not await self._soon(self._all_sealed):
+            raise UnavailableError("Some blocks wait for their seals. Try again, or see `switchback status`.")
+        await self._catalog.note_set_back([each.name for each in passed], jump.from_us, to_us)
+        if (took_us := self._catalog.known_now().high_us - jump.from_us) > _GOES_BACK_WITHIN_US // 2:
+            raise UnavailableError("The servers are too slow to set fleet time back. Try again.")
+        put = {
+            SET_BACK_BY: str(before_us - jump.by_us).encode(),
+            ACCEPTED_JUMP: msgspec.json.encode(jump),
+            TIME: str(to_us + max(took_us, 0)).encode(),
+        }
+        self.read(await self._meta.transact(put=put, read=TIME_KEYS))
+        return jump
+
     async def catch_up(self, start_us: int) -> None:
-        """Before an experiment is created. A start that is later than the wall clocks bears them out."""
-        if (runs := self._runs()) is None or not (jump := self._time.withheld_jump(self._moment(), runs)):
+        """Before an experiment is created. A start that is later than the wall clocks bears them out.
+
+        That word is not taken for the sake of any other experiment, which the jump would bring forward.
+        """
+        jump, ends_us = self.wanted_jump(), self._ends_us()
+        if jump is None or ends_us is None or jump.by_us <= JUMP_US or jump.from_us < ends_us:
             return
-        if start_us < (wall_us := jump.from_us + jump.by_us):
+        wall_us, is_far = jump.from_us + jump.by_us, self._time.is_far(jump, self._moment())
+
+        async def has_jumped() -> bool:
+            return bool((now := self.now()) and now.high_us >= wall_us)
+
+        if start_us < wall_us:
             raise refuse(
                 "start",
                 f"{format_instant(start_us)} is in the past: the servers' wall clocks say "
                 f"{format_instant(wall_us)}. Choose a later start, or set them if they are wrong.",
             )
-        if await all_sealed(self._meta, self._membership.assignment, self._catalog.clusters()):
+        if await self._all_sealed():
             await self.accept(jump)
-            for _ in range(_JUMPS_WITHIN_US // TURN_US):
-                await asyncio.sleep(TURN_US / SECOND_US)
-                if (now := self.now()) and now.high_us >= wall_us:
-                    return
-        raise UnavailableError(
-            "Fleet time must first catch up with the wall clocks, and does so once every block is sealed. "
-            "Try again, or see `switchback clock`."
-        )
+            if await self._soon(has_jumped):
+                return
+        if is_far:
+            raise UnavailableError(
+                "Fleet time must first catch up with the wall clocks, and does so once every block is "
+                "sealed. Try again, or see `switchback clock`."
+            )
 
     async def run(self, ask: AskTime) -> None:
         calls = TimeCalls(self._membership, self._health, self._clock, ask, self._hear, lambda: not self.fix)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(calls.run())
-            tasks.create_task(self._watch_seals())
             while True:
                 if self._health.own() > Health.DOUBTED:
                     self._take_turn()
@@ -173,9 +222,9 @@ class FleetTime:
                     self._hear(peer.name, sent_us, await ask(peer))
 
         await asyncio.gather(*map(call, first))
-        if self.checked_us < began_us:
+        if self.checked_us < began_us or self._time.start.witnesses:
             await asyncio.gather(*(call(peer) for peer in peers if peer not in first))
-            self._time.asked_all(began_us, self._look())
+            self._time.asked_all(began_us, self._moment())
 
     def _look(self) -> int:
         """The monotonic clock. Nothing may be worked out from it without this."""
@@ -194,23 +243,30 @@ class FleetTime:
         at, before = self._moment(), self._time.fix
         if sent_us >= self._gaps.trusts_from_us:
             self._time.hear(name, sent_us, reading, at)
-        if before and (fix := self._time.fix) and not agree(fix, before, at.now_us):
-            by_s = (fix.offset_us - before.offset_us) / SECOND_US
-            log.warning("this server moves its time by %+.3f s, to that of the others", by_s)
+        self._tell_of_move(before, "the others")
 
-    def _runs(self) -> Runs | None:
+    def _tell_of_move(self, before: Fix | None, to_whose: str) -> None:
+        if before and (fix := self._time.fix) and not agree(fix, before, fix.monotonic_us):
+            by_s = (fix.offset_us - before.offset_us) / SECOND_US
+            log.warning("this server moves its time by %+.3f s, to that of %s", by_s, to_whose)
+
+    def _ends_us(self) -> int | None:
+        """When the last experiment ends. None until the catalog has been read."""
         if not self._catalog.revision:
             return None
-        return [(each.experiment.start_us, each.end_us) for each in self._catalog.histories.values()]
+        histories = self._catalog.histories.values()
+        return max(
+            (each.end_us for each in histories if each.blocks and not each.repeated_from_us), default=0
+        )
 
     def _take_turn(self) -> None:
-        at, time, runs = self._moment(), self._time, self._runs()
+        at, time = self._moment(), self._time
         if time.fix is None:
             silent = [name for name, misses in self._health.contact.misses.items() if misses]
-            time.seek(at, self._reached_us, silent, runs)
+            time.seek(at, self._reached_us, silent, self._ends_us())
         if time.fix and at.keeper == self._membership.name:
             wanted = time.wanted_jump(at)
-            time.keep(at, Stakes(runs, at.now_us - self._all_sealed_us <= HEARD_LASTS_US, self._accepted))
+            time.keep(at, self._accepted)
             if wanted and (left := time.wanted_jump(at)):
                 self._tell_of(wanted, left)
 
@@ -225,13 +281,20 @@ class FleetTime:
             )
         self._warned = is_apart
 
-    async def _watch_seals(self) -> None:
-        """Only while this server would jump."""
-        while True:
-            await asyncio.sleep(ASK_EVERY_US / SECOND_US)
-            assignment, jump = self._membership.assignment, self.wanted_jump()
-            if assignment.time_keeper == self._membership.name and jump and jump.by_us > JUMP_US:
-                asked_us = self._clock.monotonic_us()
-                with contextlib.suppress(UnavailableError):
-                    sealed = await all_sealed(self._meta, assignment, self._catalog.clusters())
-                    self._all_sealed_us = asked_us if sealed else -inf
+    async def _all_sealed(self) -> bool:
+        return await all_sealed(self._meta, self._membership.assignment, self._catalog.clusters())
+
+    async def _soon(self, holds: Callable[[], Awaitable[bool]]) -> bool:
+        for _ in range(_JUMPS_WITHIN_US // TURN_US):
+            if await holds():
+                return True
+            await asyncio.sleep(TURN_US / SECOND_US)
+        return False
+
+    async def _check_all_can_go_back(self) -> None:
+        servers = self._membership.assignment.servers
+        for entry in (await self._meta.transact(read=[SERVERS])).entries.values():
+            heartbeat = decode_heartbeat(entry.value)
+            is_live = heartbeat.name in servers and servers[heartbeat.name].live
+            if is_live and heartbeat.bookmark and heartbeat.bookmark.set_back_us is None:
+                raise InputError(f"{heartbeat.name} cannot set its time back. Finish upgrading it first.")

@@ -37,6 +37,8 @@ class Reading(msgspec.Struct, frozen=True):
     """It had no time until lately, so it only repeats another's."""
     delays_us: dict[str, int] = {}
     """For each of `witnessed_us`, the longest that the node's word can have been on its way."""
+    set_back_us: int = 0
+    """How far operators have set fleet time back in all, as far as its times allow for."""
 
 
 AskTime = Callable[[Peer], Awaitable[Reading]]

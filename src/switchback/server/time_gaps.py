@@ -27,6 +27,7 @@ class GapWatch:
         self._looked_us, self._wall_us = self._read_both()
         self.trusts_from_us = -(1 << 62)
         """An earlier reading of the monotonic clock may be from before the last gap."""
+        self._missed_us = self._missed_at_us = 0
 
     def look(self, now_us: int) -> Gap | None:
         """Given the monotonic clock's reading."""
@@ -35,6 +36,8 @@ class GapWatch:
         from_us, wall_from_us = self._looked_us, self._wall_us
         self._looked_us, self._wall_us = self._read_both()
         lasted_us, by_wall_us = self._looked_us - from_us, self._wall_us - wall_from_us
+        if by_wall_us > lasted_us + JUMP_US:
+            self._missed_us, self._missed_at_us = by_wall_us - lasted_us, self._looked_us
         if 0 <= by_wall_us < lasted_us - JUMP_US:
             self.trusts_from_us = from_us + max(by_wall_us, lasted_us - by_wall_us)
             return Gap(from_us, by_wall_us)
@@ -42,6 +45,12 @@ class GapWatch:
             self.trusts_from_us = from_us + LONGEST_GAP_US
             return Gap(from_us, None)
         return None
+
+    def may_have_missed_us(self) -> int:
+        """How far the wall clock has just gained: by a step, or in a pause that the other did not count."""
+        now_us, wall_us = self._read_both()
+        gained_us = wall_us - self._wall_us - (now_us - self._looked_us)
+        return gained_us if gained_us > JUMP_US else self._missed_us * (now_us - self._missed_at_us < JUMP_US)
 
     def time_by(self, fix: Fix | None) -> Interval | None:
         """None if there has been a gap since the fix."""

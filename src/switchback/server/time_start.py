@@ -10,7 +10,7 @@ from switchback.api.status import JUMP_US, Jump
 from switchback.clock import Interval
 from switchback.server.placement.briefing import MOST_WITNESSES
 from switchback.server.time_calls import ASK_EVERY_US
-from switchback.server.time_walls import AGREE_US, FURTHEST_US, Runs, Walls, skips_blocks
+from switchback.server.time_walls import AGREE_US, FURTHEST_US, Walls
 from switchback.timing import NEWBORN_WAIT_US
 
 _ENOUGH_WITNESSES = 3
@@ -31,21 +31,18 @@ class Start:
             low_us = max(known.low_us, new.low_us)
             self.witnesses[stream] = Interval(low_us, max(low_us, min(known.high_us, new.high_us)))
 
-    def choose(
-        self, reached_us: int, has_run: bool, walls: Walls, runs: Runs, now_us: int
-    ) -> Interval | None:
-        """None to wait. `reached_us` is where the servers left off, and this one `has_run` with them."""
+    def choose(self, reached_us: int, walls: Walls, ends_us: int, now_us: int) -> Interval | None:
+        """None to wait. `reached_us` is where the servers left off. The last experiment `ends_us`."""
         waited_us, jump = self.waited_us(now_us), Jump(reached_us, walls.time_us - reached_us)
-        too_long = has_run and walls.are_too_far(jump, runs)
-        if too_long or (has_run and skips_blocks(Jump(reached_us, max(jump.by_us, JUMP_US)), runs)):
+        too_long = walls.are_too_far(jump)
+        if too_long or reached_us < ends_us:
             if times_us := self._witnessed_us(reached_us, walls.time_us, now_us):
                 return self._by_nodes(times_us, walls.time_us, waited_us, now_us)
             if waited_us < NEWBORN_WAIT_US:
                 return None
         if jump.by_us <= JUMP_US:
             return _about(max(walls.time_us, reached_us))
-        doubtful = too_long or (walls.clocks == 1 and (has_run or skips_blocks(jump, runs)))
-        if doubtful and not walls.have_held(jump):
+        if (too_long or walls.clocks == 1) and not walls.have_held(jump):
             return None
         return _about(reached_us + waited_us if too_long else walls.time_us)
 

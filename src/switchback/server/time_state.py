@@ -9,13 +9,17 @@ its monotonic clock, and the others follow that server the way nodes do, ready t
 | SEEKING | But its wall clock has run on further than that peer's time, and a node agrees | SET |
 | SEEKING | No peer has, and its own clock has run on since all left off | SETTLED |
 | SEEKING | Nor that, and the nodes or the wall clocks give a start (`time_start`) | SET |
-| any other | It is the keeper, and jumps forward to the wall clocks | SET |
+| any other | It is the keeper, and an operator has accepted the wall clocks, which are ahead | SET |
+| any other | The wall clocks and a node agree that its monotonic clock has missed some time | SET |
 | any other | The other servers overrule it (`time_checks`) | the same, with their time |
 | any other | Its clock may have leapt (`time_gaps`) | SEEKING |
 | BORROWED, SET | The others have had time to hear of it | SETTLED |
 
-Fleet time never goes back. Towards wall clocks that are behind, the keeper only steers, and no faster than
+Wall clocks never make it jump on their own word. The keeper only steers towards them, and no faster than
 nodes allow a clock to drift. A new keeper narrows its bounds at the same rate, so it contradicts no node.
+
+Only an operator sets it back. Every time that servers store or exchange says how far that has been done in
+all, and is moved by the difference. So going back on purpose excuses no clock that has stood still.
 """
 
 import enum
@@ -31,13 +35,12 @@ from switchback.server.time_calls import ASK_EVERY_US, Reading
 from switchback.server.time_checks import APART_US, HOLD_US, Vote, agree, is_majority, overruling
 from switchback.server.time_gaps import Gap
 from switchback.server.time_start import Start
-from switchback.server.time_walls import AGREE_US, HEARD_LASTS_US, Runs, WallClocks, Walls, skips_blocks
-from switchback.timing import BATCH_INTERVAL_US, NEWBORN_WAIT_US
+from switchback.server.time_walls import AGREE_US, HEARD_LASTS_US, WallClocks, Walls
+from switchback.timing import NEWBORN_WAIT_US
 
 _KEEPER_LAPSES_US = 5 * SECOND_US
 """After a longer gap in its keeping, another server may have kept time meanwhile."""
 _STEER_PPM = DRIFT_PPM // 2
-_REPORTED_AFTER_US = 3 * BATCH_INTERVAL_US
 _ACCEPTANCE_LASTS_US = 30 * SECOND_US
 _START_AGREE_US = 5 * SECOND_US
 """Without a majority this close, time starts only once every server's wall clock has been read."""
@@ -65,16 +68,6 @@ class Moment(NamedTuple):
     servers: int
 
 
-class Stakes(NamedTuple):
-    """What a jump could harm."""
-
-    runs: Runs | None
-    """None until the catalog has been read."""
-    all_sealed: bool = False
-    accepted: Jump | None = None
-    """The last that an operator accepted."""
-
-
 class TimeState:
     def __init__(self, name: str, boot: str, fewest_clocks: int) -> None:
         """`boot` names this run of the monotonic clock. A start or a jump needs `fewest_clocks` at least."""
@@ -83,6 +76,8 @@ class TimeState:
         """A second server has agreed with `fix` since then."""
         self.left_off: Bookmark | None = None
         """From when this server last had the time."""
+        self.set_back_us = 0
+        """How far operators have set fleet time back in all."""
         self.start = Start()
         self._name, self._boot, self._fewest_clocks = name, boot, fewest_clocks
         self._state, self._since_us = State.SEEKING, 0
@@ -103,9 +98,29 @@ class TimeState:
         if self.fix is None:
             return self.left_off
         now = self.fix.at(now_us)
-        return Bookmark(
-            self._boot, now_us, now.middle_us, now.high_us - now.middle_us, self._ahead_of_wall_us
-        )
+        error_us = now.high_us - now.middle_us
+        return Bookmark(self._boot, now_us, now.middle_us, error_us, self._ahead_of_wall_us, self.set_back_us)
+
+    def recall(self, bookmark: Bookmark | None) -> None:
+        if bookmark:
+            self.set_back(bookmark.set_back_us or 0)
+            by_us = self.set_back_us - (bookmark.set_back_us or 0)
+            bookmark = replace(
+                bookmark,
+                fleet_us=bookmark.fleet_us - by_us,
+                ahead_of_wall_us=0 if by_us else bookmark.ahead_of_wall_us,
+                set_back_us=self.set_back_us,
+            )
+        self.left_off = bookmark
+
+    def set_back(self, total_us: int) -> None:
+        """Allow for as much of it as is new."""
+        if (by_us := total_us - self.set_back_us) <= 0:
+            return
+        self.set_back_us, self._ahead_of_wall_us = total_us, 0
+        self.fix = self.fix and self.fix._replace(then=_earlier(self.fix.then, by_us))
+        self.start, self._heard = Start(), {}
+        self.recall(self.left_off)
 
     def wanted_jump(self, at: Moment) -> Jump | None:
         """To the time on most servers' wall clocks. None unless they agree, and fleet time is known."""
@@ -115,12 +130,15 @@ class TimeState:
         time_us = self.fix.at(at.now_us).middle_us
         return Jump(time_us, walls.time_us - time_us)
 
-    def withheld_jump(self, at: Moment, runs: Runs) -> Jump | None:
-        """The wanted one, if it skips no block, but is too far to take on the wall clocks' word."""
-        jump = self.wanted_jump(at)
-        if jump and self._read_walls(at).are_too_far(jump, runs) and not skips_blocks(jump, runs):
-            return jump
-        return None
+    def is_far(self, jump: Jump, at: Moment) -> bool:
+        return self._read_walls(at).are_too_far(jump)
+
+    def make_up_lost_time(self, at: Moment) -> None:
+        """A pause that most servers' clocks missed looks like a step of their wall clocks. Nodes can tell."""
+        if jump := self.wanted_jump(at):
+            for by_us in jump.by_us, self._read_walls(at).step_us:
+                if by_us > JUMP_US and (now := self.start.borne_out(jump.from_us + by_us, at.now_us)):
+                    return self._enter(State.SET, Fix(at.now_us, now))
 
     def lose(self, gap: Gap) -> None:
         """It goes on as after a restart, or as after a reboot if its clock has surely leapt."""
@@ -133,7 +151,13 @@ class TimeState:
         now_us = at.now_us
         if name in self._heard and sent_us < self._heard[name][0]:
             return  # A later call has overtaken this one, whose answer may be from before a pause.
+        self.set_back(reading.set_back_us)
+        if by_us := self.set_back_us - reading.set_back_us:
+            reading = replace(
+                reading, fleet=reading.fleet and _earlier(reading.fleet, by_us), witnessed_us={}
+            )
         self._walls.hear(name, reading.wall_us, sent_us, now_us, at.wall_us)
+        self.make_up_lost_time(at)
         vote = reading.fleet and Vote(
             observe(None, sent_us, reading.fleet, now_us), reading.is_new, reading.jumped
         )
@@ -162,15 +186,15 @@ class TimeState:
             self._ahead_of_wall_us = self.fix.at(now_us).middle_us - at.wall_us
         if not vote.is_borrowed:
             self.checked_us = max(self.checked_us, sent_us)
-            self.start.witnesses.clear()
 
-    def asked_all(self, from_us: int, now_us: int) -> None:
+    def asked_all(self, from_us: int, at: Moment) -> None:
         """Every peer has had its say since then, so one that has only borrowed its time will do."""
         votes = (vote for sent_us, vote in self._heard.values() if vote and sent_us >= from_us)
-        if self.fix and any(agree(vote.fix, self.fix, now_us) for vote in votes):
+        if self.fix and (at.servers < 2 or any(agree(vote.fix, self.fix, at.now_us) for vote in votes)):
             self.checked_us = max(self.checked_us, from_us)
+            self.start.witnesses.clear()
 
-    def seek(self, at: Moment, reached_us: int, silent: Collection[str], runs: Runs | None) -> None:
+    def seek(self, at: Moment, reached_us: int, silent: Collection[str], ends_us: int | None) -> None:
         """`reached_us` is from any server's last heartbeat, or 0. `silent` peers have missed a call."""
         last, now_us = self.left_off, at.now_us
         if any(self._is_after_leaving_off(vote) for vote in self._votes(now_us).values()):
@@ -192,16 +216,16 @@ class TimeState:
             return
         start: Interval | None = Interval(walls.time_us, walls.time_us)
         if reached_us:
-            start = None if runs is None else self.start.choose(reached_us, bool(last), walls, runs, now_us)
+            start = None if ends_us is None else self.start.choose(reached_us, walls, ends_us, now_us)
         if start:
             self._enter(State.SET, Fix(now_us, start))
             self._kept = self.fix
 
-    def keep(self, at: Moment, stakes: Stakes) -> None:
-        """The keeper's turn."""
+    def keep(self, at: Moment, accepted: Jump | None) -> None:
+        """The keeper's turn. `accepted` is the last jump that an operator has borne out."""
         assert self.fix
         fix, now_us, jump = self.fix, at.now_us, self.wanted_jump(at)
-        if jump and jump.by_us > JUMP_US and _may_jump(jump, self._read_walls(at), stakes):
+        if jump and jump.by_us > JUMP_US and accepted and _is_same(jump, accepted):
             time_us = jump.from_us + jump.by_us
             self._enter(State.SET, Fix(now_us, Interval(time_us, time_us)))
         else:
@@ -242,22 +266,13 @@ class TimeState:
         return self._walls.read(max(at.servers // 2 + 1, self._fewest_clocks), at.now_us, at.wall_us)
 
 
-def _may_jump(jump: Jump, walls: Walls, stakes: Stakes) -> bool:
-    """Blocks that it skips seal empty, and it cannot be undone."""
-    if (
-        (accepted := stakes.accepted)
-        and abs(accepted.by_us - jump.by_us) < JUMP_US
-        and abs(accepted.from_us - jump.from_us) < _ACCEPTANCE_LASTS_US
-    ):
-        return True
-    if stakes.runs is None or walls.are_too_far(jump, stakes.runs) or not walls.have_held(jump):
-        return False
-    if not stakes.all_sealed and any(start_us <= jump.from_us for start_us, _ in stakes.runs):
-        return False  # A node that is cut off would find that its backlog is dated wrongly.
-    # Nodes check their clocks when they report, so a block's last batches must be in first.
-    return not skips_blocks(
-        Jump(jump.from_us - _REPORTED_AFTER_US, jump.by_us + _REPORTED_AFTER_US), stakes.runs
-    )
+def _is_same(jump: Jump, accepted: Jump) -> bool:
+    is_recent = abs(accepted.from_us - jump.from_us) < _ACCEPTANCE_LASTS_US
+    return is_recent and abs(accepted.by_us - jump.by_us) < JUMP_US
+
+
+def _earlier(time: Interval, by_us: int) -> Interval:
+    return Interval(time.low_us - by_us, time.high_us - by_us)
 
 
 def _steered(now: Interval, towards_us: int, elapsed_us: int) -> Interval:

@@ -1,10 +1,8 @@
 """What the servers' wall clocks say, and how far they are believed. No I/O.
 
-Fleet time never goes back, so a date that is taken too far ahead stays. Fleet time that lags by a constant
-harms nobody.
+A date that is taken too far ahead starts or ends experiments. Fleet time that lags only delays them.
 """
 
-from collections.abc import Sequence
 from statistics import median_low
 from typing import NamedTuple
 
@@ -16,12 +14,9 @@ AGREE_US = 250_000
 HEARD_LASTS_US = 2_500_000
 FURTHEST_US = 24 * 3600 * SECOND_US
 FURTHEST_ALONE_US = DEFAULT_LEASE_US
-"""How far ahead a majority's wall clocks, or a lone one, can take fleet time on their own word."""
+"""How far ahead a majority's wall clocks, or a lone one, are believed about an outage that nobody counted."""
 LONGEST_HOLD_US = 20 * SECOND_US
 _HOLD_DIVISOR = 20
-
-Runs = Sequence[tuple[int, int]]
-"""Each experiment's start and end."""
 
 
 class Walls(NamedTuple):
@@ -34,11 +29,11 @@ class Walls(NamedTuple):
     """Of the closest majority. None without a majority."""
     steady_us: int
     """Since the median last stepped."""
+    step_us: int = 0
+    """By how much."""
 
-    def are_too_far(self, jump: Jump, runs: Runs) -> bool:
-        """Going further takes a second word: an experiment that waits for a still later time."""
-        is_awaited = any(start_us > jump.from_us for start_us, _ in runs) and not skips_blocks(jump, runs)
-        return jump.by_us > (FURTHEST_ALONE_US if self.clocks == 1 else FURTHEST_US) and not is_awaited
+    def are_too_far(self, jump: Jump) -> bool:
+        return jump.by_us > (FURTHEST_ALONE_US if self.clocks == 1 else FURTHEST_US)
 
     def have_held(self, jump: Jump) -> bool:
         """The further they would take fleet time, the longer they must have run without a step."""
@@ -49,8 +44,8 @@ class WallClocks:
     def __init__(self) -> None:
         self._peers: dict[str, tuple[int, int]] = {}
         """When each was read, and how far it was ahead of the monotonic clock."""
-        self._offset_us = self._stepped_us = 0
-        """Of the median, and when that last changed by a step."""
+        self._offset_us = self._stepped_us = self._step_us = 0
+        """Of the median, when that last changed by a step, and by how much."""
 
     def hear(self, name: str, theirs_us: int, sent_us: int, now_us: int, wall_us: int) -> None:
         """It is taken to agree with ours if the round trip allows, so a slow one shifts nothing."""
@@ -61,11 +56,8 @@ class WallClocks:
         times_us = sorted([wall_us, *heard])
         spreads_us = (last - first for first, last in zip(times_us, times_us[majority - 1 :], strict=False))
         time_us = median_low(times_us)
-        if abs(time_us - now_us - self._offset_us) > JUMP_US:
-            self._stepped_us = now_us
+        if abs(step_us := time_us - now_us - self._offset_us) > JUMP_US:
+            self._stepped_us, self._step_us = now_us, step_us
         self._offset_us = time_us - now_us
-        return Walls(time_us, len(times_us), min(spreads_us, default=None), now_us - self._stepped_us)
-
-
-def skips_blocks(jump: Jump, runs: Runs) -> bool:
-    return any(start_us < jump.from_us + jump.by_us and jump.from_us < end_us for start_us, end_us in runs)
+        spread_us = min(spreads_us, default=None)
+        return Walls(time_us, len(times_us), spread_us, now_us - self._stepped_us, self._step_us)

@@ -1,4 +1,4 @@
-"""An agent that began while fleet time was ahead counts its targets once a restore has put that right."""
+"""An agent that began while fleet time was ahead counts its targets once that is put right."""
 
 import contextlib
 import subprocess
@@ -16,16 +16,13 @@ from tests.waiting import until
 from verification.harness.wall_clock import WallClock
 
 
-def test_a_scraped_target_is_counted_afterwards(install, cli, tmp_path, monkeypatch):
+def test_a_scraped_target_is_counted_afterwards(install, tmp_path, monkeypatch):
     clock = WallClock(tmp_path / "offset")
+    clock.set(3600)
     with monkeypatch.context() as patch:
         for name, value in clock.environment.items():
             patch.setenv(name, value)
         install.up(1)
-    cli("backup", tmp_path / "backup")
-    clock.set(3600)
-    cli("clock", "--accept")
-    until(lambda: abs(Client().get("/v1/clock")["by_us"]) < 1e6)
     client, registry = Client(), prometheus_client.CollectorRegistry()
     latency = prometheus_client.Summary("latency", "Of requests.", registry=registry)
     app, _ = prometheus_client.start_http_server(0, "127.0.0.1", registry)
@@ -39,9 +36,9 @@ def test_a_scraped_target_is_counted_afterwards(install, cli, tmp_path, monkeypa
     with subprocess.Popen([Path(sys.executable).with_name("switchback"), *words]) as agent:
         try:
             until(has_source)
-            install.down()
-            (install.folder / "data").rename(tmp_path / "ahead")
-            cli("restore", tmp_path / "backup", install.folder)
+            clock.set(0)
+            until(lambda: client.get("/v1/clock")["by_us"] < -3e9)
+            client.post("/v1/clock", {})
             until(lambda: abs(client.get("/v1/clock")["by_us"]) < 1e6)
             experiment = Experiment(
                 name="e",

@@ -9,6 +9,7 @@ least as new as the copy.
 import itertools
 import logging
 from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -282,6 +283,24 @@ class Catalog:
             return self._history_put(history), change
 
         return await self._write(decide)
+
+    async def note_set_back(self, names: Sequence[str], from_us: int, to_us: int) -> None:
+        """Before fleet time goes back. Those experiments stay over, and no token's grace grows."""
+
+        def mark(name: str, _: int) -> tuple[dict[str, bytes], None]:
+            history = self.history(name)
+            first_us = min(to_us, history.repeated_from_us or to_us)
+            return self._history_put(msgspec.structs.replace(history, repeated_from_us=first_us)), None
+
+        def expire(id: str, at_us: int, _: int) -> tuple[dict[str, bytes], None]:
+            credential = msgspec.structs.replace(self.access.credentials[id], expires_us=at_us)
+            return _credential_puts([credential]), None
+
+        for name in names:
+            await self._write(partial(mark, name))
+        for each in list(self.access.credentials.values()):
+            if each.expires_us is not None and each.expires_us > to_us:
+                await self._write(partial(expire, each.id, each.expires_us - from_us + to_us))
 
     async def change_credentials(
         self, decide: Callable[[int], Sequence[Credential]], author: str = ""

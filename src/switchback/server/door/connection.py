@@ -56,6 +56,10 @@ class DoorSide(Protocol):
 
     def await_time_check(self, connection: "Connection") -> None: ...
 
+    def witness(self, connection: "Connection", fleet_us: int) -> None: ...
+
+    def may_have_leapt(self) -> bool: ...
+
     def halted(self, hello: Hello) -> tuple[str, ...]: ...
 
     def closed(self, connection: "Connection") -> None: ...
@@ -101,6 +105,10 @@ class Connection(asyncio.Protocol):
         """The `sent_us` of one that waits for an Ack, which saves two packets, and when it came."""
         self._quickest: tuple[int, int] | None = None
         """When a Ping last showed how far the node's clock is ahead of the door's at least, and how far."""
+        self._node_offset_us: int | None = None
+        """Fleet time minus the node's clock, by the last Pong before it began to gain."""
+        self._is_gaining = False
+        """By its last Ping. One that waited out a pause shows only part of the gain."""
         self._requests, self._requests_since_us = 0, self.heard_us
         self._halts_told: tuple[str, ...] = ()
         """Since its owner's last reply, which may have held an older grant."""
@@ -273,7 +281,10 @@ class Connection(asyncio.Protocol):
                 self._feed.forward(self, message)
         else:
             self._ping = message.sent_us, self.heard_us
-            if (self._has_lost_time(message) or message.vague) and not self.holds_pongs:
+            self._is_gaining = self._has_lost_time(message)
+            if self._is_gaining and self._node_offset_us is not None:
+                self._door.witness(self, message.sent_us + self._node_offset_us)
+            elif self._is_gaining or message.vague:
                 self._door.await_time_check(self)
             if not message.can_wait:
                 self._write(self._pong())
@@ -292,7 +303,13 @@ class Connection(asyncio.Protocol):
         now_us = self._door.clock.monotonic_us()  # First, since the node takes the bounds to be no earlier.
         if (now := self._door.now()) is None:
             return b""
+        if self._door.may_have_leapt():
+            self._door.await_time_check(self)
+            if self.holds_pongs:
+                return b""
         (sent_us, came_us), self._ping = self._ping, None
+        if self._quickest and (self._node_offset_us is None or not self._is_gaining):
+            self._node_offset_us = now.middle_us - now_us - self._quickest[1]
         behind_us = max(0, now_us - (self._waiting_us or now_us) - COMMIT_TICK_US)
         return encode_frame(
             Pong(sent_us, now.low_us, now.high_us, behind_us, now_us - came_us, self._door.scatter_us)

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Callable
 from itertools import takewhile
 from typing import Protocol
 
+from switchback.api.status import JUMP_US
 from switchback.clock import SECOND_US, Clock, Fix, Interval
 from switchback.server.catalog.credentials import Access
 from switchback.server.door.connection import LACKS_TIME, Connection
@@ -98,6 +99,8 @@ class Door:
         self._checked_us = self._oldest_heard_us = self._swept_us = clock.monotonic_us()
         self._stalled_us = self._swept_us - _SWEEP_US
         """When a sweep last came late."""
+        self._doubted_us = self._time_checked_us = 0
+        """When a stall was last noticed, and since when a second server has agreed with the time."""
 
     @property
     def serving(self) -> bool:
@@ -123,7 +126,7 @@ class Door:
                 await asyncio.sleep(_SWEEP_US / SECOND_US)
                 last_us, self._swept_us = self._swept_us, self.clock.monotonic_us()
                 if self._swept_us - last_us > 2 * _SWEEP_US:
-                    self._stalled_us = self._swept_us
+                    self._stalled_us = self._doubted_us = self._swept_us
                 self._follow_health(port)
                 self._sweep()
                 if port.is_crowded():
@@ -197,22 +200,47 @@ class Door:
             del self._strangers[connection]
             self._admitted.setdefault((hello.token, hello.cluster), {})[connection] = None
             connection.tell_of_halts(self._admissions.halted_in(hello.cluster))
-            if now := self.now():
-                if hello.fleet_us is None or hello.fleet_us > now.high_us + APART_US:
-                    self.await_time_check(connection)
-                self._begin(connection, now)
-            else:
+            if (now := self.now()) is None:
                 self._early[connection] = None
-            is_witness = connection in self._early or connection in self._unchecked
-            if is_witness and hello.fleet_us is not None and len(self._witnesses) < MOST_WITNESSES:
-                now_us = self.clock.monotonic_us()
-                self._witnesses[hello.stream] = hello.fleet_us - now_us, now_us - connection.opened_us
+            if hello.fleet_us is not None and (now is None or hello.fleet_us > now.high_us + APART_US):
+                self.witness(connection, hello.fleet_us, self.clock.monotonic_us() - connection.opened_us)
+            elif now and hello.fleet_us is None:
+                self.await_time_check(connection)
+            if now:
+                self._begin(connection, now)
+
+    def witness(self, connection: Connection, fleet_us: int, delay_us: int = 0) -> None:
+        """Its node takes that for the time, and this door has none, or an earlier one."""
+        now, stream = self.now(), connection.hello.stream
+        if (
+            now
+            and (missed_us := self._gaps.may_have_missed_us())
+            and fleet_us < now.low_us + missed_us - APART_US
+        ):
+            return connection.refuse("unavailable", "this server may have been paused since that was sent")
+        is_heard = stream in self._witnesses or len(self._witnesses) < MOST_WITNESSES
+        if is_heard:
+            self._witnesses[stream] = fleet_us - self.clock.monotonic_us(), delay_us
+        if now and fleet_us > now.high_us + JUMP_US:
+            self._hold_pongs(connection, has_news=is_heard)
+        elif now:
+            self.await_time_check(connection)
+
+    def may_have_leapt(self) -> bool:
+        """A leap of this machine's clocks looks like a stall. Only a second server can tell which it was."""
+        is_late = self.clock.monotonic_us() - self._swept_us > 2 * _SWEEP_US
+        if is_late and self._doubted_us <= self._swept_us:
+            self._doubted_us = self.clock.monotonic_us()
+        return self._time_checked_us < self._doubted_us
 
     def await_time_check(self, connection: Connection) -> None:
-        if len(self._assignment.servers) < 2:
-            return
+        if len(self._assignment.servers) > 1 and not connection.holds_pongs:
+            self._hold_pongs(connection)
+
+    def _hold_pongs(self, connection: Connection, has_news: bool = False) -> None:
+        self._unchecked.pop(connection, None)
         connection.holds_pongs, self._unchecked[connection] = True, self.clock.monotonic_us()
-        if len(self._unchecked) == 1:
+        if has_news or len(self._unchecked) == 1:
             self._send_report(self._report())
 
     def _give_time(self, came_by_us: int) -> None:
@@ -227,7 +255,7 @@ class Door:
 
     def _follow(self, briefing: Briefing, port: Port) -> None:
         self._health.follow(briefing.contact)
-        self._time = briefing.time
+        self._time, self._time_checked_us = briefing.time, briefing.time_checked_us
         self._give_time(briefing.time_checked_us)
         if briefing.admissions:
             self._follow_admissions(briefing.admissions, port.urgently)

@@ -6,7 +6,6 @@ import msgspec
 from aiohttp import web
 
 from switchback.api.status import JUMP_US, Jump
-from switchback.errors import InputError, UnavailableError
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
 from switchback.server.core import Core
@@ -28,20 +27,14 @@ def routes(core: Core) -> list[web.RouteDef]:
 
     async def show(_: web.Request) -> Jump:
         """Fleet time, and how far it would have to jump to agree with the servers' wall clocks."""
-        core.catalog.known_now()
-        if (jump := core.time.wanted_jump()) is None:
-            raise UnavailableError("No majority of the servers' wall clocks agree. Check NTP on each server.")
-        return jump
+        return core.time.known_jump()
 
     async def accept(request: web.Request, body: Acceptance) -> Jump:
-        """Make fleet time jump ahead to the servers' wall clocks. Blocks that it skips seal empty."""
-        jump = await show(request)
-        if jump.by_us < -JUMP_US:
-            raise InputError(
-                "The wall clocks are behind fleet time, which never goes back. If they are wrong, set them. "
-                'If they are right, see "A clock is wrong" in the runbook.'
-            )
-        await core.time.accept(jump)
+        """Make fleet time jump to the servers' wall clocks. Blocks that it skips seal empty."""
+        if (jump := await show(request)).by_us < -JUMP_US:
+            jump = await core.time.set_back()
+        else:
+            await core.time.accept(jump)
         log.warning("%s accepted a jump of fleet time by %.3f s", caller(request).id, jump.by_us / 1e6)
         return jump
 

@@ -55,6 +55,8 @@ class Bookmark(msgspec.Struct, frozen=True, array_like=True):
     fleet_us: int
     error_us: int = 0
     ahead_of_wall_us: int = 0
+    set_back_us: int | None = None
+    """How far operators had set fleet time back in all. None from a release that cannot follow that."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):

@@ -139,10 +139,8 @@ def of_fleet_time(jump: Jump | None) -> list[Concern]:
     apart = format_duration(round(abs(jump.by_us) / SECOND_US) * SECOND_US)
     text = (
         f"The servers' wall clocks are {apart} {'ahead of' if jump.by_us > 0 else 'behind'} fleet time, "
-        "which blocks go by. No data is harmed. If the wall clocks are wrong, set them."
+        "which blocks go by. No data is harmed. If the wall clocks are wrong, set them. If not, accept them."
     )
-    if jump.by_us > 0:
-        text += " If not, it catches up when you create an experiment while no other runs."
     return [Concern("install", text, "switchback clock")]
 
 
