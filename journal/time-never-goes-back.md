@@ -1,6 +1,6 @@
 # Fleet time never goes back
 
-It replaces "Going back" in [the first design](fleet-time.md).
+It replaces "Going back" in [the first design](fleet-time.md). [A later rule](no-clock-on-its-own-word.md) replaces its jumps ahead, and lets an operator go back.
 
 ## Problem
 

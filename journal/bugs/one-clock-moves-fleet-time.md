@@ -1,4 +1,4 @@
-# One clock can still move fleet time wrongly
+# One clock moved fleet time wrongly
 
 **Found by** a model tester of the promises.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `clock.observe` takes any answer that contradicts it. Doors answer before the other servers have voted on a short leap. `Walls.are_too_far` takes a waiting experiment as proof, and limits each jump alone. `Start.choose` sets no limit for a server that has never run.
 
-**Fix.** None yet.
+**Fix.** [No clock makes fleet time jump on its own word](../no-clock-on-its-own-word.md), and `clock --accept` undoes a wrong date. That page lists what is left.
 
-**Test.** Expected failures in `tests/server/test_wrong_time.py`.
+**Tests.** `tests/server/test_wrong_time.py`, `test_long_stops.py` and `test_set_back.py`.
