@@ -10,7 +10,6 @@ from switchback.cli.agent import _address
 from switchback.clock import Fix, Interval
 from switchback.errors import InputError
 from switchback.node.dating import vague_spans_us
-from switchback.node.stream import Stream
 from switchback.schedule.versions import History
 from switchback.segments.pack import HEADER
 from switchback.segments.store import Ref
@@ -50,9 +49,3 @@ def test_a_halt_is_not_blamed_for_a_change_that_its_successor_is_making():
     converging = Owing("pool", ["policy"], True, "Its cluster is excluded until the change is serving.", True)
     reach = Reach("a", [converging], [], 0, [])
     assert not list(exposures(first, [experiment(name="second")], [reach], (), T0 + 3600 * S))
-
-
-@is_open
-def test_an_idle_child_s_excuse_ends_before_its_first_request_can_crash_it():
-    Stream.note_use(stream := Mock(is_unused=True))
-    stream.excuse_from_death.assert_called_once_with(False)

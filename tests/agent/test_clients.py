@@ -12,13 +12,13 @@ import pytest
 from switchback.agent.apps import clients, port
 from switchback.agent.apps.clients import SILENCE_US, Clients
 from switchback.agent.apps.handover import hand_over_clients, take_over_clients
-from switchback.agent.shipper import Shipper
+from switchback.agent.apps.measurements import Measurement, RecordCall, Sorted, sort_out
+from switchback.agent.shipper import Shipper, _to_spool
 from switchback.agent.stream import open_stream
 from switchback.clock import SECOND_US as S
 from switchback.errors import InputError
 from switchback.node.spool.folder import MemoryFolder
 from switchback.wire.batch import Death
-from switchback.wire.messages import Close
 from tests.agent.rig import ROOT, Agent, call, program
 from tests.node.test_deaths import batches
 from tests.node.world import World
@@ -87,19 +87,34 @@ def test_one_retry_to_another_agent_is_no_death():
     assert look_until(other, 100 * S, 200 * S) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A batch cannot say that a span went unwatched")
+@pytest.mark.parametrize("has_closed", [False, True])
 @simulated
-async def test_an_agent_that_stops_for_good_does_not_vouch_for_a_client_that_may_have_died(tmp_path):
+async def test_an_agent_that_stops_for_good_does_not_vouch_for_a_client_that_may_have_died(
+    tmp_path, has_closed
+):
     with World() as world:
         stream = open_stream(world.link_config(SimulatedClock()), MemoryFolder(), "0" * 32, "agent", "app")
         sending, shipper = asyncio.create_task(stream.link.run()), Shipper(stream, tmp_path, None, None)
         shipping = asyncio.create_task(shipper.run())
-        shipper.clients.hear("crashed", stream.clock.monotonic_us())
-        await asyncio.sleep(10)
+        await asyncio.sleep(1)
+        shipper.clients.hear("web", stream.clock.monotonic_us())
+        await asyncio.sleep(1)
+        crashed_us = stream.now().middle_us
+        if has_closed:
+            shipper.clients.forget("web")
+        await asyncio.sleep(9)
         shipper.stop()
         await shipping
         await stream.close(sending, 5)
-    assert batches(world.platform)[-1].deaths != () or world.platform.streams["0" * 32].close != Close()
+    spans = filter(None, (each.cache and each.cache.unwatched_us for each in batches(world.platform)))
+    assert [from_us < crashed_us < to_us for from_us, to_us in spans] == [True] * (not has_closed)
+
+
+@pytest.mark.parametrize(("client", "span"), [(None, (98 * S, 99 * S + 1)), ("web", None)])
+def test_only_a_call_with_no_client_s_name_is_unwatched(client, span):
+    rows = [Measurement(second * 1000, {name: 1}) for second, name in ((99, "x"), (98, "y"))]
+    list(sort_out(RecordCall("id", rows, client), None, 100 * S, 100 * S, found := Sorted()))
+    assert _to_spool(SimpleNamespace(id="id", digest=b"", found=found), 0).unwatched_us == span
 
 
 def test_a_name_for_each_call_is_refused(monkeypatch):

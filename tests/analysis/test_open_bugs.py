@@ -2,8 +2,6 @@
 
 # ruff: noqa: F811
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -16,21 +14,17 @@ from switchback.analysis.panel import Panel
 from switchback.analysis.results import results
 from switchback.analysis.shapes import stays
 from switchback.analysis.table import Schedule, Series, Table
-from switchback.ledger.appliers import applied
-from switchback.ledger.roster import Roster, RosterEntry
 from switchback.ledger.seal import Member
-from switchback.ledger.tally import Tally
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History
 from switchback.web.overview import Cell
-from switchback.wire.node_report import NodeReport
 from switchback.wording.states import tell
 from tests.analysis.test_file_lengths import UNDECLARED, held
 from tests.analysis.test_files import run  # noqa: F401
 from tests.analysis.test_launch import adding, lagged, plan
 from tests.analysis.test_neighbours import named
 from tests.analysis.test_rule import hours_on
-from tests.analysis.worlds import HOUR_US, World, experiment, recorded, seals
+from tests.analysis.worlds import HOUR_US, World, experiment, recorded
 from tests.halting.test_verdicts import suspended
 from tests.web.test_harm import HALTED, NOW, SEALED, cells_in
 from tests.web.test_report import story_of
@@ -38,16 +32,6 @@ from tests.web.worlds import SEALS, view_of
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 TWO_WEEKS = experiment(1, pairs=168, seed=2, coin="staged", settles_within_us=None)
-
-
-def test_one_node_that_asks_for_the_arm_does_not_vouch_for_nineteen_that_record_without_it():
-    block = seals(experiment(1), range(1))[0].plan
-
-    def node(asked):
-        return RosterEntry("app", "app", 0, block.end_us, 0, 0, block.end_us, report=NodeReport(asked))
-
-    streams = {"canary": node((block.experiment,))} | {f"old-{n}": node(()) for n in range(19)}
-    assert applied(SimpleNamespace(roster=Roster(streams)), Tally(block, 0)) is not None
 
 
 def test_an_experiment_on_other_clusters_makes_no_verdict_through_a_shared_backend():

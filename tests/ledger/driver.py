@@ -5,9 +5,10 @@ from array import array
 import msgspec
 
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.migration import stored_ledger
+from switchback.ledger.migration import LAST_FROZEN_FORMAT, stored_ledger
 from switchback.ledger.records import Deliver, Join, Open, Sealed, Step, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT
+from switchback.ledger.state import State
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Rows, decode_batch, encode_batch
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -49,7 +50,9 @@ def rows(stamps, seconds, values=None, kind="d"):
 
 
 def empty_ledger(format):
-    return Ledger.empty("c") if format == LATEST_FORMAT else stored_ledger("c", None)
+    if format <= LAST_FROZEN_FORMAT:
+        return stored_ledger("c", None)
+    return Ledger(State(format, "c"), is_unlogged=True)
 
 
 class Driver:

@@ -62,8 +62,8 @@ def test_each_cache_vouches_for_itself_and_a_silent_one_for_nothing():
 
 @pytest.mark.parametrize(
     ("end", "owing"),
-    [(Leave("a", None), []), (Mark("a", True, "admin"), []), (Mark("a", True, None), ["a"])],
-    ids=["delivered", "marked", "silent"],
+    [(Leave("a", None), []), (Mark("a", True, "admin"), []), (Mark("a", True, RESTORE), ["a"])],
+    ids=["delivered", "marked", "restored"],
 )
 def test_a_cache_is_unconfirmed_until_it_leaves_the_roster_and_owes_nothing_if_known_to_be_dead(end, owing):
     (cluster := Cluster()).report("a", (50, 80), (60, 80))
@@ -92,11 +92,29 @@ def test_a_node_that_may_only_be_frozen_owes_control_until_somebody_answers_for_
     assert cluster.holds_up_a_halt() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Silence is taken for the end of its serving")
-def test_a_cache_that_may_only_be_cut_off_stays_unconfirmed():
-    (cluster := Cluster()).report("a", (50, 80), (60, 80))
+@pytest.mark.parametrize("answer", ["report", "adopter", "web-1", SHARED])
+def test_a_cache_that_may_only_be_cut_off_stays_unconfirmed(answer):
+    (cluster := Cluster()).apply(join := Join("a", "web-1", "cache", us(50)))
+    cluster.report("a", (50, 80), (60, 80))
     cluster.at(90).apply(Mark("a", True, None))
     assert cluster.unconfirmed() == [(80, 120)]
+    cluster.at(180).open(3)
+    cluster.ledger.seal("e", 1)
+    assert cluster.unconfirmed(3) == [(180, 240)]
+    (advice,) = cluster.reach().driver_troubles
+    assert "web-1" in advice and "`switchback mark a NAME --gone`" in advice
+    cluster.at(200).apply(join if answer in ("report", "adopter") else Mark(answer, True, "admin"))
+    if answer == "report":
+        cluster.report("a", (190, 240), (200, 240))
+    elif answer == "adopter":
+        cluster.apply(Leave("a", None))
+    assert (cluster.unconfirmed(3), cluster.reach().driver_troubles) == ([(180, 200)], [])
+
+
+def test_a_silent_node_that_serves_no_others_excludes_nothing():
+    (cluster := Cluster()).report("a", (50, 80), serves_others=False)
+    cluster.at(90).apply(Mark("a", True, None))
+    assert (cluster.unconfirmed(), cluster.reach().driver_troubles) == ([], [])
 
 
 def test_a_cache_that_closes_in_order_costs_nothing():

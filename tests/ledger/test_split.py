@@ -27,10 +27,12 @@ from switchback.ledger.records import (
     Upgrade,
 )
 from switchback.ledger.refold import Refold
+from switchback.ledger.seal import LATEST_FORMAT
 from switchback.ledger.shards import FIRST, shard_for, shard_name, start_of
 from switchback.ledger.split import upper_half
 from switchback.wire.batch import Death, Dropped, Unrecorded, decode_batch, encode_batch
 from switchback.wire.labels import column_name, with_labels
+from switchback.wire.node_report import NodeReport
 from switchback.wire.stamp import Status
 from switchback.wire.vouch import CacheReport, Vouch
 from tests.ledger.driver import T0, S, plan, rows, stamp
@@ -47,7 +49,7 @@ class Cluster:
         self.roles = {}
         self.plans = []
         self.notes = []
-        self.everywhere(Upgrade(5))
+        self.everywhere(Upgrade(LATEST_FORMAT))
 
     def advance(self, second):
         for ledger in self.ledgers.values():
@@ -129,8 +131,9 @@ def batch(random, stream, seq, second, role):
     elif stream[-1] < "c":
         deaths = (Death("child", T0 + (second - 1) * S),) * (seq % 4 == 0)
         unrecorded = (Unrecorded("e", second // 60, seq % 7 - 2),)
+        report = CacheReport(node=NodeReport(("e",) * (seq % 3 > 0)))
         data = msgspec.msgpack.encode(
-            msgspec.structs.replace(decode_batch(data), deaths=deaths, unrecorded=unrecorded)
+            msgspec.structs.replace(decode_batch(data), deaths=deaths, unrecorded=unrecorded, cache=report)
         )
     return Deliver(data, 0, True, clock_in_doubt=random.random() < 0.05)
 
@@ -209,7 +212,7 @@ def test_those_histories_have_a_little_of_everything():
     runs = [live(seed, splits) for seed in range(20)]
     pairs = [pair for _, _, seals in runs for pair in seals]
     assert all(expected == seal for expected, seal in pairs) and any(many.notes for _, many, _ in runs)
-    for field in ("missing", "gone", "doubts", "unlisted", "excluded_metrics", "by_label"):
+    for field in ("missing", "gone", "doubts", "unlisted", "excluded_metrics", "by_label", "unasked"):
         assert any(getattr(seal, field) for _, seal in pairs), field
     assert {"cache_unconfirmed", "clock", "mixed"} <= {name for _, seal in pairs for name in seal.excluded}
     assert {"unscheduled", "lost", "dropped"} <= {span.reason for _, seal in pairs for span in seal.missing}

@@ -4,12 +4,14 @@ import asyncio
 import mmap
 import os
 import signal
+from unittest.mock import Mock
 
 import pytest
 
 import switchback
 from switchback.clock import SECOND_US
 from switchback.node.child_roster import ROSTER_BYTES, ChildRoster
+from switchback.node.stream import Stream
 from switchback.wire.batch import decode_batch
 from switchback.wire.messages import Close
 from tests.node.processes import run
@@ -263,6 +265,11 @@ os.wait()
     with switchback.connect("cache-01"):
         until(lambda: sum(bool(each.close) for each in list(platform.streams.values())) == 2)
     assert len(deaths(platform)) == bool(use)
+
+
+def test_an_idle_child_s_excuse_ends_before_its_first_request_can_crash_it():
+    Stream.note_use(stream := Mock(is_unused=True))
+    stream.excuse_from_death.assert_called_once_with(False)
 
 
 def test_a_child_that_never_used_the_node_is_no_death(platform):

@@ -19,6 +19,7 @@ import switchback
 from switchback.api.credentials import token_hash
 from switchback.cli.client import Client
 from switchback.deploy.install import Install
+from switchback.ledger import seal
 from switchback.schedule.experiment import Experiment, Metric
 
 TOKEN = "not-a-secret"
@@ -26,7 +27,7 @@ SECOND_US = 1_000_000
 DRIVER = """
 import sys, time, switchback
 name, config, spool = sys.argv[1:]
-terms = {"role": "cache", "shared": False} if name == "own" else {}
+terms = {"role": "cache", "shared": False} if name in ("own", "vanished") else {}
 node = switchback.connect("pool", name=name, config=config, spool_dir=spool, on_flip=lambda *_: None, **terms)
 while True:
     node.begin().record(latency_ms=1, hit=1)
@@ -38,8 +39,9 @@ def of_series(finished: Experiment, still_open: Experiment) -> list[Experiment]:
     """With a rate made of series, which 0.3.0 and 0.4.0 plan differently, and as much as each admits."""
     is_old = not hasattr(Metric, "unmatched_name")
     route = r"\/r.*" if is_old else "/r.*"
-    error = Metric("lower", series=f'errors_total{{route=~"{route}"}}', per="requests_total")
-    metrics = {"hit": Metric("higher"), "error": Metric("lower", series="errors_total", per="requests_total")}
+    per = {"per": "requests_total"} | ({"counter": "added"} if hasattr(Metric, "counter") else {})
+    error = Metric("lower", series=f'errors_total{{route=~"{route}"}}', **per)
+    metrics = {"hit": Metric("higher"), "error": Metric("lower", series="errors_total", **per)}
     rate = replace(
         finished, name="rate", primary="hit", metrics=metrics, keep_raw_us=3000 * 86_400 * SECOND_US
     )
@@ -55,11 +57,11 @@ def of_series(finished: Experiment, still_open: Experiment) -> list[Experiment]:
 def start_drivers(client: Client, install: Install, grid: Experiment, spool: Path) -> list[subprocess.Popen]:
     """Nodes with `on_flip`, in a cluster of their own. The experiment is still running at the end."""
     arms = {"control": {"size": 1}, "treatment": {"size": 2}}
-    driven = replace(grid, name="driven", weights={"pool": 1}, blocks=100, **arms)
+    driven = replace(grid, name="driven", weights={"pool": 1}, blocks=100, lease_us=6 * SECOND_US, **arms)
     client.post("/v1/experiments", {"experiment": replace(driven, missing_after_us=5 * SECOND_US)})
     return [
         subprocess.Popen([sys.executable, "-c", DRIVER, name, install.config_path, spool / name])
-        for name in ("killed", "shared", "own")
+        for name in (("killed", "shared", "own") if seal.LATEST_FORMAT < 5 else ("vanished", "own"))
     ]
 
 
@@ -91,6 +93,7 @@ def fill(install: Install, spool: Path) -> dict[str, object]:
     while time.time_ns() // 1000 < finished.start_us + 70 * SECOND_US:  # Long enough for a checkpoint.
         recorded, hits = recorded + 1, hits + (hit := recorded % 3 == 0)
         nodes[recorded % 6].begin().record(latency_ms=1 + recorded % 7 / 10, hit=int(hit))
+        nodes[0].begin().arm("finished")  # The others never ask.
         if recorded == 200:
             client.post("/v1/experiments/halted/halt")
         if recorded == 600 and drivers:

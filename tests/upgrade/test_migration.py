@@ -12,6 +12,7 @@ from switchback.ledger.records import Join, Leave, Mark, Step, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT, Doubt
 from switchback.log.chain import HEADS, read_ledger, read_tail
 from switchback.wire.batch import Death, LongRequests, Unrecorded
+from switchback.wire.node_report import NodeReport
 from switchback.wire.stamp import Arm
 from switchback.wire.vouch import CacheReport, CacheState, Cause, Vouch
 from tests.ledger.driver import Driver, S, rows, stamp, us
@@ -55,6 +56,30 @@ def test_an_open_block_keeps_its_format_and_a_later_one_has_the_new_counts():
     assert (old.format, old.counts["included"], old.doubts) == (4, 2, (Doubt("valkey", us(0), us(1)),))
     assert (old.deaths, old.requests, old.outlasting, old.causes) == (None, None, None, ())
     assert (new.format, new.deaths.count, new.requests.recorded) == (LATEST_FORMAT, 0, 1)
+
+
+def test_a_block_that_was_opened_in_format_5_seals_as_it_did_then():
+    def report(block):
+        span = us(60 * block), us(60 * block + 60)
+        for stream, own in ("a", None), ("g", CacheReport(node=NodeReport((), ("size",)), unwatched_us=span)):
+            driver.send(
+                stream, 60 * block + 60, rows([stamp(block)], [60 * block + 30]), deaths=(), cache=own
+            )
+
+    upgrade(driver := with_an_agent(5)).open(1)
+    driver.at(125)
+    report(0)
+    report(1)
+    assert replayed(driver).checkpoint() == driver.ledger.checkpoint()
+    seals = (driver.ledger.seal("e", block) for block in (0, 1))
+    found = [(each.format, each.driven, each.unasked, each.deaths.unwatched) for each in seals]
+    assert found == [(5, None, 0, 0), (6, ("size",), 1, 1)]
+
+
+def test_a_cache_that_fell_silent_in_format_5_excludes_no_more_than_it_did_then():
+    (cluster := Cluster(5)).report("a", (50, 80), (60, 80))
+    cluster.at(90).apply(Mark("a", True, None))
+    assert upgrade(cluster).unconfirmed() == [(80, 90)]
 
 
 def test_a_pending_restore_of_a_dead_callback_outlives_the_upgrade():
@@ -112,4 +137,4 @@ async def test_an_owner_s_first_step_stores_the_migrated_state_and_says_so_in_th
     head = server.shards[CLUSTER].held.log.head
     stored = await server.process.spawn(read_ledger(server.store, CLUSTER, head.checkpoint))
     (_, first), *_ = await server.process.spawn(read_tail(server.store, head))
-    assert (type(stored), stored.state.format, first.records[0]) == (Ledger, 5, Upgrade(5))
+    assert (type(stored), stored.state.format, first.records[0]) == (Ledger, 5, Upgrade(LATEST_FORMAT))

@@ -22,7 +22,7 @@ from tests.server.test_workers import until
 from tests.upgrade.make_stored import TOKEN
 from verification.harness.wall_clock import WallClock
 
-RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.3.0-series", "0.4.0", "0.5.0"
+RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.3.0-series", "0.4.0", "0.5.0", "0.6.0"
 
 
 def within(old, new):
@@ -78,6 +78,7 @@ def test_a_data_folder_opens_whole(release, age_s, install, cli, tmp_path):
     if driven := expected.get("driven"):  # Its callbacks were killed, one of them long before the rest.
         assert within(driven, client.get("/v1/experiments/driven/blocks")["blocks"][: len(driven)])
         cli("audit", "driven")
+    if release == "0.5.0":  # No later one has shared callbacks.
         concerns = " ".join(each["text"] for each in client.get("/v1/status")["attention"])
         assert re.search(r"killed[^.]* MAY BE LEFT ON TREATMENT", concerns), concerns
         cli("mark", "pool", "killed", "--gone")

@@ -76,7 +76,14 @@ class Shipper:
                     async with asyncio.timeout(min(max(wait_us, _LOOK_US[0]), _LOOK_US[1]) / SECOND_US):
                         await self._wanted.wait()
             await self._cut(last=False)
+        self._give_up_clients()
         await self._cut(last=True)
+
+    def _give_up_clients(self) -> None:
+        """One that has not closed may have died since it was last heard, and no other agent may follow."""
+        if self.clients.names and (now := self._stream.now()):
+            heard_us = now.low_us - self.clients.longest_lag_us(self._stream.clock.monotonic_us())
+            self._stream.cut((), Observations(), 0, (heard_us, now.high_us + 1))
 
     def _until_due_us(self) -> int:
         """The watermark lags, so it is not the time that must pass a block's end, but the watermark."""
@@ -143,7 +150,10 @@ class Shipper:
 
 def _to_spool(call: _Call, now_us: int) -> CallRows:
     call_id = CallId(_to_number(blake3(call.id.encode()).digest()), call.found.contents, now_us // SECOND_US)
-    return CallRows(_to_number(call.digest), call_id, to_rows(call.found.table, call.found.long_requests))
+    rows = to_rows(call.found.table, call.found.long_requests)
+    ends_us = [] if call.found.is_named else [each.times_us[end] for each in rows for end in (0, -1)]
+    unwatched_us = (min(ends_us), max(ends_us) + 1) if ends_us else None
+    return CallRows(_to_number(call.digest), call_id, rows, unwatched_us)
 
 
 def _to_number(digest: bytes) -> int:

@@ -21,6 +21,7 @@ from switchback.node.spool.orphans import boot_id
 from switchback.node.spool.proof import place
 from switchback.node.spool.records import Origin, SpooledBatch
 from switchback.node.spool.spool import Spool
+from switchback.spans import Span
 from switchback.timing import RECORD_WINDOW_US
 from switchback.wire.batch import Rows
 from switchback.wire.messages import Grant, Role
@@ -38,6 +39,7 @@ class CallRows(NamedTuple):
     digest: int | None
     id: CallId | None
     rows: list[Rows]
+    unwatched_us: Span | None = None
 
 
 class AgentStream(GrantHolder):
@@ -68,9 +70,12 @@ class AgentStream(GrantHolder):
         """The next report's pending restore is then new, and has yet to be committed."""
         self.pending = b""
 
-    def cut(self, rows: Sequence[Rows], seen: Observations, watermark_us: int) -> None:
+    def cut(
+        self, rows: Sequence[Rows], seen: Observations, watermark_us: int, unwatched_us: Span | None = None
+    ) -> None:
         """What the disk refuses waits in memory."""
-        self.spool.log(self._batches_of([CallRows(None, None, [*rows, *seen.rows])], seen, watermark_us))
+        own = CallRows(None, None, [*rows, *seen.rows], unwatched_us)
+        self.spool.log(self._batches_of([own], seen, watermark_us))
         self._ship(seen)
 
     def cut_calls(self, calls: Sequence[CallRows], seen: Observations, watermark_us: int) -> bool:
@@ -94,11 +99,13 @@ class AgentStream(GrantHolder):
         if halts := self.halts():
             node = replace(node or NodeReport(), halts=halts)
         for each in first:
-            own = CacheReport(node=node, call=each.digest, call_id=each.id)
+            own = CacheReport(node=node, call=each.digest, call_id=each.id, unwatched_us=each.unwatched_us)
             batches += self.spool.batches_of(each.rows, None, False, (), own)
         report = seen.report
         if node:
             report = replace(report or CacheReport(), node=node, call=last.digest, call_id=last.id)
+        if last.unwatched_us:
+            report = replace(report or CacheReport(), unwatched_us=last.unwatched_us)
         return batches + self.spool.batches_of(last.rows, watermark_us, True, seen.dropped, report)
 
     def _ship(self, seen: Observations) -> None:

@@ -99,9 +99,9 @@ class Panel:
 
         clusters, blocks, values = part.rows.arrays(SEAL_FIELDS)
         tallies = Tallies(*values[:_TALLY_FIELDS])
-        texts = tallies.cause, tallies.applied, tallies.units
-        cause, applied, units = (cause_of[each.astype(np.int64)] for each in texts)
-        tallies = tallies._replace(cause=cause, applied=applied, units=units)
+        texts = tallies.cause, tallies.applied, tallies.units, tallies.driven
+        cause, applied, units, driven = (cause_of[each.astype(np.int64)] for each in texts)
+        tallies = tallies._replace(cause=cause, applied=applied, units=units, driven=driven)
         put(self._sealed, clusters, blocks, True)
         put(
             self._digests,
@@ -153,6 +153,12 @@ class Panel:
     ) -> list[tuple[list[str] | None, NDArray[np.bool_]]]:
         """Each value of `Seal.applied`, and where it stands."""
         return self._decoded(self.tallies(clusters, blocks).applied, "null")
+
+    def driven(
+        self, clusters: Sequence[str], blocks: range
+    ) -> list[tuple[list[str] | None, NDArray[np.bool_]]]:
+        """Each value of `Seal.driven`, and where it stands."""
+        return self._decoded(self.tallies(clusters, blocks).driven, "null")
 
     def units(
         self, clusters: Sequence[str], blocks: range

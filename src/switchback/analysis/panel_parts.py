@@ -22,7 +22,7 @@ from switchback.ledger.seal import CACHE_UNCONFIRMED, ExcludedSummary, MetricSum
 from switchback.schedule.plan import KEPT
 from switchback.wire.stamp import Arm, Status
 
-FORMAT = 8
+FORMAT = 9
 """Servers store parts, so a release that derives anything else from a seal must raise this."""
 
 SLICES_USED = KEPT.stop
@@ -66,7 +66,8 @@ class Tallies(NamedTuple):
     """Numbers the main cause of exclusion."""
     applied: Floats
     units: Floats
-    """These two number the seal's fields of those names, as JSON, among the same texts."""
+    driven: Floats
+    """These three number the seal's fields of those names, as JSON, among the same texts."""
     suspended: Floats
     """With the washout. Every other number takes them to be confirmed."""
     mixed: Floats
@@ -81,6 +82,8 @@ class Tallies(NamedTuple):
     unrecorded: Floats
     unwatched: Floats
     """How many streams would not have reported a death."""
+    unasked: Floats
+    """Of the confirmed."""
 
 
 SEAL_FIELDS = len(Tallies._fields) + len(Absences._fields)
@@ -225,16 +228,15 @@ class PartBuilder:
         by_reason = {reason: sum(counts[KEPT]) for reason, counts in seal.excluded.items()}
         excluded = sum(by_reason.values())
         off_arm = excluded if seal.plan.arm == Arm.TREATMENT else sum(by_reason.get(why, 0) for why in _STUCK)
-        fields = (msgspec.json.encode(each).decode() for each in (seal.applied, seal.units))
+        fields = (msgspec.json.encode(each).decode() for each in (seal.applied, seal.units, seal.driven))
         texts = [
             self._causes.setdefault(each, len(self._causes)) for each in (_exclusion_cause(seal), *fields)
         ]
         tallies = confirmed, excluded, off_arm, sum(seal.counts.values()), *texts, suspended
         requests = (seal.requests.recorded, seal.requests.unrecorded) if seal.requests else (0, 0)
         unwatched = seal.deaths.unwatched if seal.deaths else len(seal.roster) + seal.unlisted
-        self._rows.append(
-            place, (*tallies, *_mixed(seal), *requests, unwatched, *absences_of(seal, confirmed + excluded))
-        )
+        absences = absences_of(seal, confirmed + excluded)
+        self._rows.append(place, (*tallies, *_mixed(seal), *requests, unwatched, seal.unasked, *absences))
         self._digests += bytes.fromhex(digest)
         for name, summary in seal.metrics.items():
             by_slice = *summary.slice_counts[:SLICES_USED], *summary.slice_sums[:SLICES_USED]

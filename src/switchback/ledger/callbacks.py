@@ -5,7 +5,8 @@
    drives. Its grants are expired, so it restores control. The experiments that it was meant for are
    unconfirmed from then on, and control that it did not restore is pending, until an operator answers for it.
 3. A node that leaves the roster by silence, or in a restore, may be alive and on treatment. It owes control
-   until it reports again, its stream closes, or an operator answers for it. No seal depends on that.
+   until it reports again, its stream closes, or an operator answers for it. A cache that fell silent may
+   also be serving, on control, so its cluster is unconfirmed for as long.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -49,6 +50,8 @@ class PendingRestore(msgspec.Struct, array_like=True):
 class Silent(msgspec.Struct, array_like=True):
     node: str
     experiments: list[str]
+    unvouched_us: int | None = None
+    """Since when it may have served others without vouching."""
 
 
 class Callbacks(msgspec.Struct, array_like=True):
@@ -64,8 +67,8 @@ class Callbacks(msgspec.Struct, array_like=True):
     """By stream."""
 
     def take(self, stream: str, node: str, report: DriverReport, plans: Sequence[BlockPlan]) -> None:
-        self.silent.pop(stream, None)
-        own = self.live.setdefault(stream, Callback(node, report.from_us))
+        unvouched_us = self.silent.pop(stream).unvouched_us if stream in self.silent else None
+        own = self.live.setdefault(stream, Callback(node, unvouched_us or report.from_us))
         own.serves_others, own.ignores, own.is_shared = report.serves_others, report.ignores, report.shared
         own.duties, own.failure = tuple(duty for duty in report.duties if duty.owed), report.failure
         if not own.serves_others:
@@ -93,13 +96,21 @@ class Callbacks(msgspec.Struct, array_like=True):
             for duty in own.duties:
                 self.undriven.setdefault(duty.experiment, own.until_us)
 
-    def note_silent(self, stream: str) -> None:
+    def note_silent(self, stream: str, *, may_serve: bool) -> None:
         """Call it before `end`, if nobody knows that the process has ended."""
         if (own := self.live.get(stream)) and own.duties and not own.is_shared:
             key, node = (stream, own.node) if len(self.silent) < MAX_STREAMS else (OTHERS, SHARED)
-            earlier = self.silent[key].experiments if key in self.silent else []
-            names = dict.fromkeys([*earlier, *(duty.experiment for duty in own.duties)])
-            self.silent[key] = Silent(node, [*names][-MAX_GROUPS:])
+            silent = self.silent.setdefault(key, Silent(node, []))
+            names = dict.fromkeys([*silent.experiments, *(duty.experiment for duty in own.duties)])
+            silent.experiments = [*names][-MAX_GROUPS:]
+            if may_serve and own.serves_others:
+                silent.unvouched_us = min(own.until_us, silent.unvouched_us or own.until_us)
+
+    def note_ended(self, stream: str, plans: Sequence[BlockPlan], at_us: int) -> None:
+        """Somebody answers for it, if it was silent. It may have served until now."""
+        if (silent := self.silent.pop(stream, None)) and silent.unvouched_us:
+            for plan in plans:
+                _add(self.unvouched, plan, [(silent.unvouched_us, at_us)])
 
     def note_pending(self, node: str, experiments: Sequence[str], ended_us: int) -> None:
         if experiments:
@@ -117,7 +128,8 @@ class Callbacks(msgspec.Struct, array_like=True):
     def retire(self, name: str, plans: Sequence[BlockPlan], at_us: int) -> None:
         """An operator says that what the node drove is on control. For `SHARED`, that all is in order."""
         self.pending.pop(name, None)
-        self.silent = {key: each for key, each in self.silent.items() if name not in (each.node, SHARED)}
+        for stream in [key for key, each in self.silent.items() if name in (each.node, SHARED)]:
+            self.note_ended(stream, plans, at_us)
         if name == SHARED:
             for plan in plans:
                 _add(self.unvouched, plan, [(self.undriven.get(plan.experiment, at_us), at_us)])
@@ -132,6 +144,7 @@ class Callbacks(msgspec.Struct, array_like=True):
         for own in self.live.values():
             spans += own.unvouched.get(block_key(plan), ())
             spans += [(own.until_us, plan.end_us) for _ in _vouched_by(own, [plan])]
+        spans += [(each.unvouched_us, plan.end_us) for each in self.silent.values() if each.unvouched_us]
         spans.append((self.undriven.get(plan.experiment, plan.end_us), plan.end_us))
         return tuple(span for span in _within(spans, plan) if span[0] < plan.end_us - plan.guard_us)
 

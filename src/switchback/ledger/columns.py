@@ -24,6 +24,8 @@ class Run(msgspec.Struct, frozen=True, gc=False):
     clock_in_doubt: bool = False
     is_counted: bool = False
     """Its stream counts requests as they begin."""
+    asked: tuple[str, ...] | None = None
+    """As in its batch's `NodeReport`."""
 
     @property
     def stamps(self) -> tuple[Stamp, ...]:
@@ -45,13 +47,14 @@ def runs_of(
 ) -> list[Run]:
     runs: list[Run] = []
     is_counted = batch.unrecorded is not None
+    asked = batch.cache.node.asked if batch.cache and batch.cache.node else None
     for group in batch.groups:
         offset = runs[-1].offset + runs[-1].group.size_bytes if runs else 0
         last_us = group.last_us + shift_us
         if last_us > arrived_us:
             last_us = arrived_us
         runs.append(
-            Run(group, planes, offset, group.first_us + shift_us, last_us, clock_in_doubt, is_counted)
+            Run(group, planes, offset, group.first_us + shift_us, last_us, clock_in_doubt, is_counted, asked)
         )
     return runs
 

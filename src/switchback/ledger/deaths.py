@@ -4,7 +4,7 @@ A treatment that kills a process, or hangs a request, removes its own evidence. 
 batches, and a seal says how much of its block that covers. What no stream reported is None, and not zero.
 """
 
-from collections.abc import Iterable
+from collections.abc import Mapping
 
 from switchback.ledger.roster import RosterEntry
 from switchback.ledger.seal import SERVING_ROLES, Death
@@ -21,6 +21,11 @@ def take(state: State, batch: Batch, shift_us: int) -> None:
     stream = state.roster.streams[batch.stream]
     stream.reports_deaths |= batch.deaths is not None
     stream.counts_requests |= batch.unrecorded is not None
+    if batch.cache and batch.cache.unwatched_us:
+        from_us, to_us = batch.cache.unwatched_us
+        for tally in state.tallies:
+            if tally.format > 5 and from_us < tally.plan.end_us and tally.plan.start_us < to_us:
+                tally.with_unwatched_clients[batch.stream] = None
     for told in batch.deaths or ():
         alive_us = min(max(told.alive_us + shift_us, stream.watermark_us), state.at_us)
         dead_us = state.at_us if told.dead_us is None else min(told.dead_us + shift_us, state.at_us)
@@ -29,10 +34,11 @@ def take(state: State, batch: Batch, shift_us: int) -> None:
                 tally.add_deaths([Death(batch.stream, told.node, alive_us, max(alive_us, dead_us))])
 
 
-def note_coverage(tally: Tally, streams: Iterable[RosterEntry]) -> None:
+def note_coverage(tally: Tally, streams: Mapping[str, RosterEntry]) -> None:
     """Call it once for each stream: when the block closes, or when the roster has no more room for it."""
-    for stream in streams:
+    for key, stream in streams.items():
         if stream.lived_in(tally.plan):
             tally.counts_requests |= stream.counts_requests
             tally.has_watched |= stream.reports_deaths
-            tally.unwatched += not stream.reports_deaths and stream.role in (*SERVING_ROLES, "cache")
+            is_unwatched = not stream.reports_deaths and stream.role in (*SERVING_ROLES, "cache")
+            tally.unwatched += is_unwatched or key in tally.with_unwatched_clients

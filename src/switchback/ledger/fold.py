@@ -17,6 +17,7 @@ from switchback.ledger._fold import Sums
 from switchback.ledger.columns import Run
 from switchback.ledger.tally import ExcludedTally, MetricTally, OutlastingMetric, Tally, outlasted_its_block
 from switchback.ledger.values import MAX_MAGNITUDE, Summary, add_parts
+from switchback.schedule.plan import KEPT
 from switchback.wire.batch import WIDTH_BYTES, Unrecorded
 from switchback.wire.labels import MARK
 from switchback.wire.limits import MAX_METRICS
@@ -27,6 +28,7 @@ _MOST_ROWS = 1 << 25
 """Half of what can be summed exactly."""
 _SHAPE_BYTES = 1024
 _NAME_BYTES = 200
+_Shape = tuple[tuple[Stamp, ...], tuple[str, ...], tuple[str, ...], bool, tuple[str, ...] | None]
 
 RunningTotals = dict[str, tuple[int, list[float]]]
 """By metric: a count of valid values, and floats that add up to their sum exactly. See `infinities_of`."""
@@ -59,6 +61,7 @@ class Piece(NamedTuple):
     sums: Sums
     number: int
     is_counted: bool
+    asked: tuple[str, ...] | None
 
     def summary(self, metric: str) -> Summary:
         return Summary(*self.sums.summary(self.number, self.metrics.index(metric)))
@@ -91,7 +94,7 @@ class Fold:
         self._cuts_us = sorted(set(cuts_us))
         self._packed_cuts = array("q", self._cuts_us).tobytes()
         self._metrics = metrics
-        self._sums: dict[tuple[tuple[Stamp, ...], tuple[str, ...], tuple[str, ...], bool], Sums] = {}
+        self._sums: dict[_Shape, Sums] = {}
         self._unrecorded = Counter[tuple[str, int]]()
         self._size_bytes = self._rows = 0
         self._open = _OpenBlocks(())
@@ -110,13 +113,13 @@ class Fold:
     def add(self, run: Run) -> bool:
         """Return whether it is full, and must be drained before it takes more."""
         group = run.group
-        shape = run.stamps, group.metrics, group.types, run.is_counted
+        shape = run.stamps, group.metrics, group.types, run.is_counted, run.asked
         if (sums := self._sums.get(shape)) is None:
             columns = zip(group.metrics, group.types, strict=True)
             summed = group.metrics if self._metrics is None else self._metrics
             widths = [WIDTH_BYTES[letter] * (1 if name in summed else -1) for name, letter in columns]
             sums = self._sums[shape] = Sums(array("b", widths).tobytes(), self._packed_cuts, MAX_MAGNITUDE)
-            names = len(group.stamps) + len(group.metrics)
+            names = len(group.stamps) + len(group.metrics) + len(run.asked or ())
             self._size_bytes += _SHAPE_BYTES + names * _NAME_BYTES + len(self._packed_cuts)
         self._size_bytes += sums.add(
             run.planes, run.offset, group.count, run.origin_us, run.last_us, group.columns, group.tick_us
@@ -156,10 +159,11 @@ class Fold:
     def drain(self) -> Iterator[Piece]:
         held, self._sums = self._sums, {}
         self._size_bytes = self._rows = 0
-        for (stamps, metrics, _, is_counted), sums in held.items():
+        for (stamps, metrics, _, is_counted, asked), sums in held.items():
             for number, rows in sums.pieces():
                 if number:
-                    yield Piece(self._cuts_us[number - 1], rows, stamps, metrics, sums, number, is_counted)
+                    from_us = self._cuts_us[number - 1]
+                    yield Piece(from_us, rows, stamps, metrics, sums, number, is_counted, asked)
 
     def drain_into(self, tallies: Sequence[Tally], openings: Mapping[int, RunningTotals]) -> int:
         """It must have been made for these tallies, or for more. `openings` are by an experiment's start.
@@ -188,7 +192,10 @@ class Fold:
                 if stamp and outlasted_its_block(stamp, plan):
                     outlasting = tally.outlasting_under(stamp.arm)
                     outlasting.count += piece.rows
-                for metric in sorted({*plan.metrics}.intersection(piece.metrics)):
+                metrics = sorted({*plan.metrics}.intersection(piece.metrics))
+                if confirmed and KEPT.start <= slice_index < KEPT.stop and tally.format > 5:
+                    tally.count_asks(metrics, piece.asked, piece.rows)
+                for metric in metrics:
                     target = tally.metric(metric) if confirmed else tally.excluded_metric(metric)
                     targets.setdefault(metric, []).append((target, slice_index))
                     if outlasting:

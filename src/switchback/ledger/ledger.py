@@ -280,7 +280,8 @@ class Ledger:
         (gone, unlisted_gone), doubts = state.roster.gone_before(plan), self.doubts(plan)
         applied, self.last_read[experiment] = self._applied(tally), tally.read_metrics()
         causes, units = state.targets.causes_in(plan), sources.units_in(state, plan)
-        deaths.note_coverage(tally, state.roster.streams.values())
+        appliers.note(tally, state.roster.streams.values())
+        deaths.note_coverage(tally, state.roster.streams)
         self._forget_block(plan)
         state.sealed.add(experiment, block, plan.end_us - plan.start_us, plan.start_us, plan.end_us)
         self._forget()
@@ -429,7 +430,7 @@ class Ledger:
         state.roster.add_gap(leave.stream, stream.watermark_us, lost_until_us, "lost")
         stream.ended_us = max(stream.watermark_us, stream.latest_us, lost_until_us)
         self._release(leave.stream)
-        state.callbacks.silent.pop(leave.stream, None)
+        state.callbacks.note_ended(leave.stream, state.open_plans(), state.at_us)
         state.progress[leave.stream].closed = True
         if not state.tallies:
             self._forget()
@@ -446,7 +447,7 @@ class Ledger:
             state.roster.add_gap(mark.stream, stream.watermark_us, state.at_us, reason)
             stream.ended_us = state.at_us
             if mark.by in (None, RESTORE):
-                state.callbacks.note_silent(mark.stream)
+                state.callbacks.note_silent(mark.stream, may_serve=mark.by is None and state.format > 5)
             self._release(mark.stream)
             if mark.by not in (None, RESTORE):
                 state.callbacks.retire(stream.node, state.open_plans(), state.at_us)
@@ -457,10 +458,12 @@ class Ledger:
 
     def _unlist(self) -> None:
         state = self.state
-        for stream in map(state.roster.streams.pop, state.roster.closed_in_order()):
+        for key in state.roster.closed_in_order():
+            stream = state.roster.streams.pop(key)
             for tally in state.tallies:
                 tally.unlisted += stream.lived_in(tally.plan)
-                deaths.note_coverage(tally, [stream])
+                deaths.note_coverage(tally, {key: stream})
+                appliers.note(tally, [stream])
 
     def _drop_marks(self, archived: MarksArchived) -> None:
         state = self.state

@@ -106,7 +106,7 @@ def _joined(parts: Sequence[SealPart]) -> SealPart:
     first, by_stream = parts[0], attrgetter("stream")
     # A part that was opened after an upgrade may have more companions of its metrics.
     plan = max((part.plan for part in parts), key=lambda plan: len(plan.metrics))
-    # One that was opened before an upgrade to format 5 has not counted all that such a seal holds.
+    # One that was opened before an upgrade to format 5 or later has not counted all that its seals hold.
     format = first.tally.format if first.tally.format < 5 else min(part.tally.format for part in parts)
     tally, left_out = Tally(plan, 0, format=format), Counter[str]()
     for part in parts:

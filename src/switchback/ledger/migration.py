@@ -1,6 +1,6 @@
 """Reading a log of any format, and moving its ledger on to today's.
 
-An old log is replayed by `ledger.frozen`, up to its `Upgrade` to format 5, or else to its end. The state is
+An old log is replayed by `ledger.frozen`, up to its `Upgrade` past format 4, or else to its end. The state is
 converted there, between two steps, by the same function for an owner and for `audit`. An owner stores the
 result as a checkpoint with its first step, so no later owner of that shard runs the old rules.
 """

@@ -15,6 +15,8 @@ MAX_GONE_IN_FORMAT_2 = 1024
 
 def in_its_format(seal: Seal, all_missing: Sequence[Missing]) -> Seal:
     """`all_missing` is its `missing` before that was condensed."""
+    if seal.format < 6:
+        seal = replace(seal, driven=None, unasked=0)
     if seal.format < 5:
         seal = without_later_fields(seal)
     if seal.format < 3:

@@ -8,9 +8,9 @@ from blake3 import blake3
 from switchback.schedule.plan import KEPT, BlockPlan
 from switchback.wire.stamp import Arm
 
-Format = Literal[1, 2, 3, 4, 5]
+Format = Literal[1, 2, 3, 4, 5, 6]
 """Which rules a ledger follows, and which fields its seals have."""
-LATEST_FORMAT: Format = 5
+LATEST_FORMAT: Format = 6
 
 
 class MetricSummary(msgspec.Struct, frozen=True, array_like=True):
@@ -201,6 +201,10 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     causes: tuple[Explained, ...] = ()
     units: tuple[tuple[str, str], ...] = ()
     """Its metrics, each with every unit in which one of its sources sent that, in order."""
+    driven: tuple[str, ...] | None = None
+    """The settings that its agents drive, or None if that is not known. Format 5 ends before this."""
+    unasked: int = 0
+    """Confirmed measurements in the kept window that lacked the arm; see `ledger.appliers`."""
 
     def doubts_in(self, shard: str) -> tuple[Doubt, ...]:
         return (*self.doubts, *(each for each in self.shard_doubts if each.shard == shard))

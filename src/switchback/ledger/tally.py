@@ -1,6 +1,7 @@
 """The running totals of a block that is not sealed yet."""
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 from itertools import chain
 from operator import add, attrgetter
@@ -171,7 +172,14 @@ class Tally(msgspec.Struct, array_like=True):
     death_count: int = 0
     has_watched: bool = False
     unwatched: int = 0
+    with_unwatched_clients: dict[str, None] = {}
     """See `ledger.deaths` for these."""
+    asked: dict[str, int] = {}
+    unasked: dict[str, int] = {}
+    """By metric, the confirmed rows in the kept window from streams that had asked for the arm, or not."""
+    has_asking_cache: bool = False
+    driven: tuple[str, ...] | None = ()
+    """See `ledger.appliers` for these."""
 
     def add_deaths(self, deaths: Sequence[Death], unlisted: int = 0) -> None:
         self.deaths = sorted([*self.deaths, *deaths], key=lambda each: (each.alive_us, each))[
@@ -202,6 +210,16 @@ class Tally(msgspec.Struct, array_like=True):
         counts[slice_index] += measurements
         return reason is None
 
+    def count_asks(self, metrics: Sequence[str], asked: Sequence[str] | None, measurements: int) -> None:
+        """`asked` is as in `NodeReport`."""
+        counts = self.asked if asked is None or self.plan.experiment in asked else self.unasked
+        for metric in metrics:
+            counts[metric] = counts.get(metric, 0) + measurements
+
+    def add_driven(self, settings: Sequence[str] | None) -> None:
+        known = self.driven
+        self.driven = None if known is None or settings is None else tuple(sorted({*known, *settings}))
+
     def absorb(self, other: "Tally") -> None:
         """Add another shard's tally of the same block."""
         self.versions |= other.versions
@@ -221,6 +239,10 @@ class Tally(msgspec.Struct, array_like=True):
         self.add_deaths(other.deaths, other.death_count - len(other.deaths))
         self.has_watched |= other.has_watched
         self.unwatched += other.unwatched
+        self.asked = dict(Counter(self.asked) + Counter(other.asked))
+        self.unasked = dict(Counter(self.unasked) + Counter(other.unasked))
+        self.has_asking_cache |= other.has_asking_cache
+        self.add_driven(other.driven)
         unscheduled = filter(None, (self.unscheduled, other.unscheduled))
         self.unscheduled = max(unscheduled, key=attrgetter("to_us"), default=None)
 
@@ -230,6 +252,7 @@ class Tally(msgspec.Struct, array_like=True):
         """With every field of today's format, whatever its own."""
         excluded = sorted(self.excluded_metrics.items())
         deaths = Deaths(self.death_count, tuple(self.deaths), self.unwatched)
+        unasked = max((self.unasked.get(metric, 0) for metric in self.asked), default=0)
         return Seal(
             cluster=cluster,
             plan=self.plan,
@@ -252,4 +275,6 @@ class Tally(msgspec.Struct, array_like=True):
             deaths=deaths if self.has_watched or self.death_count else None,
             requests=Requests(self.recorded, max(self.unrecorded, 0)) if self.counts_requests else None,
             outlasting=tuple(each.finish(arm) for arm, each in sorted(self.outlasting.items())),
+            driven=self.driven,
+            unasked=0 if self.has_asking_cache else unasked,
         )

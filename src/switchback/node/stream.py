@@ -307,9 +307,10 @@ class Stream(GrantHolder):
         self.excuse_from_death(True)
 
     def note_use(self) -> None:
+        """On the app's thread, since its first request may crash it before the loop has had a turn."""
         if self.is_unused:
             self.is_unused = False
-            self._call_soon(partial(self.excuse_from_death, False))
+            self.excuse_from_death(False)
 
     def excuse_from_death(self, is_excused: bool) -> None:
         """For whoever adopts its spool."""

@@ -172,3 +172,5 @@ class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     driver: DriverReport | None = None
     call_id: CallId | None = None
     causes: Annotated[tuple[Cause, ...], Meta(max_length=MAX_GROUPS)] = ()
+    unwatched_us: tuple[Instant, Instant] | None = None
+    """A half-open span in which the stream had a client whose death it would not report."""

@@ -62,6 +62,8 @@ class Sorted(msgspec.Struct):
     stale: int = 0
     contents: int = 0
     """A checksum of the measurements, which neither their order nor the way they were written changes."""
+    is_named: bool = False
+    """Its client's death would be seen."""
 
 
 _decoder = msgspec.json.Decoder(RecordCall)
@@ -80,6 +82,7 @@ def parse(body: bytes) -> RecordCall:
 
 def sort_out(call: RecordCall, signer: Signer, now_us: int, wall_us: int, into: Sorted) -> Iterator[None]:
     """Pauses now and then, since evaluations wait on the same thread, and they are on requests' paths."""
+    into.is_named = call.client is not None
     for index, each in enumerate(call.measurements):
         if index % _ROWS_A_TURN == 0:
             yield

@@ -213,6 +213,11 @@ def _callback_troubles(state: State, connected: Collection[str]) -> Iterator[str
             "cluster's measurements are excluded. Once an agent or each process's own on_flip applies the "
             f"settings, run `{mark} {SHARED} --gone`."
         )
+    if silent := {each.node for each in callbacks.silent.values() if each.unvouched_us}:
+        yield (
+            f"The cache {listed(silent)} of {cluster} fell silent and may still be serving, so the cluster's "
+            f"measurements are excluded. If it has stopped, run `{mark} NAME --gone`."
+        )
     owing = {key: each.node for key, each in callbacks.live.items() if each.is_shared and each.duties}
     if away := {node for key, node in owing.items() if key not in connected}:
         yield (
