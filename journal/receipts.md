@@ -26,22 +26,17 @@ born later has had no other grant, and owes nothing. A new owner notes its own t
 node is named until it leaves the roster, and one with `on_flip` until its spool is delivered or it is marked. A `halt` that a server of 0.6.0 answers can still be wrong
 for the clusters that such servers own.
 
-## The rest, with at most one new format
+## The rest, with no new format
 
-A field that changes no seal needs no format, since an older owner only drops it. All that does change a seal waits for one `Upgrade`, to format 6, by
-[the rules for adding](wire-and-ledger-plan.md#rules-for-adding). None of this table is built.
+A field that changes no seal needs no format, since an older owner only drops it. Those that do change one are in [format 6](format-6.md). None of this table is built.
 
-| Need | Shape | Format 6 |
-|---|---|---|
-| A target's receipt follows a finished change | Agents send `halts` already. The driver leaves out a name until a write of control has ended and every instance has been read since. `_owes_receipt` then covers every agent, and `Replaced` goes. | No |
-| An old primary, or a stopped replica | It stays in the pending restore under its run id, and holds back the receipt. | No |
-| A receipt outlasts a successor's use of the setting | `Targets` keeps each name that a receipt has had, and the guess at handovers goes. | No |
-| A callback that applied treatment, and was cut off before it reported its duty | The owner gives each stream in `Callbacks.live` a duty as it opens an experiment's first block. Only a report with `NodeReport.revision` at least that of the `Open` removes it. | No |
-| The webhook tells what is owed | It reads the same exposures. | No |
-| Experiments that are newer than a backup | The restore stores the longest lease that is allowed for, and `status` warns until it ends. | No |
-| A block that seals before its agent has started | `Open` gains the settings that need a target, and their time is unconfirmed until one vouches. | Yes |
-| A vouch is for an instance, and not an address | The agent stops vouching, with a `Cause`. The ledger needs nothing. | No |
-| A cache that is cut off until it leaves the roster | `Callbacks.silent` keeps `serves_others`, and its cluster stays unconfirmed until it is answered for. | Yes |
-| Unnamed clients beside named ones, and named ones at an agent's last stop | `Batch.unwatched_us`, a span in which the stream had clients that it could not watch | Yes |
-| One canary that asks, beside nodes that do not | `Tally` and `Seal` count the rows of streams that have not asked for the experiment. | Yes |
-| A node that no seal knew | Nothing can change a seal. The late note already names it. | No |
+| Need | Shape |
+|---|---|
+| A target's receipt follows a finished change | Agents send `halts` already. The driver leaves out a name until a write of control has ended and every instance has been read since. `_owes_receipt` then covers every agent, and `Replaced` goes. |
+| An old primary, or a stopped replica | It stays in the pending restore under its run id, and holds back the receipt. |
+| A receipt outlasts a successor's use of the setting | `Targets` keeps each name that a receipt has had, and the guess at handovers goes. |
+| A callback that applied treatment, and was cut off before it reported its duty | The owner gives each stream in `Callbacks.live` a duty as it opens an experiment's first block. Only a report with `NodeReport.revision` at least that of the `Open` removes it. |
+| The webhook tells what is owed | It reads the same exposures. |
+| Experiments that are newer than a backup | The restore stores the longest lease that is allowed for, and `status` warns until it ends. |
+| A vouch is for an instance, and not an address | The agent stops vouching, with a `Cause`. The ledger needs nothing. |
+| A node that no seal knew | Nothing can change a seal. The late note already names it. |

@@ -1,4 +1,4 @@
-# One canary vouches for its cluster (open)
+# One canary vouches for its cluster
 
 A model tester of verdicts found it. A setting that is 50% slower reached one node with 5% of the traffic, and got `no_difference`.
 
@@ -6,11 +6,12 @@ A model tester of verdicts found it. A setting that is 50% slower reached one no
 
 A seal says only whether any node asked for the arm.
 
-## What a fix needs
+## Fix
 
-A seal must count the measurements of nodes that never asked, which needs a new format. Counting nodes in their place would withhold sound runs in which one
-process applies a setting and others measure it.
+A seal of [format 6](../format-6.md) counts the measurements of streams that never asked, and those count as lacking the setting.
+
+A stream is the unit. So an agent's clients, or the children that share a parent's stream, still ask for each other. So does one cache among several.
 
 ## Tests
 
-The first expected failure in `tests/analysis/test_open_bugs.py`.
+`tests/ledger/test_appliers.py` and `tests/analysis/test_partly_applied.py`.

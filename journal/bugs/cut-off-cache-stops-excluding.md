@@ -14,8 +14,10 @@ A stream that leaves the roster by silence is taken to have stopped serving.
 
 ## Fix
 
-None yet. It changes seals, so it waits for [the next format](../receipts.md). `halt` does name such a cache.
+From [format 6](../format-6.md), its cluster stays unconfirmed until it reports again, its spool is delivered, or an operator marks it. `status` gives the command.
+
+The cost is that a cache whose machine has vanished must be marked, as an agent's target must be retired. A restore's marks exclude nothing, since the lost history saw most of those streams close.
 
 ## Test
 
-`test_a_cache_that_may_only_be_cut_off_stays_unconfirmed`, which is expected to fail.
+`test_a_cache_that_may_only_be_cut_off_stays_unconfirmed`.

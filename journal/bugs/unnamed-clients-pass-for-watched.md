@@ -14,8 +14,8 @@ Whether a stream reports deaths is one bit, which never goes back.
 
 ## Fix
 
-None yet. It changes seals, so it waits for [the next format](../receipts.md).
+The batch of each unnamed call has the span of its rows, and [format 6](../format-6.md) counts the agent as unwatched in the blocks that it touches. An agent of 0.6.0 sends no span.
 
 ## Test
 
-`test_rows_whose_deaths_nobody_reports_make_their_block_unwatched`, which is expected to fail.
+`test_rows_whose_deaths_nobody_reports_make_their_block_unwatched` and `test_only_a_call_with_no_client_s_name_is_unwatched`.
