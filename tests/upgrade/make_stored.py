@@ -57,7 +57,9 @@ def of_series(finished: Experiment, still_open: Experiment) -> list[Experiment]:
 def start_drivers(client: Client, install: Install, grid: Experiment, spool: Path) -> list[subprocess.Popen]:
     """Nodes with `on_flip`, in a cluster of their own. The experiment is still running at the end."""
     arms = {"control": {"size": 1}, "treatment": {"size": 2}}
-    driven = replace(grid, name="driven", weights={"pool": 1}, blocks=100, lease_us=6 * SECOND_US, **arms)
+    driven = replace(grid, name="driven", weights={"pool": 1}, blocks=100, **arms)
+    if seal.LATEST_FORMAT >= 5:  # The killed cache leaves the roster, and the horizon still reaches the end.
+        driven = replace(driven, lease_us=6 * SECOND_US, blocks=38)
     client.post("/v1/experiments", {"experiment": replace(driven, missing_after_us=5 * SECOND_US)})
     return [
         subprocess.Popen([sys.executable, "-c", DRIVER, name, install.config_path, spool / name])
