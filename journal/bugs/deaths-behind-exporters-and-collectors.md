@@ -12,7 +12,9 @@ choose the dead one's series. One that was never up is a spare, or else it would
 reads. It believes only a start that has once been kept, since some producers begin afresh in each export. A gap in a busy process's deltas is a death
 if its own connection broke too.
 
-**Still open,** each with an expected failure: a bare `up` of 0 on a scraped page, such as Prometheus's `/federate`, which a model tester of the fix found. And a quick restart of a process that exports only gauges, or only deltas through a Collector. Its timer is then out of step,
+A model tester of the fix found that a bare `up` on Prometheus's `/federate` was still ignored. It is heeded if it has an `instance` label, which an app's own has not.
+
+**Still open,** each with an expected failure: a quick restart of a process that exports only gauges, or only deltas through a Collector. Its timer is then out of step,
 but so is that of a process that flushes. And a job that shuts down within its first interval is named dead, which can only withhold a verdict.
 
 **Test.** `tests/agent/series/test_source_deaths.py`.

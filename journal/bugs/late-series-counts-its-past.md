@@ -4,8 +4,21 @@
 
 **How it showed.** A series appeared with 500,000 errors that a process had loaded. They counted as half a second of one block, and nothing was named.
 
-**Cause.** `counters.begins_at_zero` takes the file's word for every first value.
+**Cause.** `counters.begins_at_zero` took the file's word for every first value.
 
-**Fix.** None yet. A limit on size would drop just the bursts that a bad treatment causes, so such a value must be named and must still reach the harm watch.
+**Fix.** A first value that rests on absence alone must be borne out by its metric's pace, in its own interval or the next. Otherwise it is a baseline, and is
+named with its size. `pasts.py` uses the two bounds that an anonymous source's leaps already had, so there is no new constant.
 
-**Test.** `test_a_late_series_of_an_added_counter_brings_no_past_in_silence`, an expected failure.
+| Option | Outcome |
+|---|---|
+| A limit on size, as in 0.5.0 | It drops a new pod's first traffic, and an interval in which every request fails. |
+| Count it, and name it | The past would still be in the mean. |
+| Name every such value | A healthy fleet would be named for each new route and pod. |
+| Wait one reading | Chosen. Traffic goes on, and errors take the place of other requests, so both count. |
+
+**The cost.** A true burst that stands alone, in a series that was never exported as 0, is named and not counted. A block can wait for one more reading.
+
+**Still open.** A past of up to 1,000, or ten intervals' traffic, or one in a series that dates itself as new, has the bytes of real events. It counts on the word `added`.
+
+**Test.** `test_a_late_series_of_an_added_counter_brings_no_past`, and the three after it. The random blocks of `test_increases.py` have their pasts of 50,000 again.
+Three tests that wanted a lone, undated value to count now give it traffic that goes on, or expect it named.

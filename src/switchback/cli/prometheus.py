@@ -73,7 +73,9 @@ def read_history(query: Query) -> tuple[tuple[str, ...], Floats, Floats]:
     if not (clusters := tuple(sorted(name for name, steps in counts.items() if steps.any()))):
         raise InputError(
             f"Prometheus has no increase of {query.per or query.series} in the last "
-            f"{format_duration(query.history_us)}. Check the name, and that it is a counter or a histogram."
+            f"{format_duration(query.history_us)}. Check the name, and that it is a counter, or a histogram "
+            "with _sum and _count series. A native histogram has those only if Prometheus also scrapes its "
+            "classic form."
         )
     if not sums:
         raise InputError(f"Prometheus has no series that match {query.series}. Check the name and labels.")

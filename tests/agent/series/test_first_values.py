@@ -1,8 +1,8 @@
-"""A first value counts if its counter is added to, and is a baseline if it is observed, whatever its size."""
+"""A first value counts if its counter is added to, and is a baseline if it is observed, or stands alone."""
 
 import pytest
 
-from tests.agent.series.meters import ERROR, MS, NODE, PYTHON, Bench, Line, T, counter, level, ratio
+from tests.agent.series.meters import ERROR, MS, NODE, PYTHON, Bench, Line, T, counter, level, ratio, us
 from tests.agent.series.test_increases import ONE, SEEN, page
 
 STORED = ratio("one", "asked_total", "asked_total", counter="")
@@ -100,8 +100,9 @@ def test_a_series_that_is_dated_from_its_sdk_s_start_is_new_if_its_scope_lacked_
     for at_s in 10, 20, 30, 40:
         bench.export(counter("asked_total", (-86_400, at_s, 0)), **own)
         if at_s >= appears_s:
-            bench.export(counter("asked_total", (-86_400, at_s, 5100, {"code": "500"})), **own, **how)
-    assert bench.settle().included("one")[0] == 5100 * is_new and bool(bench.named("one")) != is_new
+            point = -86_400, at_s, 5100 + 900 * (at_s == 40), {"code": "500"}
+            bench.export(counter("asked_total", point), **own, **how)
+    assert bench.settle().included("one")[0] == 5100 * is_new + 900 and bool(bench.named("one")) != is_new
 
 
 def test_an_exported_series_that_was_absent_until_it_was_forgotten_is_not_counted_again():
@@ -141,8 +142,9 @@ def test_a_scraped_series_follows_the_same_rule(rule, first, created):
     bench.scrape(10, page({"200": 0}), started_s=-900)
     for at_s, more in (20, 0), (30, 2):
         bench.scrape(at_s, page({"200": 0, "500": first + more}, created), started_s=-900)
-    assert bench.stored["one"] == 2 + first * (rule is ONE)
-    assert bench.named("one") == [(10, 20)] * (rule is SEEN)
+    counts = rule is ONE and bool(created or first <= 1000)
+    assert bench.stored["one"] == 2 + first * counts
+    assert bench.named("one") == [(10, 20)] * (not counts)
 
 
 @pytest.mark.parametrize(
@@ -152,9 +154,10 @@ def test_a_scraped_series_follows_the_same_rule(rule, first, created):
 def test_a_histogram_counts_from_zero_unless_it_is_observed_and_has_no_start(declared, is_dated, counted):
     bench = Bench(ratio("one", "took_sum", "took_count", declared), MS)
     bench.scrape(10, "", started_s=-900)
-    bench.scrape(20, "took_count 70000\ntook_sum 7" + f"\ntook_created {T + 15}" * is_dated, started_s=-900)
-    assert bench.stored["one"] == counted and bool(bench.named("one")) != bool(counted)
-    assert bench.stored["ms"] == 70_000
+    for at_s, count in (20, 70_000), (30, 80_000):
+        bench.scrape(at_s, f"took_count {count}\ntook_sum 7" + f"\ntook_created {T + 15}" * is_dated, -900)
+    assert bench.stored["one"] == counted + 10_000 and bool(bench.named("one")) != bool(counted)
+    assert bench.stored["ms"] == 80_000
 
 
 def test_a_series_that_expires_and_begins_again_is_counted_exactly():
@@ -189,16 +192,41 @@ def test_no_leap_of_a_source_that_identifies_itself_waits_or_is_dropped():
         assert scraped.stored["one"] == pushed.settle(final=False).stored["one"] == count - 9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has the same bytes as a burst of errors.")
-@pytest.mark.parametrize("how", ["scraped", "exported"])
-def test_a_late_series_of_an_added_counter_brings_no_past_in_silence(how):
-    bench = Bench(ONE, uncounted_from_s=0)
-    for at_s in range(0, 60, 10):
-        counts = {"200": 100 * at_s} | ({"500": 500_000} if at_s > 20 else {})
-        if how == "scraped":
-            bench.scrape(at_s, page(counts), started_s=-86_400)
+def undated(how, counts_at, rule=ERROR, until_s=60):
+    """A process that is a day old, and whose series do not say when they began."""
+    bench = Bench(rule, uncounted_from_s=0)
+    for at_s in range(0, until_s, 10):
+        if how == "exported":
+            points = ((-86_400, at_s, count, {"code": code}) for code, count in counts_at(at_s).items())
+            bench.export(counter("asked_total", *points))
         else:
-            bench.export(
-                counter("asked_total", *((-86_400, at_s, n, {"code": c}) for c, n in counts.items()))
-            )
-    assert bench.settle().stored["one"] == 5000 or bench.named("one") == [(20, 30)]
+            bench.scrape(at_s, page(counts_at(at_s)), None if how == "anonymous" else -86_400)
+    return bench
+
+
+any_way = pytest.mark.parametrize("how", ["scraped", "anonymous", "exported"])
+
+
+@any_way
+def test_a_late_series_of_an_added_counter_brings_no_past(how):
+    bench = undated(how, lambda at_s: {"200": 100 * at_s} | ({"500": 500_000} if at_s > 20 else {})).settle()
+    assert bench.included("error") == (4000, 0) and bench.named("error") == [(20, 30)]
+
+
+@any_way
+def test_one_interval_in_which_every_request_fails_is_no_past(how):
+    bench = undated(how, lambda s: {"200": 900 * (s - 10), "500": 9000} if s > 20 else {"200": 900 * s})
+    assert bench.settle().included("error") == (45_000, 9000) and not bench.named("error")
+
+
+@any_way
+def test_the_first_traffic_of_a_process_that_had_only_health_checks_is_no_past(how):
+    bench = undated(how, lambda s: {"204": s} | ({"200": 900 * (s - 20)} if s > 20 else {}), until_s=100)
+    assert bench.settle().included("error") == (63_090, 0) and not bench.named("error")
+
+
+def test_a_block_waits_for_the_reading_that_judges_a_first_value():
+    bench = undated("scraped", lambda at_s: {"200": 9000} if at_s == 90 else {}, until_s=100)
+    assert bench.watermark_us == us(80) and bench.meter.withheld
+    bench.scrape(105, page({"200": 20_000}), -86_400)
+    assert bench.included("error", 0) == (9000, 0) and not bench.meter.withheld

@@ -29,12 +29,13 @@ def test_a_new_exporter_does_not_count_the_past_of_the_server_behind_it():
 
 
 @pytest.mark.parametrize("created", [None, {"500": -86_400}, {"500": -300}])
-def test_a_late_series_does_not_count_its_past(created):
-    bench = Bench(ERROR if created else ratio("error", ERROR.series, ERROR.per, "observed"))
-    bench.scrape(-10, page({"200": 0}))
-    bench.scrape(10, page({"200": 0}))
-    bench.scrape(20, page({"200": 100, "500": 70_000}, created))
-    bench.scrape(30, page({"200": 190, "500": 70_010}, created))
+@pytest.mark.parametrize(("declared", "started_s"), [("added", -900.5), ("observed", None)])
+def test_a_late_series_does_not_count_its_past(declared, started_s, created):
+    bench = Bench(ratio("error", ERROR.series, ERROR.per, declared))
+    bench.scrape(-10, page({"200": 0}), started_s)
+    bench.scrape(10, page({"200": 0}), started_s)
+    bench.scrape(20, page({"200": 100, "500": 70_000}, created), started_s)
+    bench.scrape(30, page({"200": 190, "500": 70_010}, created), started_s)
     assert bench.included("error") == (100, 10), "the interval that lacks its errors has no valid rate"
     assert bench.stored["error"] == 200 and bench.named("error") == [(10, 20)]
 
@@ -66,8 +67,9 @@ def test_a_slight_doubt_does_not_cost_the_rest_of_its_interval():
 
 
 @pytest.mark.parametrize("start_s", [-86_400, None])
-def test_a_late_series_over_otlp_does_not_count_its_past(start_s):
-    bench = Bench(SEEN if start_s else ONE)
+@pytest.mark.parametrize("rule", [ONE, SEEN], ids=["added", "observed"])
+def test_a_late_series_over_otlp_does_not_count_its_past(rule, start_s):
+    bench = Bench(rule)
     for at_s in range(10, 60, 10):
         late = [(-T if start_s is None else start_s, at_s, 70_000 + at_s, {"queue": "mail"})] * (at_s > 20)
         bench.export(counter("asked_total", (-86_400, at_s, 0), *late))
@@ -136,8 +138,7 @@ def test_every_block_has_all_that_was_served_outside_its_named_spans_and_no_more
         elif event < 0.04 and tells != "nothing":
             started_s = at_s - 5
         elif event < 0.06:
-            past = 50_000 if rule is SEEN or tells == "created" else 0  # An added counter has none to hide.
-            counts[code := f"4{at_s}"], created[code] = past, -9999
+            counts[code := f"4{at_s}"], created[code] = 50_000, -9999
         elif event < 0.08 and counts["200"] > 200:
             counts["200"] -= 100
         hidden = {"200"} if 0.08 < event < 0.1 else set()

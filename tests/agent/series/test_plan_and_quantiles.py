@@ -97,6 +97,7 @@ def test_a_plan_asks_for_names_as_prometheus_has_stored_them(cli, url, queries, 
     ("path", "options", "cause"),
     [
         ("", ["--series", "absent"], "has no increase of absent"),
+        ("", ["--series", "absent"], "A native histogram has those only if"),
         ("", ["--series", "absent_total", "--per", "took"], "no series that match absent_total"),
         ("", ["--series", "took + absent_total", "--per", "took"], "no series that match absent_total"),
         ("", ["--series", "took", "--by", "zone"], "no label 'zone'"),

@@ -132,7 +132,6 @@ def test_a_job_that_shuts_down_before_its_first_interval_has_not_died():
     assert bench.cadence.ending() != "unread"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A bare `up` is heeded only over OTLP.")
 def test_a_target_that_is_down_on_a_federated_page_has_died():
     bench = Bench(MEMORY)
     for at_s in 0, 10, 20:
@@ -140,3 +139,10 @@ def test_a_target_that_is_down_on_a_federated_page_has_died():
             at_s, 'up{instance="a"} 0' if at_s == 20 else 'up{instance="a"} 1\nmemory{instance="a"} 5'
         )
     assert bench.unread
+
+
+def test_an_app_s_own_bare_up_does_not_make_its_page_an_exporter_s():
+    bench = Bench(ratio("m", "asked", "asked"))
+    for at_s, text in (10, "up 1"), (20, "up 1\nasked 7"):
+        bench.scrape(at_s, text, -50.5)
+    assert bench.included("m") == (7, 7) and not bench.named("m")

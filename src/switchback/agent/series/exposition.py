@@ -45,7 +45,7 @@ _NAME = re.compile(rb"\A[\w:]*")
 _SLICE_BYTES = 1 << 20
 _INFO = re.compile(rb"_instance_info\{[^\n]*")
 _RUN_ID = re.compile(rb'run_id="([0-9a-f]{40})"')
-_UP = re.compile(rb"\n[ \t]*+([A-Za-z0-9]++_up[ \t{][^\n]*)")
+_UP = re.compile(rb"\n[ \t]*+((?:[A-Za-z0-9]++_)?up[ \t{][^\n]*)")
 _MOST = 1e100
 _MOST_SECONDS = 1e11
 _PARTS = "_bucket", "_count", "_sum", "_created"
@@ -250,7 +250,8 @@ def _read_server(body: bytes, page: Page) -> None:
         with contextlib.suppress(ValueError, IndexError):
             if (line := _LINE.fullmatch(found[1].strip())) and float(line[2]) in (0, 1):
                 name, labels = _name_and_labels(line[1].decode())
-                page.ups[_series(name, frozenset(labels.items()))] = bool(float(line[2]))
+                if name != UP.name or "instance" in labels:  # Prometheus's has one. Any other is the app's.
+                    page.ups[_series(name, frozenset(labels.items()))] = bool(float(line[2]))
 
 
 def _assemble(samples: _Samples, page: Page) -> None:

@@ -88,6 +88,7 @@ class _Track(msgspec.Struct, gc=False):
     """From `base` to `last`."""
     is_first: bool = False
     """`base` is the 0 at which it began."""
+    is_undated: bool = False
     low_us: int = 0
     high_us: int = 0
     end_us: int = 0
@@ -112,9 +113,9 @@ class _Track(msgspec.Struct, gc=False):
     came_back: bool = False
     """After a fall, it leapt to where it had been."""
 
-    def count_from_zero(self, point: Point, from_us: int) -> None:
+    def count_from_zero(self, point: Point, from_us: int, is_undated: bool = False) -> None:
         self.base, self.grown, self.last = Point(0.0, None if point.buckets is None else {}), point, point
-        self.from_us, self.is_first = from_us, bool(point)
+        self.from_us, self.is_first, self.is_undated = from_us, bool(point), is_undated
 
 
 def _outruns_its_past(track: _Track) -> bool:
@@ -334,7 +335,8 @@ class Increases:
         series, track.moved = track.series, False
         if track.base is not None:
             if track.grown:
-                grown = Increase(series, track.grown, track.from_us, track.high_us, track.low_us)
+                is_undated = track.is_first and track.is_undated
+                grown = Increase(series, track.grown, track.from_us, track.high_us, track.low_us, is_undated)
                 self._add(grown, is_first=track.is_first)
                 track.moved, track.moved_in = True, self._round
                 track.most = max(track.most, track.grown.count)
@@ -350,7 +352,7 @@ class Increases:
 
     def _add(self, increase: Increase, *, is_first: bool) -> None:
         if is_first:
-            series, point, from_us, to_us, _ = increase
+            series, point, from_us, to_us, *_ = increase
             point = msgspec.structs.replace(point, is_first=True)
             increase, from_us = increase._replace(point=point), min(from_us, to_us - 1)
             self._doubts.append(Doubt(series, from_us, to_us, BASELINE, point.count, first=point))
@@ -406,7 +408,7 @@ class Increases:
     def _begin(self, track: _Track, point: Point, reading: Reading, was_lacking: bool = False) -> bool:
         """Count it from 0, if it began lately, and nobody can have counted it yet."""
         if was_lacking and self.read_us and self._was_absent(track.series, point, reading):
-            track.count_from_zero(point, self.read_us)
+            track.count_from_zero(point, self.read_us, is_undated=True)
             return True
         born_us = point.start_us + reading.shifts_us[0]
         earliest_us = born_us - CLOCK_SLACK_US * reading.whole

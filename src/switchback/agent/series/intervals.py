@@ -17,6 +17,8 @@ class Increase(NamedTuple):
     to_us: int
     low_us: int
     """The earliest that it can have ended."""
+    is_undated: bool = False
+    """It is a first value, and only its absence from the last reading says that its series is new."""
 
 
 class Doubt(NamedTuple):

@@ -16,6 +16,7 @@ from switchback.agent.series.intervals import Doubt, Increase, Interval
 from switchback.agent.series.levels import Level, Levels
 from switchback.agent.series.lives import Starts
 from switchback.agent.series.matching import Finding, Matching
+from switchback.agent.series.pasts import Pasts
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import Reading
 from switchback.agent.series.rows import (
@@ -77,7 +78,7 @@ class Meter:
         self.units: tuple[tuple[str, str], ...] = ()
         """As in `SourceState`."""
         self._levels, self._columns, self._matching = Levels(), Columns(), Matching(peers)
-        self._starts = Starts()
+        self._starts, self._pasts = Starts(), Pasts()
         self._findings: dict[str, Finding] = {}
         self._matched: set[tuple[object, ...]] = set()
         self._causes: dict[str, tuple[str, int]] = {}
@@ -102,9 +103,12 @@ class Meter:
     @property
     def withheld(self) -> Span | None:
         """Of the increases that are settled, and not yet in rows."""
-        from_us = min((each.from_us for each in self._ahead.increases), default=None)
-        times_us = [each for each in (from_us, self._spikes.held_from_us) if each is not None]
+        times_us = [*(each.from_us for each in self._ahead.increases), *self._held_from_us]
         return (min(times_us), self._now_us) if times_us else None
+
+    @property
+    def _held_from_us(self) -> list[int]:
+        return [each for each in (self._spikes.held_from_us, self._pasts.held_from_us) if each is not None]
 
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         """An interval over `longest_us` has missed a reading, and is excluded."""
@@ -190,7 +194,7 @@ class Meter:
             Interval(increases, invalid), stamps.rules_at(self._now_us), self._now_us, final
         )
         self._name(doubts, [], read_us, stamps, settled)
-        *earlier, latest = intervals
+        *earlier, latest = self._without_pasts(intervals, increases, stamps, settled, final)
         for interval in *earlier, self._ready(latest, final):
             self._make_rows(interval, stamps, earliest_us, settled)
         last_us, complete_us = self._last_span[1], self.increases.complete_us
@@ -201,8 +205,20 @@ class Meter:
         self._settle_gauges(stamps, earliest_us, read_us, settled)
         self._name_gauges_before_first_export(stamps, read_us, settled)
         self.complete_us = min(complete_us, self._levels.complete_us)
-        settled.watermark_us = min(self.complete_us, self._spikes.held_from_us or self.complete_us)
+        settled.watermark_us = min([self.complete_us, *self._held_from_us])
         return settled
+
+    def _without_pasts(
+        self, intervals: list[Interval], latest: list[Increase], stamps: Stamps, settled: Settled, final: bool
+    ) -> list[Interval]:
+        """Those that waited for the `latest` increases, and then these, each empty if it must wait."""
+        rules = stamps.rules_at(self._now_us)
+        released = self._pasts.release(latest, rules)
+        intervals = [self._pasts.admit(each, rules) for each in intervals]
+        released += self._pasts.release(latest, rules) if final else []
+        for (kept, invalid), doubts in released:
+            invalid |= self._name(doubts, kept, None, stamps, settled)
+        return [*(interval for interval, _ in released), *intervals]
 
     def _ready(self, interval: Interval, final: bool) -> Interval:
         """A request waits one reading for its error, if that is in a series whose samples come later."""

@@ -1,7 +1,8 @@
 """What a source's `up` gauges say of the servers that its series are read from. No I/O.
 
 An exporter gives `NAME_up` for the server of its series `NAME_...`, with labels that tell them apart if it
-has several. A Collector gives `up` for the target of all a resource's series. Each is 0 while that is down.
+has several. A Collector, or a federating Prometheus, gives `up` for series of any name. Each is 0 while its
+server is down.
 """
 
 import re

@@ -17,9 +17,9 @@ from switchback.clock import SECOND_US
 
 SCRAPED_WAIT_US, EXPORTED_WAIT_US = 30 * SECOND_US, 65 * SECOND_US
 """Or `MEMORY` readings, if they come sooner. In the second, each process exports again by default."""
-_LEAST = 100
+LEAST = 100
 """No interval of so few measurements is a spike."""
-_SPIKE, _FREAK = 2, 10
+_SPIKE, FREAK = 2, 10
 """Times the most of any recent interval. A freak, or a spike after a fall, needs more like it to count."""
 _ALIKE = 4
 """So many spikes of about one size are the target's new pace."""
@@ -103,7 +103,7 @@ class Spikes:
         by_name: dict[str, float] = defaultdict(float)
         for series, count in counts.items():
             by_name[series.name] += count
-        if size <= max(_SPIKE * max(self._sizes, default=0), _LEAST):
+        if size <= max(_SPIKE * max(self._sizes, default=0), LEAST):
             self._sizes.extend([size] if size else [])
             self._most |= {name: max(count, self._most.get(name, 0)) for name, count in by_name.items()}
             return interval
@@ -136,5 +136,5 @@ class Spikes:
         sizes = [*self._freaks, *(each.size for each in self._held)]
         is_rare = sum(_SPIKE * size >= held.size for size in sizes) < _ALIKE
         usual, is_steady = max(self._sizes, default=min(sizes)), self._emptied < held.reading < self._reading
-        most = _FREAK * (usual if is_steady else max(usual, _LEAST))
+        most = FREAK * (usual if is_steady else max(usual, LEAST))
         return held.is_general and is_rare and (held.size > most or held.before.fell_lately)

@@ -1,0 +1,116 @@
+"""A seeded truth goes through the real clients. Each block's figures are right, or their doubt is named."""
+
+import random
+import sys
+from collections import Counter
+from types import SimpleNamespace
+
+import prometheus_client
+import pytest
+from google.protobuf.json_format import MessageToDict
+from opentelemetry.exporter.otlp.proto.common.metrics_encoder import encode_metrics
+from opentelemetry.sdk import metrics
+from opentelemetry.sdk.metrics.export import AggregationTemporality, InMemoryMetricReader
+
+from tests.agent.series.meters import ERROR, PYTHON, Bench, Line, T, level, us
+
+BLOCKS = 12
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """That of both clients."""
+    clock = SimpleNamespace(now_s=0)
+    monkeypatch.setattr(prometheus_client.metrics, "time", SimpleNamespace(time=lambda: T + clock.now_s))
+    for name, module in list(sys.modules.items()):
+        if name.startswith("opentelemetry.sdk.metrics") and hasattr(module, "time_ns"):
+            monkeypatch.setattr(module, "time_ns", lambda: us(clock.now_s) * 1000)
+    return clock
+
+
+class Scraped:
+    def __init__(self, bench, started_s, how):
+        self._bench, self._started_s, self._is_dated = bench, started_s, how == "dated"
+        self._registry = prometheus_client.CollectorRegistry()
+        self._asked = prometheus_client.Counter("asked", "", ["code", "tenant"], registry=self._registry)
+
+    def add(self, count, **labels):
+        self._asked.labels(**labels).inc(count)
+
+    def read(self, at_s, is_lost):
+        lines = prometheus_client.generate_latest(self._registry).decode().splitlines()
+        if not is_lost:
+            text = "\n".join(line for line in lines if self._is_dated or "_created" not in line)
+            self._bench.scrape(at_s, text, self._started_s)
+
+
+class Exported:
+    def __init__(self, bench, started_s, how):
+        self._bench, bench.line = bench, Line()
+        self._reader = InMemoryMetricReader({metrics.Counter: AggregationTemporality[how.upper()]})
+        provider = metrics.MeterProvider([self._reader], shutdown_on_exit=False)
+        self._asked = provider.get_meter("shop").create_counter("asked")
+
+    def add(self, count, **labels):
+        self._asked.add(count, labels)
+
+    def read(self, at_s, is_lost):
+        (resource,) = encode_metrics(self._reader.get_metrics_data()).resource_metrics
+        sent = [
+            MessageToDict(each, use_integers_for_enums=True) for each in resource.scope_metrics[0].metrics
+        ]
+        if not is_lost:
+            self._bench.export(*sent, level("cpu", at_s, 1), **PYTHON, **{"service.instance.id": "a"})
+
+
+def run(clock, how, seed, faults):
+    """Return the bench, and each block's true requests and errors. None is served across a block's edge."""
+    chance, bench = random.Random(seed), Bench(ERROR, uncounted_from_s=-10)
+    client = Scraped if how in ("dated", "undated") else Exported
+    process, asked, failed = client(bench, 0.5, how), Counter(), Counter()
+    fault_at = dict(zip(chance.sample(range(115, 100 * BLOCKS - 20, 10), len(faults)), faults, strict=True))
+    for at_s in range(5, 100 * BLOCKS, 10):
+        block, fault = at_s // 100, fault_at.get(at_s)
+        for clock.now_s in at_s - 4, at_s - 2:
+            if fault == "restart" and clock.now_s == at_s - 2:
+                process = client(bench, at_s - 2.5, how)
+            process.add(0, code="200", tenant="0")
+            tenants = range(2100) if fault == "overflow" else chance.sample(range(8), 3)
+            for tenant in tenants if at_s % 100 > 5 else ():
+                count, has_failed = chance.randrange(1, 30), chance.random() < 0.1
+                process.add(count, code="500" if has_failed else "200", tenant=str(tenant))
+                asked[block] += count
+                failed[block] += count * has_failed
+        clock.now_s = at_s
+        process.read(at_s, is_lost=fault == "lost")
+        if fault == "overflow":  # Its series are slow to read, so the process does not keep them for long.
+            fault_at[at_s + 20] = "restart"
+    return bench.settle(), [(asked[block], failed[block]) for block in range(BLOCKS)]
+
+
+any_client = pytest.mark.parametrize("how", ["dated", "undated", "cumulative", "delta"])
+
+
+@any_client
+@pytest.mark.parametrize("seed", range(3))
+def test_a_healthy_process_is_counted_exactly_and_has_nothing_named(clock, seed, how):
+    bench, truth = run(clock, how, seed, [])
+    assert [bench.included("error", block) for block in range(BLOCKS)] == truth
+    assert not bench.named("error")
+
+
+@any_client
+@pytest.mark.parametrize("seed", range(8))
+def test_each_block_is_right_or_named(clock, seed, how):
+    bench, truth = run(clock, how, seed, ["restart", "restart", "lost", "lost", "overflow"])
+    named = {
+        block
+        for block in range(BLOCKS)
+        for from_s, to_s in bench.named("error")
+        if from_s < 100 * (block + 1) and to_s > 100 * block
+    }
+    for block, (asked, failed) in enumerate(truth):
+        count, errors = bench.included("error", block)
+        assert count <= asked and errors <= failed
+        assert (count, errors) == (asked, failed) or block in named
+    assert 0 < len(named) < 9
