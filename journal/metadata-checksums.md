@@ -49,8 +49,7 @@ The same can follow from any commit that compares a key whose name or revision i
 checksums, until the launchers' comparison replaces it. They compare at each start, which is when a damaged name takes effect, and every five minutes.
 
 No checksum can show that. But such a member numbers every later commit wrongly, so each launcher also compares one key every 5 s, the
-one that every heartbeat writes. That shortens the harm and does not end it, so it has an expected failure. To end it, a second member would
-have to confirm every transaction, which adds a round trip to each commit. That was not built.
+one that every heartbeat writes. That gets the member replaced soon. Meanwhile [a second member confirms every answer](bugs/damaged-member-confirms-refused-commits.md).
 
 ## Who opens an empty install
 

@@ -96,12 +96,47 @@ async def miss_a_commit(install, bare):
     outcome = await transact(install, ["s2", "s3"], expect=dict.fromkeys(heads, made.revision), put=heads)
     if not outcome.succeeded:
         pytest.fail("The sound members refused the commit.")
+    return made.revision
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each member compares its own copy of a key.")
 async def test_a_member_that_missed_a_commit_for_a_damaged_key_serves_nothing_stale(install, bare):
     await miss_a_commit(install, bare)
     assert (await transact(install, read=["shards/b"])).entries["shards/b"].value == b"new"
+
+
+async def test_it_serves_nothing_stale_while_others_commit_or_a_sound_member_is_down(install, bare):
+    await miss_a_commit(install, bare)
+    for _ in range(3):
+        await transact(install, ["s2", "s3"], put={"time": b""})
+    for names in NAMES, ("s2", "s1", "s3"):
+        assert (await transact(install, names, read=["shards/b"])).entries["shards/b"].value == b"new"
+    async with store(install, ["s1", "s2"]) as meta:
+        with pytest.raises(UnavailableError, match="has other entries"):
+            await meta.transact(read=["shards/b"])
+
+
+async def test_a_commit_that_only_the_damaged_member_made_is_not_confirmed(install, bare):
+    stale = await miss_a_commit(install, bare)
+    fenced = {"expect": {"shards/b": stale}, "put": {"shards/b": b"by a fenced owner"}}
+    async with store(install) as meta:
+        with pytest.raises(UnavailableError, match="has other entries"):
+            await meta.transact(**fenced)
+        assert not (await meta.transact(**fenced)).succeeded
+
+
+async def test_a_commit_that_only_the_damaged_member_refused_is_not_said_to_have_failed(install, bare):
+    await miss_a_commit(install, bare)
+    latest = (await transact(install, ["s2", "s3"], read=["shards/b"])).revision_of("shards/b")
+    async with store(install) as meta:
+        with pytest.raises(UnavailableError, match="has other entries"):
+            await meta.transact(expect={"shards/b": latest}, put={"shards/b": b"newer"})
+        assert (await meta.transact(read=["shards/b"])).entries["shards/b"].value == b"newer"
+
+
+async def test_a_voter_that_the_bundle_does_not_name_can_be_the_second_member(install, bare):
+    await transact(install, put={"k": b"v"})
+    bare.kill("s2")
+    assert (await transact(install, ["s1", "s2"], read=["k"])).entries["k"].value == b"v"
 
 
 async def test_the_next_heartbeat_shows_that_it_is_out_of_step(install, bare):

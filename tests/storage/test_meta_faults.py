@@ -136,6 +136,8 @@ async def test_a_write_that_may_have_arrived_is_never_sent_again(tmp_path, monke
     arrived = []
 
     async def member(request):
+        if len((await request.json())["success"]) == 1:  # Any member confirms an answer.
+            return web.json_response({"header": {"revision": "7"}, "succeeded": True})
         arrived.append(request.match_info["name"])
         if arrived[-1] == "good":
             return web.json_response({"header": {"revision": "7"}, "succeeded": True})

@@ -9,7 +9,8 @@ So a write that goes to the wrong member costs its whole timeout. After a failur
 scout: reads sent to every member in quick turns, whose first answer shows who has a quorum.
 
 Each value has a checksum under another prefix, which every transaction writes and reads with it. If a copy
-cannot be believed by itself, the other members are asked for theirs at the same revision.
+cannot be believed by itself, the other members are asked for theirs at the same revision. And no answer
+counts without a second member's word: see `etcd_witness`.
 """
 
 import asyncio
@@ -28,9 +29,10 @@ from switchback.hedge import first_answer
 from switchback.http_client import NotSentError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata.checksums import in_place_of
-from switchback.metadata.etcd_copies import Copy, believed
+from switchback.metadata.etcd_copies import Copy, believed, stored_checksum
 from switchback.metadata.etcd_layout import Layout, Reply, decode_reply
 from switchback.metadata.etcd_pages import Pair, pairs
+from switchback.metadata.etcd_witness import Checksums, OutvotedError, Witnesses
 from switchback.metadata.store import MAX_OPERATIONS, REMOVED, Entry, Outcome
 from switchback.metadata.transaction import Transaction, checked
 from switchback.slowness import Timeout
@@ -69,6 +71,7 @@ class EtcdMeta:
         self._http = HttpClient(tls, connect_timeout_s=CONNECT_TIMEOUT_S)
         self._layout = Layout(prefix)
         self._timeout = Timeout()
+        self._witnesses = Witnesses(self.endpoints, self._read_checksums, self._voters)
         self._current = 0
         self._lost = False
         self._scouting: asyncio.Task[str] | None = None
@@ -157,11 +160,30 @@ class EtcdMeta:
     async def close(self) -> None:
         for task in filter(None, (self._scouting, self._adding_checksums, *self._confirming)):
             task.cancel()
+        self._witnesses.close()
         self._timeout.close()
         await self._http.close()
 
     async def _run(self, transaction: Transaction, also_confirm: Sequence[str] = ()) -> Outcome:
         bars = (REMOVED + self._server,) if self._server and transaction.writes else ()
+        try:
+            member, reply, read = await self._witnessed(transaction, bars)
+        except OutvotedError:
+            if transaction.writes:
+                raise
+            member, reply, read = await self._witnessed(transaction, bars)
+        copies = dict.fromkeys(also_confirm, Copy()) | await self._copies_in(reply, member, read)
+        if unsure := {key: copy for key, copy in copies.items() if not copy.is_sound(key)}:
+            copies |= await self._confirm(unsure, member, read, reply.revision)
+        entries = {key: copy.value for key, copy in copies.items() if copy.value}
+        if entries.keys() & bars:
+            raise RemovedError(self._server)
+        return Outcome(reply.succeeded, reply.revision, entries)
+
+    async def _witnessed(
+        self, transaction: Transaction, bars: tuple[str, ...]
+    ) -> tuple[int, Reply, tuple[str, ...]]:
+        """Returns who answered, the answer, and the keys that it has."""
         body = self._layout.request(transaction, bars=bars)
         if transaction.writes:
             if self._lost:
@@ -171,13 +193,25 @@ class EtcdMeta:
             member, answer = await self._ask_any(_TRANSACT, body)
         reply = decode_reply(answer)
         read = transaction.read if reply.succeeded else transaction.read + bars
-        copies = dict.fromkeys(also_confirm, Copy()) | await self._copies_in(reply, member, read)
-        if unsure := {key: copy for key, copy in copies.items() if not copy.is_sound(key)}:
-            copies |= await self._confirm(unsure, member, read, reply.revision)
-        entries = {key: copy.value for key, copy in copies.items() if copy.value}
-        if entries.keys() & bars:
-            raise RemovedError(self._server)
-        return Outcome(reply.succeeded, reply.revision, entries)
+        changed = [*transaction.put, *transaction.delete][:1]  # One shows whether the commit was made.
+        given = self._layout.checksums_in(reply.checksums)
+        for key in transaction.put.keys() & changed:
+            given[key] = Entry(stored_checksum(key, transaction.put[key]), reply.revision)
+        says_all, timeout_s = reply.succeeded or not changed, self._timeout.seconds(TIMEOUT_S)
+        try:
+            await self._witnesses.check(
+                self.endpoints[member], [*changed, *read], given if says_all else None, timeout_s
+            )
+        except OutvotedError as error:
+            if error.by in self.endpoints:
+                self._turn_to(self.endpoints.index(error.by))
+            raise
+        return member, reply, read
+
+    async def _read_checksums(self, url: str, keys: Sequence[str], revision: int) -> tuple[int, Checksums]:
+        body = self._layout.checksums_request(keys, revision)
+        reply = decode_reply(await self._post(url, _TRANSACT, body, self._timeout.seconds(TIMEOUT_S)))
+        return reply.revision, self._layout.checksums_in(reply.pages)
 
     async def _copies_in(self, reply: Reply, member: int, read: Sequence[str]) -> dict[str, Copy]:
         """That member gives the rest of a long range too."""
@@ -204,9 +238,13 @@ class EtcdMeta:
             except UnavailableError as error:
                 reasons.append(str(error))
 
+        def current(key: str) -> list[Copy]:
+            """The giver's checksum has been witnessed, so a copy with another is damaged or stale."""
+            copies = (answer.get(key, Copy()) for answer in answers.values())
+            return [copy for copy in copies if copy.checksum == unsure[key].checksum]
+
         def choose() -> dict[str, Copy]:
-            copies = {key: [answer.get(key, Copy()) for answer in answers.values()] for key in unsure}
-            return {key: copy for key in unsure if (copy := believed(key, copies[key], members))}
+            return {key: copy for key in unsure if (copy := believed(key, current(key), members))}
 
         asking = {asyncio.create_task(ask(member)) for member in range(members) if member != giver}
         for task in asking:  # Each runs to its end, since to cancel a call closes its connection.

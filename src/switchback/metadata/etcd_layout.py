@@ -42,9 +42,16 @@ _ANSWER = msgspec.json.Decoder(_Answer, strict=False)
 class Reply(NamedTuple):
     succeeded: bool
     revision: int
-    checksums: list[Page]
-    values: list[Page]
-    """Each has a page for each key that was read."""
+    pages: list[Page]
+    """For a transaction: a page of checksums for each key that was read, and then one of values for each."""
+
+    @property
+    def checksums(self) -> list[Page]:
+        return self.pages[: len(self.pages) // 2]
+
+    @property
+    def values(self) -> list[Page]:
+        return self.pages[len(self.pages) // 2 :]
 
 
 def decode_reply(data: bytes) -> Reply:
@@ -54,8 +61,7 @@ def decode_reply(data: bytes) -> Reply:
         raise UnavailableError(f"etcd's answer is malformed: {error}") from error
     parts = [each.response_txn for each in answer.responses if each.response_txn] or [answer]
     pages = [each.response_range for part in parts for each in part.responses if each.response_range]
-    half = len(pages) // 2
-    return Reply(parts[-1].succeeded, answer.header.revision, pages[:half], pages[half:])
+    return Reply(parts[-1].succeeded, answer.header.revision, pages)
 
 
 class Layout:
@@ -100,6 +106,13 @@ class Layout:
             compare = self._compare(key, value.revision if value else 0)
             parts.append({"request_txn": {"compare": [compare], "success": [change]}})
         return msgspec.json.encode({"success": parts})
+
+    def checksums_request(self, keys: Sequence[str], revision: int) -> bytes:
+        reads = [{"request_range": _span(self._checksums, key) | {"revision": revision}} for key in keys]
+        return msgspec.json.encode({"success": reads})
+
+    def checksums_in(self, pages: Iterable[Page]) -> dict[str, Entry]:
+        return _entries(self._checksums, (pair for page in pages for pair in page.kvs))
 
     def copies(self, values: Iterable[Pair], checksums: Iterable[Pair]) -> dict[str, Copy]:
         found, sums = _entries(self._values, values), _entries(self._checksums, checksums)

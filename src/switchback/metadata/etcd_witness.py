@@ -1,0 +1,94 @@
+"""A second member's word for each answer.
+
+Every member applies a commit's compares to its own copy of the keys. So one with a damaged key can skip a commit
+that the others made, or make one that they refused. Its entries are then wrong, though they fit their checksums.
+
+After each answer, another member therefore reads the same keys' checksums, which carry their revisions. If those
+are not as answered, somebody may have written since. The first member must then have the same at that revision.
+"""
+
+import asyncio
+import functools
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+
+from switchback.errors import UnavailableError
+from switchback.hedge import first_answer
+from switchback.metadata.store import Entry
+
+PATIENCE_S = 0.1
+"""After this, the next member is asked too."""
+
+Checksums = dict[str, Entry]
+Read = Callable[[str, Sequence[str], int], Awaitable[tuple[int, Checksums]]]
+"""From a member's URL, at a revision or else the latest. It returns that member's latest revision too."""
+
+log = logging.getLogger(__name__)
+
+
+class OutvotedError(UnavailableError):
+    def __init__(self, giver: str, by: str) -> None:
+        super().__init__(f"etcd at {giver} has other entries than etcd at {by}")
+        self.by = by
+
+
+class Witnesses:
+    def __init__(
+        self, urls: Sequence[str], read: Read, list_voters: Callable[[], Awaitable[dict[str, str]]]
+    ) -> None:
+        self._urls, self._read, self._list_voters = list(urls), read, list_voters
+        self._calls: set[asyncio.Future[tuple[int, Checksums]]] = set()
+        self._listing: asyncio.Task[None] | None = None
+
+    async def check(self, giver: str, keys: Sequence[str], given: Checksums | None, timeout_s: float) -> None:
+        """Raise UnavailableError unless another member agrees. `given` is None if the answer did not say."""
+        unlike = []
+
+        async def ask(url: str) -> None:
+            revision, theirs = await self._read_to_the_end(url, keys, 0)
+            if theirs != given and theirs != await self._as_of(giver, keys, revision):
+                unlike.append(url)
+                raise OutvotedError(giver, url)
+
+        if not (others := [url for url in self._urls if url != giver]):
+            return
+        try:
+            winner, _ = await first_answer(
+                [functools.partial(ask, url) for url in others], PATIENCE_S, timeout_s
+            )
+        except UnavailableError as error:
+            if unlike:
+                log.error("etcd at %s has a damaged copy, or etcd at %s has", giver, " and ".join(unlike))
+                raise OutvotedError(giver, unlike[0]) from error
+            if self._listing is None or self._listing.done():
+                self._listing = asyncio.create_task(self._meet_new_voters())
+            raise UnavailableError(f"no second etcd member confirms the answer: {error}") from error
+        self._urls.sort(key=lambda url: url != others[winner])
+
+    def close(self) -> None:
+        for task in filter(None, (self._listing, *self._calls)):
+            task.cancel()
+
+    async def _as_of(self, url: str, keys: Sequence[str], revision: int) -> Checksums | None:
+        """None if it has skipped a commit, and so has not reached that revision."""
+        latest, checksums = await self._read_to_the_end(url, keys, 0)
+        if latest > revision:
+            _, checksums = await self._read_to_the_end(url, keys, revision)
+        return checksums if latest >= revision else None
+
+    async def _read_to_the_end(self, url: str, keys: Sequence[str], revision: int) -> tuple[int, Checksums]:
+        """To cancel a call would close its connection."""
+        self._calls.add(call := asyncio.ensure_future(self._read(url, keys, revision)))
+        call.add_done_callback(self._forget)
+        await asyncio.wait([call])
+        return call.result()
+
+    def _forget(self, call: asyncio.Future[tuple[int, Checksums]]) -> None:
+        self._calls.remove(call)
+        if not call.cancelled():
+            call.exception()  # A loser's failure would be logged if unread.
+
+    async def _meet_new_voters(self) -> None:
+        """While seats move, the quorum may rest on a member that this server's bundle does not name."""
+        voters = await self._list_voters()
+        self._urls += [url for url in voters.values() if url not in self._urls]
