@@ -34,6 +34,10 @@ servers:
 agents: {}
 
 agentDefaults:
+  # A kubernetes.io/tls Secret for the agent's ports. By default, the one that `switchback kubernetes` makes.
+  certificateSecret: ""
+  # Plain HTTP, for a service mesh that encrypts by itself.
+  noTls: false
   storage: 2Gi
   storageClass: ""
   resources:

@@ -19,8 +19,11 @@ scrape_configs:
       - targets: ["s1.example:7401", "s2.example:7401", "s3.example:7401"]
 
   - job_name: switchback-agent
+    scheme: https
     authorization:
       credentials_file: agent-token
+    tls_config:
+      ca_file: agent-authority.pem
     static_configs:
       # Each agent's --monitor or --listen address.
       - targets: ["cache-1.example:8017"]

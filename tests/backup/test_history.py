@@ -7,11 +7,13 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+from switchback.backup.folder import BackupFolder
 from switchback.cli.client import Client
 from switchback.deploy.remote import fetch
 from switchback.metadata import audit_trail
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.changes import end_by_restore
+from switchback.schedule.versions import decode_history
 from switchback.wording.edits import describe_version
 from tests.fleet.test_live import create
 from tests.reports import logs
@@ -118,3 +120,12 @@ async def test_a_mark_never_shows_the_token_in_a_sources_name(tmp_path):
 def test_a_restore_denies_only_what_no_node_can_have_run(restored_s, ending):
     history = end_by_restore(logs.history(), {}, logs.T0 + restored_s * logs.S)
     assert describe_version(history, history.versions[0]).endswith(ending)
+
+
+def test_a_backup_has_no_webhook(one_server, cli, tmp_path):
+    experiment = create("eviction", {}, {}, block_us=60_000_000, blocks=600, lead_us=3_000_000_000)
+    edit = {"experiment": experiment, "webhook": "https://hooks.invalid/secret"}
+    assert Client().post("/v1/experiments/eviction/edit", edit)["webhook_changed"]
+    cli("backup", tmp_path / "backup")
+    saved = decode_history(BackupFolder(tmp_path / "backup").load().snapshot.entries["experiments/eviction"])
+    assert (saved.experiment.seed, saved.webhook) == (experiment.seed, "")

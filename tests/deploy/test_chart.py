@@ -2,6 +2,7 @@
 
 import base64
 import json
+import socket
 import ssl
 import subprocess
 from contextlib import suppress
@@ -70,6 +71,10 @@ def test_the_chart_runs_an_experiment_read_only_with_renewed_certificates(bare_r
     rig.create(block="4s", clusters=("a",))
     until(lambda: cache.policy() == LFU)
     assert {shown(pod, 7401) for pod in SERVERS} == {first.certificate}
+    trusted = base64.b64decode(api.call(f"{SECRETS}/switchback-nodes")["data"]["authority.pem"]).decode()
+    with socket.create_connection((kubelet.addresses["switchback-agent-a-0"], 8016)) as connection:
+        caller = ssl.create_default_context(cadata=trusted)
+        caller.wrap_socket(connection, server_hostname="switchback-agent-a.lab.svc").close()
 
     second, secret = certificate_secret(authority)
     api.call(f"{SECRETS}/own", secret, "PUT")

@@ -1,5 +1,6 @@
 """Changes to what is trusted, and long lists of authorities."""
 
+import asyncio
 import ssl
 import threading
 from contextlib import suppress
@@ -7,27 +8,22 @@ from socket import create_server
 
 import msgspec
 import pytest
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes
-from cryptography.hazmat.primitives.asymmetric import rsa
-from cryptography.hazmat.primitives.serialization import (
-    Encoding,
-    NoEncryption,
-    PrivateFormat,
-    load_pem_private_key,
-)
 
 from switchback.deploy import rotation
-from switchback.deploy.certificates import issue, new_authority
+from switchback.deploy.admission import write_admitted
+from switchback.deploy.certificates import issue, issue_for_agents, new_authority
 from switchback.deploy.install import Install
 from switchback.deploy.kubernetes import fitted, secrets_of, servers_of
-from switchback.deploy.launcher import Launcher
-from switchback.deploy.machines import make_bundles
+from switchback.deploy.machines import make_bundles, parse_server
 from switchback.deploy.manifest import Manifest
-from switchback.deploy.work_dir import linked_bundle
+from switchback.deploy.ports import free_ports
+from switchback.deploy.remote import fetch
+from switchback.errors import UnavailableError
 from switchback.node.spool.orphans import cluster_spools_path
 from switchback.segments.bucket import Bucket
+from tests.deploy.test_changes import run_machine
 from tests.storage.tls import Tls
+from tests.waiting import until
 
 SERVERS = servers_of("switchback", "lab", 3)
 
@@ -94,29 +90,46 @@ def test_the_secrets_fit_though_the_store_is_trusted_through_a_systems_whole_lis
     assert len(msgspec.json.encode(secrets_of(install, "switchback", "lab"))) < 256 << 10
 
 
-async def test_a_launcher_shows_a_renewed_certificate_whose_key_is_of_another_type(tmp_path):
-    authority, files = new_authority(), (tmp_path / "tls.crt", tmp_path / "tls.key")
-    make_bundles(install := Install(tmp_path / "prod"), SERVERS, own_authority=authority.certificate)
-    old, key = issue(authority, SERVERS[0].host), rsa.generate_private_key(65537, 2048)
-    files[0].write_text(old.certificate), files[1].write_text(old.key)
-    launcher = Launcher(
-        linked_bundle(install.bundle(SERVERS[0].name), tmp_path / "work", files), tmp_path, ""
-    )
+def test_only_the_install_s_servers_can_open_etcd_or_a_launcher(install, tmp_path_factory):
+    shared, ports = new_authority(), []
+    for _ in range(3):
+        ports.append(free_ports(ports))
+    servers = [parse_server(f"s{n}=127.0.0.1:{port}") for n, port in enumerate(ports, 1)]
+    manifest = make_bundles(install, servers, own_authority=shared.certificate)
+    for server in servers:
+        run_machine(install, server.name)
+    install.wait_ready([server.name for server in servers])
 
-    like = x509.load_pem_x509_certificate(old.certificate.encode())
-    dates = (each.replace(tzinfo=None) for each in (like.not_valid_before_utc, like.not_valid_after_utc))
-    draft = x509.CertificateBuilder(
-        like.issuer, like.subject, key.public_key(), 7, *dates, [*like.extensions]
-    )
-    new = draft.sign(load_pem_private_key(authority.key.encode(), None), hashes.SHA256())
-    files[0].write_bytes(new.public_bytes(Encoding.PEM))
-    files[1].write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
-    await launcher._renewed()
+    def showing(identity):
+        (file := tmp_path_factory.mktemp("caller") / "identity").write_text(
+            identity.certificate + identity.key
+        )
+        (tls := install.config.tls()).load_cert_chain(file)
+        return tls
 
-    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
-    caller = launcher._tls.wrap_bio(down, up, server_hostname="switchback")
-    ends = caller, launcher._serving_tls.wrap_bio(up, down, server_side=True)
-    for end in 3 * ends:
-        with suppress(ssl.SSLWantReadError):
-            end.do_handshake()
-    assert {end.getpeercert(binary_form=True) for end in ends} == {new.public_bytes(Encoding.DER)}
+    strangers = issue(shared, "127.0.0.1"), issue_for_agents(manifest.authority, "127.0.0.1")
+    for url in (
+        server.etcd_url + "/version",
+        server.etcd_peer_url + "/version",
+        server.launcher_url + "/state",
+    ):
+        until(lambda url=url: fetch(showing(manifest.identities["s1"]), url))
+        for stranger in strangers:
+            with pytest.raises(UnavailableError):
+                fetch(showing(stranger), url)
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+async def test_a_member_that_still_shows_the_operator_s_certificate_is_let_in(tmp_path, is_old):
+    own, serving = new_authority(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    async with await asyncio.start_server(
+        lambda _, writer: writer.close(), "127.0.0.1", 0, ssl=serving
+    ) as other:
+        port = other.sockets[0].getsockname()[1] - 2
+        servers = [parse_server(f"s{n}=127.0.0.{n}:{port}") for n in (1, 2, 3)]
+        manifest = make_bundles(install := Install(tmp_path), servers, own_authority=own.certificate)
+        shown = issue(own, "127.0.0.1") if is_old else manifest.identities["s1"]
+        (tmp_path / "shown").write_text(shown.certificate + shown.key)
+        serving.load_cert_chain(tmp_path / "shown")
+        await asyncio.to_thread(write_admitted, bundle := install.bundle("s2"))
+    assert bundle.admitted_file.read_text() == manifest.private_authority + own.certificate * is_old

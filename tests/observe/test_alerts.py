@@ -9,7 +9,7 @@ from tests.observe.asking import DOCS, EXAMPLES, promtool
 
 def test_the_configuration_is_valid_and_the_alerts_fire_when_they_should(tmp_path):
     folder = shutil.copytree(EXAMPLES, tmp_path / "prometheus")
-    for name in "reader-token", "agent-token", "authority.pem":
+    for name in "reader-token", "agent-token", "agent-authority.pem", "authority.pem":
         (folder / name).touch()
     promtool("check", "config", "prometheus.yml", cwd=folder)
     promtool("test", "rules", "alerts_test.yml", cwd=folder)

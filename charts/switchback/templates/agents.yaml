@@ -4,6 +4,7 @@
 {{- $pod := dict "root" $ "own" $own }}
 {{- $labels := printf "%s\napp.kubernetes.io/component: agent\nswitchback/agent: %q" (include "switchback.labels" $) $key }}
 {{- $otlp := join " " $own.args | regexFind "--otlp[ =][^ ]+" | regexFind "[0-9]+$" }}
+{{- $scheme := ternary "HTTP" "HTTPS" (not (not $own.noTls)) }}
 ---
 apiVersion: v1
 kind: Service
@@ -16,7 +17,7 @@ spec:
   ports:
     - {name: http, port: 8016}
     {{- with $otlp }}
-    - {name: otlp, port: {{ . }}, appProtocol: http}
+    - {name: otlp, port: {{ . }}, appProtocol: {{ lower $scheme }}}
     {{- end }}
 ---
 # A StatefulSet never runs two at once, and gives the next agent the last one's spool.
@@ -43,6 +44,12 @@ spec:
             - --name={{ $name }}
             - --state-dir=/var/lib/switchback
             - "{{ if $own.listen }}--listen{{ else }}--monitor{{ end }}=[::]:8016"
+            {{- if $own.noTls }}
+            - --no-tls
+            {{- else }}
+            - --certificate=/etc/switchback-tls/tls.crt
+            - --key=/etc/switchback-tls/tls.key
+            {{- end }}
             {{- range $own.args }}
             - {{ quote . }}
             {{- end }}
@@ -60,15 +67,24 @@ spec:
             - {name: otlp, containerPort: {{ . }}}
             {{- end }}
           livenessProbe:
-            httpGet: {port: http, path: /health/live}
+            httpGet: {port: http, path: /health/live, scheme: {{ $scheme }}}
             initialDelaySeconds: 15
             timeoutSeconds: 5
           readinessProbe:
-            httpGet: {port: http, path: /health/ready}
+            httpGet: {port: http, path: /health/ready, scheme: {{ $scheme }}}
           volumeMounts:
             - {name: config, mountPath: /etc/switchback, readOnly: true}
             - {name: data, mountPath: /var/lib/switchback}
+            {{- if not $own.noTls }}
+            - {name: tls, mountPath: /etc/switchback-tls, readOnly: true}
+            {{- end }}
       volumes:
+        {{- if not $own.noTls }}
+        - name: tls
+          secret:
+            secretName: {{ $own.certificateSecret | default (printf "%s-agents" $.Release.Name) | quote }}
+            defaultMode: 0440
+        {{- end }}
         - name: config
           secret: {secretName: {{ $.Release.Name }}-nodes, defaultMode: 0440}
   volumeClaimTemplates: {{- include "switchback.claim" $own | nindent 4 }}

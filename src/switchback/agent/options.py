@@ -1,5 +1,6 @@
 """What the command line gave the agent."""
 
+import ssl
 from pathlib import Path
 from typing import NamedTuple
 
@@ -32,6 +33,8 @@ class Options(NamedTuple):
     token: str | None
     scraping: Scraping | None = None
     otlp: tuple[str, int] | None = None
+    tls: ssl.SSLContext | None = None
+    """For the ports that are not on loopback."""
 
     @property
     def timeout_s(self) -> float:

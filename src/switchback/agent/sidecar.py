@@ -9,7 +9,9 @@ import resource
 import shutil
 import signal
 import socket
+import ssl
 from concurrent.futures import ThreadPoolExecutor
+from ipaddress import ip_address
 from pathlib import Path
 
 from aiohttp import web
@@ -227,19 +229,25 @@ async def _listen(
     receiver: Receiver | None,
 ) -> None:
     for address, routes, option, announcement in (
-        (options.listen, port.routes(), "--listen", "Listening on http://%s for apps."),
-        (options.monitor, list[web.RouteDef](), "--monitor", "Serving http://%s for health and metrics."),
+        (options.listen, port.routes(), "--listen", "Listening on %s for apps."),
+        (options.monitor, list[web.RouteDef](), "--monitor", "Serving %s for health and metrics."),
     ):
         if address:
             app = application(monitor.beside(routes), options.token, monitor.statuses)
             listener = _bind(*address, option)
-            await listening.enter_async_context(serving(app, listener))
-            log.info(announcement, address_of(*listener.getsockname()[:2]))
+            tls = None if ip_address(address[0]).is_loopback else options.tls
+            await listening.enter_async_context(serving(app, listener, tls))
+            log.info(announcement, _url_of(listener, tls))
     if options.otlp and receiver:
         listener = _bind(*options.otlp, "--otlp")
         app = application(receiver.routes(), options.token, monitor.statuses, refusal)
-        await listening.enter_async_context(serving(app, listener, idle_s=LINE_KEPT_S))
-        log.info("Taking OTLP at http://%s/v1/metrics.", address_of(*listener.getsockname()[:2]))
+        tls = None if ip_address(options.otlp[0]).is_loopback else options.tls
+        await listening.enter_async_context(serving(app, listener, tls, LINE_KEPT_S))
+        log.info("Taking OTLP at %s/v1/metrics.", _url_of(listener, tls))
+
+
+def _url_of(listener: socket.socket, tls: ssl.SSLContext | None) -> str:
+    return f"{'https' if tls else 'http'}://{address_of(*listener.getsockname()[:2])}"
 
 
 async def _until_stopped(stopped: asyncio.Event, state_dir: StateDir) -> OSError | None:

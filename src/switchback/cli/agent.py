@@ -7,6 +7,7 @@ import re
 import shlex
 import shutil
 import socket
+import ssl
 from pathlib import Path
 
 import click
@@ -26,6 +27,7 @@ from switchback.errors import InputError
 from switchback.schedule.durations import format_duration, parse_duration_us
 from switchback.schedule.selectors import parse_matchers
 from switchback.service.logs import add_fields, start_logging
+from switchback.service.renewing import RenewingTls
 from switchback.wire.limits import check_cluster_name, check_label
 from switchback.wire.source_names import without_secrets
 from switchback.wire.vouch import CacheState
@@ -66,6 +68,14 @@ TOKEN_VARIABLE = "SWITCHBACK_AGENT_TOKEN"
 @click.option("--otlp", metavar="[IP:]PORT", help="Take OpenTelemetry metrics over HTTP, usually on 4318.")
 @click.option("--listen", metavar="[IP:]PORT", help="Serve OFREP and record calls, by default on loopback.")
 @click.option("--monitor", metavar="[IP:]PORT", help="Serve only health and metrics. --listen has them too.")
+@click.option("--certificate", type=Path, help="In PEM, for the ports that are not on loopback.")
+@click.option("--key", type=Path, help="The certificate's key, if it is in another file.")
+@click.option(
+    "--no-tls",
+    is_flag=True,
+    envvar="SWITCHBACK_AGENT_NO_TLS",
+    help="Serve plain HTTP off loopback, for a network that encrypts by itself.",
+)
 @click.option(
     "--poll",
     metavar="TIME",
@@ -99,6 +109,9 @@ def agent(
     otlp: str | None,
     listen: str | None,
     monitor: str | None,
+    certificate: Path | None,
+    key: Path | None,
+    no_tls: bool,
     poll: str | None,
     timeout: str,
     converges_within: str | None,
@@ -134,6 +147,7 @@ def agent(
     address = _address("--listen", listen) if listen else None
     monitored = _address("--monitor", monitor) if monitor else None
     exported = _address("--otlp", otlp) if otlp else None
+    tls = _tls([each[0] for each in (address, monitored, exported) if each], certificate, key, no_tls)
     name = name or _default_name(target, address or exported)
     config = load_config(None)
     if retire:
@@ -146,7 +160,7 @@ def agent(
     add_fields(cluster=cluster, agent=name)
     token = os.environ.get(TOKEN_VARIABLE) or None
     options = Options(config, cluster, name, state_dir, target, poll_us, hits, address, monitored, token)
-    sidecar.run(options._replace(scraping=scraping, otlp=exported))
+    sidecar.run(options._replace(scraping=scraping, otlp=exported, tls=tls))
 
 
 def _scraping(
@@ -232,6 +246,20 @@ def _address(option: str, listen: str) -> tuple[str, int]:
     if not (local or os.environ.get(TOKEN_VARIABLE)):
         raise InputError(f"Others could reach {host}. Listen on loopback, or set ${TOKEN_VARIABLE}.")
     return host, number
+
+
+def _tls(hosts: list[str], certificate: Path | None, key: Path | None, no_tls: bool) -> ssl.SSLContext | None:
+    exposed = [host for host in hosts if not ipaddress.ip_address(host).is_loopback]
+    if key and not certificate:
+        raise InputError("--key needs --certificate.")
+    if exposed and not (certificate or no_tls):
+        raise InputError(
+            f"Callers of {exposed[0]} would send the agent's token in clear. Give --certificate and --key, "
+            "or listen on loopback. If the network encrypts by itself, as a service mesh does, give --no-tls."
+        )
+    if certificate and not exposed:
+        raise InputError("Ports on loopback have no TLS, so --certificate needs one on another address.")
+    return RenewingTls(certificate, key or certificate) if certificate else None
 
 
 def _default_name(target: Spec | Deployment | None, address: tuple[str, int] | None) -> str:

@@ -19,6 +19,8 @@ AWAIT_RESTORE = "await-restore"
 """A file in a server's data folder. A new install that starts with it admits no node until it is restored."""
 HAD_DATA = "had-data"
 """A file in a bundle, which names the folder in which its server last held the install's metadata."""
+OWN_AUTHORITY = "The operator's own:\n"
+"""A line in a bundle's `authority.pem`, after the install's authorities. Readers of PEM skip it."""
 FIXED_PORTS = 5
 PORTS_PER_SERVER = 20
 """Those after the fixed ones are for workers."""
@@ -78,6 +80,15 @@ class Bundle:
         return self.folder / "authority.pem"
 
     @property
+    def admitted_file(self) -> Path:
+        """The authorities whose certificates etcd and the launcher let in. See `admission`."""
+        return (
+            self.folder / "admitted.pem"
+            if OWN_AUTHORITY in self.authority_file.read_text()
+            else self.authority_file
+        )
+
+    @property
     def identity_file(self) -> Path:
         """The server's key and certificate, in one file so that they change together."""
         return self.folder / "identity.pem"
@@ -89,7 +100,7 @@ class Bundle:
 
     @property
     def shown_files(self) -> tuple[Path, Path]:
-        """The certificate that the server shows, and its key."""
+        """The certificate that the server shows to nodes and users, and its key."""
         return self.own_files if self.own_files[0].is_symlink() else (self.identity_file, self.identity_file)
 
     @property
@@ -121,9 +132,10 @@ class Bundle:
 
     def tls(self, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.SSLContext:
         """Each side must show a server's certificate."""
+        is_calling = purpose is ssl.Purpose.SERVER_AUTH
         try:
-            context = trusting(purpose, cafile=self.authority_file)
-            context.load_cert_chain(*self.shown_files)
+            context = trusting(purpose, cafile=self.authority_file if is_calling else self.admitted_file)
+            context.load_cert_chain(self.identity_file)
         except OSError as error:
             raise InputError(f"Cannot use the certificates in {self.folder}: {error}") from error
         context.verify_mode = ssl.CERT_REQUIRED
@@ -149,6 +161,7 @@ class Bundle:
             authority_file=str(self.authority_file),
             certificate_file=str(self.shown_files[0]),
             key_file=str(self.shown_files[1]),
+            identity_file=str(self.identity_file),
             server_token=machine.server_token,
             first_tokens=machine.first_tokens,
             install=machine.install,

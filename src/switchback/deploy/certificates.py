@@ -44,16 +44,24 @@ def new_authority() -> Identity:
 
 def issue(authority: Identity, *hosts: str) -> Identity:
     """A certificate for both ends of a connection."""
+    uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    return _issue(authority, "Switchback server", uses, TLS_NAME, *hosts)
+
+
+def issue_for_agents(authority: Identity, *hosts: str) -> Identity:
+    """It can neither pass for a server's, nor open etcd."""
+    return _issue(authority, "Switchback agent", [ExtendedKeyUsageOID.SERVER_AUTH], *hosts)
+
+
+def _issue(authority: Identity, holder: str, uses: list[x509.ObjectIdentifier], *hosts: str) -> Identity:
     signer = load_pem_private_key(authority.key.encode(), None)
     assert isinstance(signer, ec.EllipticCurvePrivateKey)
     key = ec.generate_private_key(ec.SECP256R1())
     names = [
-        x509.IPAddress(ipaddress.ip_address(host)) if is_ip(host) else x509.DNSName(host)
-        for host in (TLS_NAME, *hosts)
+        x509.IPAddress(ipaddress.ip_address(host)) if is_ip(host) else x509.DNSName(host) for host in hosts
     ]
-    uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     draft = (
-        _draft(_name("Switchback server"), key, authority=False)
+        _draft(_name(holder), key, authority=False)
         .issuer_name(x509.load_pem_x509_certificate(authority.certificate.encode()).subject)
         .add_extension(x509.SubjectAlternativeName(names), critical=False)
         .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
@@ -75,22 +83,17 @@ def check_own_certificate(certificate: Path, key: Path, authority: Path, host: s
     """Shake hands with itself, under each name by which a server is called."""
     try:
         ends = [trusting(purpose, cafile=authority) for purpose in ssl.Purpose]
-        for end in ends:
-            end.load_cert_chain(certificate, key)
-            end.verify_mode = ssl.CERT_REQUIRED
+        ends[1].load_cert_chain(certificate, key)
         for name in TLS_NAME, host:
             up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
             caller = ends[0].wrap_bio(down, up, server_hostname=name)
             for side in 3 * (caller, ends[1].wrap_bio(up, down, server_side=True)):
                 with suppress(ssl.SSLWantReadError):
                     side.do_handshake()
-        subject = x509.load_pem_x509_certificate(certificate.read_bytes()).subject
-        if subject.get_attributes_for_oid(NameOID.COMMON_NAME):
-            raise ValueError("it has a common name, which etcd takes for a user's")
     except (OSError, ValueError) as error:
         raise InputError(
-            f"Cannot use {certificate} with {key}: {error}. It needs the names {TLS_NAME} and {host}, no "
-            "common name, both server and client authentication, and an authority that was given as --trust."
+            f"Cannot use {certificate} with {key}: {error}. It needs the names {TLS_NAME} and {host}, "
+            "server authentication, and an authority that was given as --trust."
         ) from error
 
 

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from switchback.deploy.bundle import Server
+from switchback.deploy.certificates import issue_for_agents
 from switchback.deploy.install import Install
 from switchback.deploy.machines import DEFAULT_PORT
 from switchback.errors import InputError
@@ -62,7 +63,7 @@ def _vouch(certificates: list[str], bucket: Bucket) -> bool:
 
 
 def secrets_of(install: Install, release: str, namespace: str) -> dict[str, Any]:
-    """For `kubectl apply`. Neither has the authority's key, or a token that can read or change anything."""
+    """For `kubectl apply`. None has the authority's key, or a token that can read or change anything."""
     manifest, config = install.manifest(), install.config
     bundles = {
         f"{server.name}.{file.name}": file.read_bytes()
@@ -75,7 +76,10 @@ def secrets_of(install: Install, release: str, namespace: str) -> dict[str, Any]
             replace(config, reader_token="", admin_token="", halt_token=msgspec.UNSET)
         ),
         "agent-token": hashlib.sha256(b"agent-token" + config.node_token.encode()).hexdigest().encode(),
+        "authority.pem": manifest.trusted.encode(),
     }
+    shown = issue_for_agents(manifest.authority, f"*.{namespace}.svc", f"*.{namespace}.svc.cluster.local")
+    agents = {"tls.crt": shown.certificate.encode(), "tls.key": shown.key.encode()}
     items = [
         {
             "apiVersion": "v1",
@@ -83,7 +87,7 @@ def secrets_of(install: Install, release: str, namespace: str) -> dict[str, Any]
             "metadata": {"name": f"{release}-{suffix}", "namespace": namespace},
             "data": {key: base64.b64encode(content).decode() for key, content in files.items()},
         }
-        for suffix, files in (("servers", bundles), ("nodes", nodes))
+        for suffix, files in (("servers", bundles), ("nodes", nodes), ("agents", agents))
     ]
     return {"apiVersion": "v1", "kind": "List", "items": items}
 

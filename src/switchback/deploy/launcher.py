@@ -18,6 +18,7 @@ import msgspec
 from aiohttp import web
 
 from switchback.deploy import processes
+from switchback.deploy.admission import write_admitted
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.claims import claim
@@ -29,7 +30,6 @@ from switchback.deploy.etcd.lookout import Lookout
 from switchback.deploy.etcd.maintenance import EtcdMaintenance
 from switchback.deploy.etcd.vacancy import Vacancies
 from switchback.deploy.ports import check_free
-from switchback.deploy.renewable import RenewableTls
 from switchback.deploy.state import State
 from switchback.deploy.zones import ZONE_VARIABLE, checked_zone
 from switchback.durable import make_folder, write_secret
@@ -51,8 +51,6 @@ class Launcher:
         machine = bundle.machine()
         self._me, self._members = machine.server, machine.members
         self._own_identity = tuple(file.read_bytes() for file in bundle.shown_files)
-        self._tls = RenewableTls(bundle.tls)
-        self._serving_tls = RenewableTls(functools.partial(bundle.tls, ssl.Purpose.CLIENT_AUTH))
         self._fingerprint = bundle.fingerprint()
         self._server_failures = 0
         zone = os.environ.get(ZONE_VARIABLE, "")
@@ -67,7 +65,7 @@ class Launcher:
         stopping = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stopping.set)
-        async with HttpClient(self._tls, connect_timeout_s=2) as http:
+        async with HttpClient(self._bundle.tls(), connect_timeout_s=2) as http:
             admin = EtcdAdmin(http)
             duties = [self._trim_log, self._end_if_moved, self._note_data]
             if self._me.etcd:
@@ -104,6 +102,7 @@ class Launcher:
         make_folder(self._data)
         if self._settings.await_restore:
             self._bundle.had_data_file.unlink(missing_ok=True)
+        write_admitted(self._bundle)
         write_secret(self._bundle.settings_file, msgspec.toml.encode(self._settings))
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (min(most, 1 << 20), most))
@@ -118,7 +117,8 @@ class Launcher:
             app.router.add_get("/view", self._view)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
-        await web.SockSite(runner, bind(self._bind, self._me.port + 2), ssl_context=self._serving_tls).start()
+        tls = self._bundle.tls(ssl.Purpose.CLIENT_AUTH)
+        await web.SockSite(runner, bind(self._bind, self._me.port + 2), ssl_context=tls).start()
         return runner
 
     async def _state(self, request: web.Request) -> web.Response:
@@ -190,7 +190,7 @@ class Launcher:
             await asyncio.sleep(RESTART_PAUSE_S * min(max(1, self._server_failures - 1), 10))
 
     async def _renewed(self) -> None:
-        """Return once the operator's certificate has been replaced by a good one. etcd notices by itself."""
+        """Return once the operator's certificate has been replaced by a good one."""
         certificate, key = self._bundle.own_files
         if not certificate.is_symlink():
             await asyncio.Event().wait()
@@ -200,8 +200,6 @@ class Launcher:
             try:
                 if (found := (certificate.read_bytes(), key.read_bytes())) != self._own_identity:
                     check_own_certificate(certificate, key, self._bundle.authority_file, self._me.host)
-                    self._tls.renew()
-                    self._serving_tls.renew()
                     break
             except (OSError, InputError) as error:
                 log.error("the certificate cannot be renewed: %s", error)

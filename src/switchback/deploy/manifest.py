@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from switchback.api.credentials import new_token, token_hash
 from switchback.config import ClientConfig, install_key, load_config, with_install_key
-from switchback.deploy.bundle import Bundle, Machine, Server
+from switchback.deploy.bundle import OWN_AUTHORITY, Bundle, Machine, Server
 from switchback.deploy.certificates import Identity, issue, new_authority
 from switchback.deploy.initializing import UNINITIALIZED
 from switchback.deploy.zones import check_zones, seated
@@ -61,9 +61,13 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         return tuple(server for server in self.servers if server.etcd)
 
     @property
-    def trusted(self) -> str:
+    def private_authority(self) -> str:
         upcoming = self.next_authority.certificate if self.next_authority else ""
-        return self.authority.certificate + upcoming + (self.old_authority or "") + self.own_authority
+        return self.authority.certificate + upcoming + (self.old_authority or "")
+
+    @property
+    def trusted(self) -> str:
+        return self.private_authority + self.own_authority
 
     def with_key_fixed(self) -> Self:
         """Call it before any change to what is trusted, so that clients still find their spools."""
@@ -127,7 +131,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         )
         identity = self.identities[server.name]
         make_folder(bundle.folder)
-        write_secret(bundle.authority_file, self.trusted.encode())
+        own = self.own_authority and OWN_AUTHORITY + self.own_authority
+        write_secret(bundle.authority_file, (self.private_authority + own).encode())
         write_secret(bundle.identity_file, (identity.certificate + identity.key).encode())
         write_secret(bundle.machine_file, msgspec.toml.encode(machine))
 

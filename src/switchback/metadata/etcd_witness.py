@@ -1,10 +1,10 @@
 """A second member's word for each answer.
 
-Every member applies a commit's compares to its own copy of the keys. So one with a damaged key can skip a commit
-that the others made, or make one that they refused. Its entries are then wrong, though they fit their checksums.
+Every member applies a commit's compares to its own copy of the keys. So one with a damaged key can skip a
+commit that the others made, or make one that they refused. Its entries are then wrong, with good checksums.
 
-After each answer, another member therefore reads the same keys' checksums, which carry their revisions. If those
-are not as answered, somebody may have written since. The first member must then have the same at that revision.
+After each answer, another member therefore reads the same keys' checksums and their revisions. If those are
+not as answered, somebody may have written since. The first member must then have the same at that revision.
 """
 
 import asyncio

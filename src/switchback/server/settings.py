@@ -33,8 +33,10 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     zone: str = ""
     authority_file: str
     certificate_file: str
-    """Serves both ports, and is the client certificate for etcd."""
+    """Serves both ports."""
     key_file: str
+    identity_file: str = ""
+    """The client certificate for etcd, with its key."""
     server_token: str
     """Shared by the servers, for their calls to each other."""
     first_tokens: dict[str, str] = {}
@@ -72,5 +74,6 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     def calling_tls(self) -> ssl.SSLContext:
         context = trusting(cafile=self.authority_file)
         context.set_ecdh_curve(TLS_CURVE)
-        context.load_cert_chain(self.certificate_file, self.key_file)
+        if self.identity_file:
+            context.load_cert_chain(self.identity_file)
         return context

@@ -50,7 +50,7 @@ class Etcd(NamedTuple):
         """`peers` (comma-separated URLs by name) and `new` matter only to a member with no log."""
         me = (machine := bundle.machine()).server
         experimental = "experimental-" if self.version < (3, 6) else ""
-        certificate, key = bundle.shown_files
+        certificate = key = bundle.identity_file
         flags = {
             "name": me.name,
             "data-dir": data_dir,
@@ -61,11 +61,12 @@ class Etcd(NamedTuple):
             "initial-cluster": ",".join(f"{name}={url}" for name in peers for url in peers[name].split(",")),
             "initial-cluster-state": "new" if new else "existing",
             "initial-cluster-token": machine.install,
+            "trusted-ca-file": bundle.admitted_file,  # It overrides the one in `etcd_mark`.
             "client-cert-auth": "true",
             "cert-file": certificate,
             "key-file": key,
             "peer-client-cert-auth": "true",
-            "peer-trusted-ca-file": bundle.authority_file,
+            "peer-trusted-ca-file": bundle.admitted_file,
             "peer-cert-file": certificate,
             "peer-key-file": key,
             # Only servers hold certificates, and their calls may leave from any of their addresses.

@@ -1,19 +1,21 @@
 """Routes behind `switchback backup`, which needs an admin, and `switchback restore`, which needs a server."""
 
 import asyncio
+import contextlib
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
 from switchback.api.backup import MAX_BYTES, Snapshot, Wanted
-from switchback.errors import InputError, UnavailableError
+from switchback.errors import FormatError, InputError, UnavailableError
 from switchback.ledger.seal import LATEST_FORMAT
 from switchback.log.chain import HEADS
 from switchback.log.retention import RETENTION
 from switchback.metadata.audit_trail import ACTS
 from switchback.metadata.store import MetaStore
 from switchback.metadata.transaction import Transaction
+from switchback.schedule.versions import decode_history
 from switchback.segments import pack as packs
 from switchback.segments.replicated.https import ROOT
 from switchback.segments.store import Ref, SegmentStore
@@ -36,11 +38,19 @@ class _Reader(msgspec.Struct, frozen=True):
     """The latest ledger format that the caller knows. It must read checkpoints to find what they lead to."""
 
 
+def _without_webhook(stored: bytes) -> bytes:
+    """Its address is often a secret. A restore ends every experiment, so none needs it."""
+    with contextlib.suppress(FormatError):
+        if (history := decode_history(stored)).webhook:
+            return msgspec.structs.replace(history, webhook="").stored()
+    return stored
+
+
 def routes(catalog: Catalog, meta: MetaStore, store: SegmentStore, install: str) -> list[web.RouteDef]:
     requests, reads = asyncio.Semaphore(REQUESTS_AT_ONCE), asyncio.Semaphore(READS_AT_ONCE)
 
     async def snapshot(request: web.Request, query: _Reader) -> Snapshot:
-        """The metadata at one revision. It needs an admin."""
+        """The metadata at one revision, without webhooks. It needs an admin."""
         require_admin(request)
         if query.reads_format < LATEST_FORMAT:
             raise InputError(
@@ -55,7 +65,11 @@ def routes(catalog: Catalog, meta: MetaStore, store: SegmentStore, install: str)
             restored_us=restoration.at_us,
             revision=restoration.revisions_before + outcome.revision,
             at_us=catalog.known_now().high_us,
-            entries={key: entry.value for key, entry in outcome.entries.items() if key != RESTORE},
+            entries={
+                key: _without_webhook(entry.value) if key.startswith(EXPERIMENTS) else entry.value
+                for key, entry in outcome.entries.items()
+                if key != RESTORE
+            },
         )
 
     async def read(ref: Ref, zeros_if_lost: bool) -> bytes:
