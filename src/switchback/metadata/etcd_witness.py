@@ -52,17 +52,21 @@ class Witnesses:
 
         if not (others := [url for url in self._urls if url != giver]):
             return
-        try:
-            winner, _ = await first_answer(
-                [functools.partial(ask, url) for url in others], PATIENCE_S, timeout_s
-            )
-        except UnavailableError as error:
-            if unlike:
-                log.error("etcd at %s has a damaged copy, or etcd at %s has", giver, " and ".join(unlike))
-                raise OutvotedError(giver, unlike[0]) from error
-            if self._listing is None or self._listing.done():
-                self._listing = asyncio.create_task(self._meet_new_voters())
-            raise UnavailableError(f"no second etcd member confirms the answer: {error}") from error
+        asks, now_s = [functools.partial(ask, url) for url in others], asyncio.get_running_loop().time
+        deadline_s = now_s() + timeout_s
+        while True:  # A change of leader fails the reads that are under way.
+            try:
+                winner, _ = await first_answer(asks, PATIENCE_S, deadline_s - now_s())
+                break
+            except UnavailableError as error:
+                if unlike:
+                    log.error("etcd at %s has a damaged copy, or etcd at %s has", giver, " and ".join(unlike))
+                    raise OutvotedError(giver, unlike[0]) from error
+                if now_s() + 2 * PATIENCE_S >= deadline_s:
+                    if self._listing is None or self._listing.done():
+                        self._listing = asyncio.create_task(self._meet_new_voters())
+                    raise UnavailableError(f"no second etcd member confirms the answer: {error}") from error
+            await asyncio.sleep(PATIENCE_S)
         self._urls.sort(key=lambda url: url != others[winner])
 
     def close(self) -> None:
