@@ -14,7 +14,7 @@ A restored store counted its revisions from 1, so the old one was above the note
 
 ## Fix
 
-A store that awaits a restore counts on from the note. One that merely starts empty does not, since its disk may only be missing.
+The note counts on across restores. At first an empty store did so from its start, which [refused sound data](latest-data-refused.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# The only server refuses its latest data as an older copy (open)
+# The only server refused its latest data as an older copy
 
 ## Found by
 
@@ -11,16 +11,15 @@ release's `restore`, and was upgraded again. Both remedies that the refusal name
 
 ## Cause
 
-The bundle's `had-revision` does not name its store. An empty store that awaits a restore raises it, and 0.6.0 leaves it in place while the
+The bundle's `had-revision` did not name its store. An empty store that awaited a restore raised it, and 0.6.0 leaves it in place while the
 restored store counts from 1.
 
 ## Fix
 
-Open. The refusal and the runbook now say to delete the note in these cases, which loses nothing. To ignore another store's note would
-[serve the folder from before a restore](folder-from-before-a-restore-served.md) again. A fix must leave the note alone until a restore has
-committed, and tell a store that 0.6.0 restored later from a copy that it made earlier. Neither has been tried.
+The note now holds the revision that grants carry. Every restore and `init`, also those of 0.6.0, makes that count on from its time in microseconds.
+So a later store is ahead of the note, and [the folder from before a restore](folder-from-before-a-restore-served.md) is behind it. A store that is not open
+neither reads nor writes the note. This costs one more small read in each transaction, and two in a commit.
 
 ## Test
 
-`test_the_latest_data_is_served_despite_another_stores_note`, an expected failure, and
-`test_a_refusal_of_the_latest_data_names_the_remedy_that_loses_nothing`, in `tests/storage/test_damaged_sqlite.py`.
+The two tests `test_the_latest_data_is_served_after_a_restore_...` in `tests/storage/test_damaged_sqlite.py`.

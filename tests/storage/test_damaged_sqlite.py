@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import sqlite3
 
+import msgspec
 import pytest
 
 from switchback.deploy.install import Install
@@ -13,6 +14,8 @@ from switchback.errors import InputError, UnavailableError
 from switchback.metadata.checksums import DAMAGED
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.metadata.sqlite_checksums import damage
+from switchback.metadata.sqlite_notes import OutsideNote
+from switchback.server.catalog.restore_state import RESTORE, Restoration, revisions_before
 
 
 async def write(file, **transaction):
@@ -142,62 +145,53 @@ async def test_a_bad_bit_in_a_note_does_not_condemn_the_latest_file(file):
     await write(file, put={"time": b""})
 
 
-async def test_the_data_folder_from_before_a_restore_is_an_older_copy(tmp_path):
-    async def run(data, commits):
-        Launcher(bundle, tmp_path / data, "")._check_data()
-        meta = SqliteMeta(tmp_path / data / "server/metadata.sqlite", outside_note=bundle.revision_file)
-        for _ in range(commits):
-            await meta.transact(put={"time": b""})
+@pytest.fixture
+def serve(tmp_path):
+    """Serves a data folder. A new one is opened at `opened_us`, or else awaits a restore."""
+
+    async def run(data, commits, opened_us=None, notes=True):
+        if notes:
+            Launcher(bundle, tmp_path / data, "")._check_data()
+        note = OutsideNote(bundle.revision_file, revisions_before) if notes else None
+        is_new = not (file := tmp_path / data / "server/metadata.sqlite").exists()
+        meta, state = SqliteMeta(file, outside_note=note), Restoration()
+        if opened_us:
+            state = Restoration(done=True, revisions_before=opened_us)
+        for put in [{"time": b""}, {RESTORE: msgspec.msgpack.encode(state)}] * is_new + [
+            {"time": b""}
+        ] * commits:
+            await meta.transact(put=put)
+        revision = (await meta.transact()).revision
         await meta.close()
+        return revision
 
     make_bundles(install := Install(tmp_path / "prod"), [parse_server("a=a.invalid")])
     bundle = install.bundle("a")
-    await run("old", 10)
-    (tmp_path / "restored").mkdir()
-    (tmp_path / "restored/await-restore").touch()
+    return run
+
+
+async def test_the_data_folder_from_before_a_restore_is_an_older_copy(serve, tmp_path):
+    revision = await serve("old", 10, opened_us=1000)
     for _ in range(2):
-        await run("restored", 1)
-    with pytest.raises(InputError, match="is an older copy"):
-        await run("old", 0)
-
-
-@pytest.fixture(params=["a refused restore", "a restore by 0.6.0"])
-async def latest(request, tmp_path):
-    """The launcher of the latest data, and a note in its bundle that another store has left."""
-
-    async def commit(data, times, note):
-        meta = SqliteMeta(tmp_path / data / "server/metadata.sqlite", outside_note=note)
-        for _ in range(times):
-            await meta.transact(put={"time": b""})
-        await meta.close()
-
-    make_bundles(install := Install(tmp_path / "prod"), [parse_server("a=a.invalid")])
-    note = (bundle := install.bundle("a")).revision_file
-    if request.param == "a refused restore":
-        await commit("latest", 3, note)
-        (tmp_path / "other").mkdir()
-        (tmp_path / "other/await-restore").touch()
-        Launcher(bundle, tmp_path / "other", "")._check_data()
-        await commit("other", 1, note)
-    else:
-        await commit("other", 3, note)
-        await commit("latest", 1, None)
-    return Launcher(bundle, tmp_path / "latest", ""), note
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="The bundle's note does not name its store.")
-async def test_the_latest_data_is_served_despite_another_stores_note(latest):
-    launcher, _ = latest
-    assert launcher._check_data() is None
-
-
-async def test_a_refusal_of_the_latest_data_names_the_remedy_that_loses_nothing(latest):
-    launcher, note = latest
-    with pytest.raises(InputError) as refusal:
-        launcher._check_data()
-    assert f"delete {note.name} in {note.parent}." in str(refusal.value)
+        await serve("restored", 0, opened_us=2000)
+    with pytest.raises(InputError, match="is an older copy") as refusal:
+        await serve("old", 0)
+    note = tmp_path / "prod/servers/a/had-revision"
+    assert f"delete {note}." in str(refusal.value)
     note.unlink()
-    launcher._check_data()
+    assert await serve("old", 0) == revision
+
+
+async def test_the_latest_data_is_served_after_a_restore_that_was_refused(serve):
+    revision = await serve("latest", 3, opened_us=1)
+    await serve("other", 10)
+    assert await serve("latest", 0) == revision
+
+
+async def test_the_latest_data_is_served_after_a_restore_by_a_release_that_keeps_no_note(serve):
+    await serve("other", 10, opened_us=1000)
+    revision = await serve("latest", 1, opened_us=2000, notes=False)
+    assert await serve("latest", 0) == revision
 
 
 def test_a_server_does_not_start_from_an_older_copy_of_its_whole_folder(one_server, cli, tmp_path):

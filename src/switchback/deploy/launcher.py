@@ -36,7 +36,9 @@ from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata import sqlite
+from switchback.metadata.sqlite_notes import OutsideNote
 from switchback.segments import pack as packs
+from switchback.server.catalog.restore_state import revisions_before
 from switchback.service.http import json_response
 from switchback.service.sockets import bind
 
@@ -213,7 +215,7 @@ class Launcher:
         if self._members:
             return
         if self._has_metadata():
-            sqlite.check_usable(file, self._bundle.revision_file)
+            sqlite.check_usable(file, OutsideNote(self._bundle.revision_file, revisions_before))
             return
         if any(packs.is_name(path.name) for path in self._settings.segments_dir.glob("*")):
             raise InputError(
@@ -226,10 +228,6 @@ class Launcher:
                 f"{self._data}. Put it back or mount its disk, or restore a backup. To start empty instead, "
                 f"empty that folder and delete {note}."
             )
-        if self._settings.await_restore:
-            sqlite.make_successor(file, self._bundle.revision_file)
-        else:  # Its disk may only be missing, and must be welcome back.
-            self._bundle.revision_file.unlink(missing_ok=True)
 
     def _has_metadata(self) -> bool:
         """SQLite takes a file of no bytes for a new database."""

@@ -15,12 +15,13 @@ import os
 import sqlite3
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
 from switchback.metadata import sqlite_checksums
-from switchback.metadata.sqlite_notes import RevisionNotes
+from switchback.metadata.sqlite_notes import OutsideNote, RevisionNotes
 from switchback.metadata.store import Entry, Outcome
 from switchback.metadata.transaction import Transaction, checked, covers, end_of
 from switchback.slowness import LONGEST_S
@@ -45,7 +46,9 @@ _MADE_WITHIN_S = 30
 class SqliteMeta:
     """One thread runs the transactions, in the order of the calls."""
 
-    def __init__(self, path: str | Path, may_create: bool = True, outside_note: Path | None = None) -> None:
+    def __init__(
+        self, path: str | Path, may_create: bool = True, outside_note: OutsideNote | None = None
+    ) -> None:
         self._path = Path(path)
         self._notes = RevisionNotes(self._path, outside_note)
         try:
@@ -109,7 +112,7 @@ class SqliteMeta:
         with self._database as database:
             database.execute("BEGIN IMMEDIATE" if transaction.writes else "BEGIN")
             (revision,) = database.execute("SELECT revision FROM store").fetchone()
-            self._notes.check_current(revision)
+            before = _check_current(database, self._notes, revision)
             succeeded = all(
                 self._revision_of(key, revision) == wanted for key, wanted in transaction.expect.items()
             )
@@ -117,26 +120,27 @@ class SqliteMeta:
                 revision += 1
                 database.execute("UPDATE store SET revision = ?", (revision,))
                 sqlite_checksums.keep(database, transaction.put, transaction.delete, revision)
+                before = self._notes.revisions_before(partial(_read, self._path, database, revision))
             entries: dict[str, Entry] = {}
             for key in transaction.read:
-                entries |= self._read(key, revision)
+                entries |= _read(self._path, database, revision, key)
         if wrote:
-            self._notes.write(revision)
-        elif self._notes.highest() < revision:
-            self._make_durable(revision)
+            self._notes.write(revision, before)
+        elif self._notes.synced() < revision:
+            self._make_durable(revision, before)
         return Outcome(succeeded, revision, entries)
 
-    def _make_durable(self, revision: int) -> None:
+    def _make_durable(self, revision: int, before: int | None) -> None:
         """Any commit that succeeds replaces the journal that could undo the one before."""
         with self._database as database:
             database.execute("BEGIN IMMEDIATE")
-            if self._notes.highest() >= revision:
+            if self._notes.synced() >= revision:
                 return
             database.execute(f"PRAGMA user_version = {SCHEMA_VERSION}")
-        self._notes.write(revision)
+        self._notes.write(revision, before)
 
     def _revision_of(self, key: str, revision: int) -> int:
-        return entry.revision if (entry := self._read(key, revision).get(key)) else 0
+        return entry.revision if (entry := _read(self._path, self._database, revision, key).get(key)) else 0
 
     def _write(self, transaction: Transaction, revision: int) -> bool:
         """Return whether any key changed."""
@@ -146,9 +150,18 @@ class SqliteMeta:
         self._database.executemany("DELETE FROM entries WHERE key = ?", zip(transaction.delete))
         return self._database.total_changes > before
 
-    def _read(self, key: str, revision: int) -> dict[str, Entry]:
-        end = end_of(key) if key.endswith("/") else key + "\0"
-        return sqlite_checksums.read(self._database, key, end, revision, str(self._path))
+
+def _read(path: Path, database: sqlite3.Connection, revision: int, key: str) -> dict[str, Entry]:
+    end = end_of(key) if key.endswith("/") else key + "\0"
+    return sqlite_checksums.read(database, key, end, revision, str(path))
+
+
+def _check_current(database: sqlite3.Connection, notes: RevisionNotes, revision: int) -> int | None:
+    """Returns where its count begins."""
+    notes.check_current(
+        revision, before := notes.revisions_before(partial(_read, notes.file, database, revision))
+    )
+    return before
 
 
 async def until_made(path: Path) -> None:
@@ -159,22 +172,12 @@ async def until_made(path: Path) -> None:
                 await asyncio.sleep(0.02)
 
 
-def make_successor(path: Path, outside_note: Path) -> None:
-    """An empty store that counts on from the noted revision, so that the one before it is an older copy."""
-    try:
-        make_folder(path.parent)
-        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
-            database.executescript(SCHEMA.format(revision=RevisionNotes(path, outside_note).highest() + 1))
-    except (OSError, sqlite3.Error) as error:
-        raise InputError(f"Cannot use {path} for metadata: {error}") from error
-
-
-def check_usable(path: Path, outside_note: Path) -> None:
+def check_usable(path: Path, outside_note: OutsideNote) -> None:
     """For the launcher, before a server starts. A disk's fault is left for the server to report."""
     if problem := sqlite_checksums.damage(path):
         raise InputError(f"{problem}. Restore a backup.")
     with contextlib.suppress(sqlite3.Error), contextlib.closing(sqlite3.connect(path)) as database:
-        RevisionNotes(path, outside_note).check_current(sqlite_checksums.revision_of(database))
+        _check_current(database, RevisionNotes(path, outside_note), sqlite_checksums.revision_of(database))
 
 
 @contextlib.contextmanager
@@ -190,7 +193,7 @@ def _open(path: Path, notes: RevisionNotes, may_create: bool) -> sqlite3.Connect
         (version,) = database.execute("PRAGMA user_version").fetchone()
         if version > SCHEMA_VERSION:
             raise InputError(f"{path} has format {version}, which needs a newer release of Switchback.")
-        if version == 0 and (not may_create or notes.highest() > 1):
+        if version == 0 and (not may_create or notes.synced() > 1):
             raise InputError(f"{path} has held metadata, and now has none. Put it back, or restore a backup.")
         # Not WAL: up to SQLite 3.51.2 that can lose commits when several processes write, as workers do.
         database.execute("PRAGMA journal_mode = PERSIST")
@@ -198,8 +201,9 @@ def _open(path: Path, notes: RevisionNotes, may_create: bool) -> sqlite3.Connect
         database.execute("PRAGMA fullfsync = ON")
         if version == 0:
             database.executescript(SCHEMA.format(revision=1))
-        notes.check_current(sqlite_checksums.revision_of(database))
+        notes.check_current(revision := sqlite_checksums.revision_of(database), None)
         sqlite_checksums.add_missing(database)
+        _check_current(database, notes, revision)
     except BaseException:
         database.close()
         raise

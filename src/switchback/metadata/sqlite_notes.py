@@ -3,45 +3,56 @@
 A note can be too low, but never above what some store has reached. So a file below any note is taken for an
 older copy, which has forgotten seals, halts or revocations, and is neither read nor written. One note lies
 beside the file. A server keeps another in its bundle, since a copy of the whole folder brings its own note
-back. That one may be of another store: see journal/bugs/latest-data-refused.md.
+back. That one counts on across restores, and an empty store that awaits one neither reads nor writes it.
 """
 
 import contextlib
 import os
+from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 from zlib import crc32
 
 from switchback.errors import InputError
+from switchback.metadata.store import Entry
+
+Read = Callable[[str], dict[str, Entry]]
+
+
+class OutsideNote(NamedTuple):
+    path: Path
+    revisions_before: Callable[[Read], int | None]
+    """Where a store's count begins, by its own entries. None while it holds no install's data."""
 
 
 class RevisionNotes:
     """Shared by all processes, in their turns at the file."""
 
-    def __init__(self, file: Path, outside: Path | None = None) -> None:
-        self._file, self._outside = file, outside
+    def __init__(self, file: Path, outside: OutsideNote | None = None) -> None:
+        self.file, self._outside = file, outside
         self._beside = file.with_name(file.name + "-synced")
 
-    def highest(self) -> int:
-        return max(_read(self._beside), _read(self._outside) if self._outside else 0)
+    def synced(self) -> int:
+        return _read(self._beside)
 
-    def write(self, revision: int) -> None:
+    def revisions_before(self, read: Read) -> int | None:
+        return self._outside.revisions_before(read) if self._outside else None
+
+    def write(self, revision: int, before: int | None) -> None:
         """The one outside is synced, since a power cut is when copies get put back."""
         _write(self._beside, revision, 0)
-        if self._outside:
-            _write(self._outside, revision, os.O_DSYNC)
+        if self._outside and before is not None:
+            _write(self._outside.path, before + revision, os.O_DSYNC)
 
-    def check_current(self, revision: int) -> None:
-        if revision < (highest := self.highest()):
-            remedy = "Put the latest back, or restore a backup."
-            if self._outside and revision >= _read(self._beside):
-                remedy += (
-                    " If it is the latest, as after a refused restore or a downgrade, "
-                    f"delete {self._outside.name} in {self._outside.parent}."
-                )
-            raise InputError(
-                f"{self._file} is an older copy (revision {revision:,} of {highest:,}), which would undo "
-                f"seals, halts and revocations. {remedy}"
-            )
+    def check_current(self, revision: int, before: int | None) -> None:
+        remedy = "Put the latest back, or restore a backup."
+        if revision >= self.synced():
+            if not self._outside or before is None or before + revision >= _read(self._outside.path):
+                return
+            remedy += f" To give up a later restore or `init`, and all since, delete {self._outside.path}."
+        raise InputError(
+            f"{self.file} is an older copy, which would undo seals, halts and revocations. {remedy}"
+        )
 
 
 def _encoded(revision: int) -> bytes:

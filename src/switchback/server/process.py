@@ -11,12 +11,14 @@ from aiohttp import web
 from switchback.clock import ServerClock
 from switchback.metadata.etcd import EtcdMeta
 from switchback.metadata.sqlite import SqliteMeta
+from switchback.metadata.sqlite_notes import OutsideNote
 from switchback.metadata.store import WatchedStore
 from switchback.segments.bucket import Bucket
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.store import Peer, SegmentStore
+from switchback.server.catalog.restore_state import revisions_before
 from switchback.server.core import Core
 from switchback.server.http import base
 from switchback.server.placement.heartbeat import Member
@@ -65,7 +67,11 @@ class Process:
         elif settings.etcd:
             self.meta = EtcdMeta(settings.etcd, settings.calling_tls(), server=settings.name)
         else:
-            note = Path(settings.revision_file) if settings.revision_file else None
+            note = (
+                OutsideNote(Path(settings.revision_file), revisions_before)
+                if settings.revision_file
+                else None
+            )
             self.meta = SqliteMeta(settings.metadata_file, may_create=is_main, outside_note=note)
         cleanup.push_async_callback(self.meta.close)
         self.transport = HttpsTransport(settings.calling_tls(), settings.server_token)

@@ -10,9 +10,11 @@ from typing import Literal
 import msgspec
 
 from switchback.api.status import EMPTY
+from switchback.metadata.sqlite_notes import Read
 from switchback.metadata.store import Outcome
 from switchback.wire.frames import decode
 
+CATALOG = "catalog"
 RESTORE = "restore"
 UNFINISHED = "This install is waiting for `switchback restore` to finish."
 
@@ -43,3 +45,10 @@ _restorations = msgspec.msgpack.Decoder(Restoration)
 def restoration_in(outcome: Outcome) -> Restoration:
     entry = outcome.entries.get(RESTORE)
     return decode(_restorations, entry.value, "state of the restore") if entry else _NEVER_RESTORED
+
+
+def revisions_before(read: Read) -> int | None:
+    """None unless the install is open. Each opening counts on from its time, so a later one is ahead."""
+    entries = read(RESTORE) or read(CATALOG)
+    restoration = restoration_in(Outcome(True, 0, entries))
+    return restoration.revisions_before if entries and restoration.done else None
