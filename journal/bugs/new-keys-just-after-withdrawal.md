@@ -1,4 +1,4 @@
-# `up --s3` stalls if the old keys were withdrawn seconds before (open)
+# `up --s3` stalled if the old keys were withdrawn seconds before
 
 ## Found by
 
@@ -14,8 +14,8 @@ The keys were withdrawn, and `up --s3` was run at once with new ones. It still w
 
 ## Fix
 
-Open, and not yet tried: `up` should keep asking while it waits. Running it again mends the install.
+`up` asks throughout its wait. It restarts any server that is not ready and still runs with old keys.
 
 ## Test
 
-`test_up_restarts_a_server_that_its_old_keys_make_unready` in `tests/deploy/test_new_keys.py`, whose second case is an expected failure.
+`test_up_restarts_a_server_that_its_old_keys_make_unready` in `tests/deploy/test_new_keys.py`.

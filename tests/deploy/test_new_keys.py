@@ -8,30 +8,37 @@ from msgspec.structs import replace
 
 from switchback.deploy import install as installs
 from switchback.deploy.machines import make_bundles, parse_server
-from switchback.errors import UnavailableError
 from switchback.segments.bucket import parse_bucket
 
-ASKED_ONCE = pytest.mark.xfail(strict=True, raises=UnavailableError, reason="`up` looks only at its start.")
 
-
-@pytest.mark.parametrize("looks_while_ready", [0, pytest.param(1, marks=ASKED_ONCE)])
+@pytest.mark.parametrize("looks_while_ready", [0, 1])
 def test_up_restarts_a_server_that_its_old_keys_make_unready(tmp_path, monkeypatch, looks_while_ready):
     old = parse_bucket("https://s3.invalid/data", {"AWS_ACCESS_KEY_ID": "old", "AWS_SECRET_ACCESS_KEY": "s"})
-    manifest = make_bundles(install := installs.Install(tmp_path / "prod"), [parse_server("a=a.invalid")])
+    manifest = make_bundles(
+        install := installs.Install(tmp_path / "prod"), [parse_server(f"{n}={n}.invalid") for n in "abc"]
+    )
     replace(manifest, s3=old).save(install.folder)
-    bundle = install.bundle("a")
-    bundle.settings_file.write_bytes(msgspec.toml.encode(bundle.settings(tmp_path, "")))
-    bundle.log_file.touch()
-    stop, answers = MagicMock(), iter([None] * looks_while_ready)
-    monkeypatch.setattr(install, "stop", stop)
+    for bundle in map(install.bundle, "abc"):
+        bundle.settings_file.write_bytes(msgspec.toml.encode(bundle.settings(tmp_path, "")))
+        bundle.log_file.touch()
+    stopped, answers = [], iter([None] * 3 * looks_while_ready)
+    monkeypatch.setattr(install, "stop", stopped.append)
     monkeypatch.setattr(install, "start", lambda *_: {})
     for name in "send", "_await_strays":
         monkeypatch.setattr(install, name, MagicMock())
     for name in "check_not_copies", "is_claimed":
         monkeypatch.setattr(installs, name, MagicMock())
     monkeypatch.setattr(
-        installs, "launcher_state", lambda *_: MagicMock(etcd_misfit=False, fingerprint=bundle.fingerprint())
+        installs,
+        "launcher_state",
+        lambda _, server, *__: MagicMock(
+            etcd_misfit=False,
+            has_etcd=True,
+            fingerprint=server.name in stopped and install.bundle(server.name).fingerprint(),
+        ),
     )
-    monkeypatch.setattr(installs, "not_ready", lambda *_: None if stop.called else next(answers, "403"))
+    monkeypatch.setattr(
+        installs, "not_ready", lambda _, server: None if server.name in stopped else next(answers, "403")
+    )
     install.apply(replace(manifest, s3=replace(old, access_key_id="new")), timeout_s=-1)
-    stop.assert_called_once_with("a")
+    assert stopped == ["a", "b", "c"]

@@ -156,14 +156,13 @@ class Install:
         for name in filter(lambda name: is_claimed(self.bundle(name)), names):
             if (state := _state(self.bundle(name))) and state.etcd_misfit:
                 self.stop(name)  # This command may know of a better program.
-            elif state and manifest.s3 and _lacks_new_keys(self.bundle(name)):
-                self.stop(name)
         self.wait_ready(names, timeout_s, start=True)
         states = {s.name: launcher_state(self.bundle(s.name).tls(), s) for s in manifest.servers}
         # One at a time, and new etcd members before old ones, so that a quorum serves throughout.
         seats = {member.name for member in manifest.members}
         for name in sorted(names, key=lambda name: (states[name].has_etcd, name not in seats)):
-            if states[name].fingerprint != self.bundle(name).fingerprint():
+            bundle = self.bundle(name)
+            if launcher_state(bundle.tls(), manifest.server(name)).fingerprint != bundle.fingerprint():
                 self.stop(name)
                 self.wait_ready(names, timeout_s, start=True)
 
@@ -218,6 +217,9 @@ class Install:
                 started |= self.start(*unstarted)
             reasons = {server: reason for server in waiting if (reason := not_ready(tls, server))}
             for server, reason in reasons.items():
+                if start and server.name not in started and _has_old_keys(self.bundle(server.name)):
+                    self.stop(server.name)
+                    continue
                 if server.name in started and started[server.name].returncode is not None:
                     raise self._failure(server, "its launcher ended")
                 if server.name in started and (state := _state(self.bundle(server.name))):
@@ -321,10 +323,10 @@ class Install:
         return UnavailableError(f"{server.name} is not ready: {reason}. {file} ends:\n{tail}")
 
 
-def _lacks_new_keys(bundle: Bundle) -> bool:
+def _has_old_keys(bundle: Bundle) -> bool:
     """A server whose store has withdrawn the keys that it runs with will never be ready for its turn."""
-    machine, running = bundle.machine(), read_toml(bundle.settings_file, ServerSettings)
-    return running.s3 != machine.s3 and bool(not_ready(bundle.tls(), machine.server))
+    s3 = bundle.machine().s3
+    return bool(s3 and _state(bundle)) and read_toml(bundle.settings_file, ServerSettings).s3 != s3
 
 
 def _state(bundle: Bundle, timeout_s: float = 3) -> State | None:
