@@ -10,14 +10,18 @@ A model tester of the operator's tools.
 
 ## Cause
 
-A replay reads only the state that it begins from, and tries no other. An export also reads the end of the log, to hold back other experiments' open blocks.
+A replay read only the state that it began from, and tried no other. An export also reads the end of the log, to hold back other experiments' open blocks.
 
 ## Fix
 
-None yet. Having `audit` read every state was tried and taken back: it fails an experiment whose rows and seals are whole, which
-`test_damage_to_raw_rows_leaves_a_backup_of_all_else` rules out. A scan should instead begin from an earlier checkpoint.
+A replay now begins from an earlier checkpoint for each state that it cannot read.
+
+Still open: an export that cannot read the end of the log. To hold back every other metric would be safe, but would replace a fuller earlier export.
+
+Having `audit` read every state was tried and taken back: it fails an experiment whose rows and seals are whole, which
+`test_damage_to_raw_rows_leaves_a_backup_of_all_else` rules out.
 
 ## Test
 
-`test_a_block_is_audited_though_the_checkpoint_before_it_is_lost` in `tests/reports/test_audit.py`, and
-`test_sound_blocks_are_exported_though_the_end_of_the_log_is_lost` in `tests/reports/test_export.py`, are expected to fail.
+`test_a_block_is_audited_though_the_checkpoint_before_it_is_lost` in `tests/reports/test_audit.py`.
+`test_sound_blocks_are_exported_though_the_end_of_the_log_is_lost` in `tests/reports/test_export.py` is expected to fail.

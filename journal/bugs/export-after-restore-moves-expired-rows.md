@@ -16,9 +16,9 @@ No digest ties a lost block's rows to the run, so a file with any that the new e
 
 They are carried if the file has seals, these are the same, and all their rows have expired.
 
-Still open: while only part of a lost block has expired, the earlier files move to `earlier/`, whole, and the command says so.
+A lost block that has expired in part is taken whole from the earlier file, if both exports end it with the same row.
 
 ## Test
 
-`test_expired_rows_stay_when_a_lost_block_has_expired_too` and the expected failure
+`test_expired_rows_stay_when_a_lost_block_has_expired_too` and
 `test_expired_rows_stay_when_part_of_a_lost_block_has_expired`, in `tests/reports/test_export_files.py`.

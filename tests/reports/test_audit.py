@@ -215,7 +215,6 @@ async def test_late_measurements_that_cannot_be_read_fail_the_audit(store, a):
     assert block == 1 and "late measurements" in problem
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A scan tries only the nearest checkpoint.")
 async def test_a_block_is_audited_though_the_checkpoint_before_it_is_lost(store, a):
     await a.run(4)
     store.hidden.add(a.log.head.checkpoint.state)

@@ -10,11 +10,11 @@ from switchback.api.scans import Chunk
 from switchback.cli import export_files
 
 
-def export(folder, rows, sealed=(0, 1, 2), digest="d", metric="x"):
+def export(folder, rows, sealed=(0, 1, 2), digest="d", metric="x", values=None):
     """`rows` are the blocks of the raw rows."""
     blocks = pa.array(rows, pa.int64())
     tables = {
-        "raw": pa.table({"block": blocks, metric: blocks}),
+        "raw": pa.table({"block": blocks, metric: values or blocks}),
         "sealed": pa.table({"block": sealed, "digest": [digest] * len(sealed)}),
     }
     chunks = []
@@ -96,8 +96,13 @@ def test_expired_rows_stay_when_a_lost_block_has_expired_too(tmp_path):
         assert found(tmp_path) == {"raw/e": [0, 1, 3]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only whole blocks are carried over.")
 def test_expired_rows_stay_when_part_of_a_lost_block_has_expired(tmp_path):
     export(tmp_path, [0, 1, 3, 3])
-    export(tmp_path, [3])
+    assert export(tmp_path, [3]) == 3
     assert found(tmp_path) == {"raw/e": [0, 1, 3, 3]}
+
+
+def test_rows_of_a_lost_block_that_the_earlier_export_could_not_read_are_not_dropped(tmp_path):
+    export(tmp_path, [0, 3, 3], values=[1, 2, 3])
+    export(tmp_path, [3], values=[4])
+    assert found(tmp_path) == {"raw/e": [3], "earlier/run/raw/e": [0, 3, 3]}

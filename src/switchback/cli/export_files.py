@@ -8,6 +8,7 @@ import secrets
 from collections import Counter
 from collections.abc import Collection, Iterable
 from contextlib import ExitStack, suppress
+from itertools import product
 from pathlib import Path
 
 import pyarrow as pa
@@ -56,7 +57,7 @@ def write(folder: Path, name: str, chunks: Iterable[Chunk], aside: Path) -> int:
 
 
 def _lacking(old: dict[str, Path], new: dict[str, Path]) -> dict[int, int] | None:
-    """The blocks whose rows only the old files have, with their counts. None if those cannot be carried."""
+    """The blocks of which the old files have more rows, and how many. None if those cannot be carried."""
     with suppress(*_UNREADABLE):
         had, has = _rows_by_block(old["raw"]), _rows_by_block(new["raw"])
         before, lacking = _digests(old["sealed"]), dict(had - has)
@@ -65,7 +66,10 @@ def _lacking(old: dict[str, Path], new: dict[str, Path]) -> dict[int, int] | Non
         doubted = () if before and before.keys().isdisjoint(has) else lacking
         same_seals = before.items() <= after.items() and not unsealed & {*doubted, *after}
         same_columns = not lacking or pq.read_schema(old["raw"]) == pq.read_schema(new["raw"])
-        if same_seals and same_columns and not lacking.keys() & has.keys():
+        # A lost block expires from its start, so the old file has all of it if both end alike.
+        in_part = lacking.keys() & has.keys()
+        same_ends = in_part <= unsealed and _last_rows(old["raw"], in_part) == _last_rows(new["raw"], in_part)
+        if same_seals and same_columns and same_ends:
             return lacking
     return None
 
@@ -78,13 +82,22 @@ def _rows_by_block(file: Path) -> Counter[int]:
     return counts
 
 
+def _last_rows(file: Path, blocks: Iterable[int]) -> dict[int, str]:
+    last = {}
+    with pq.ParquetFile(file) as rows:
+        for block, group in product(blocks, range(rows.num_row_groups)):
+            if len(some := rows.read_row_group(group).filter(pc.field("block") == block)):
+                last[block] = repr(some[-1:].to_pylist())  # As text, a NaN equals itself.
+    return last
+
+
 def _digests(file: Path) -> dict[int, str]:
     with pq.ParquetFile(file) as seals:
         return {seal["block"]: seal["digest"] for seal in seals.read(["block", "digest"]).to_pylist()}
 
 
 def _join(old: Path, blocks: Collection[int], new: Path, joined: Path) -> None:
-    """The old file's rows of those blocks, and then all the new one's."""
+    """The old file's rows of those blocks, and then the new one's of the others."""
     with (
         pq.ParquetFile(old) as before,
         pq.ParquetFile(new) as now,
@@ -96,7 +109,8 @@ def _join(old: Path, blocks: Collection[int], new: Path, joined: Path) -> None:
             if len(rows := group.filter(pc.is_in(group["block"], wanted))):
                 writer.write_table(rows)
         for group in map(now.read_row_group, range(now.num_row_groups)):
-            writer.write_table(group)
+            if len(rows := group.filter(pc.invert(pc.is_in(group["block"], wanted)))):
+                writer.write_table(rows)
 
 
 def _set_aside(files: Iterable[Path], aside: Path) -> None:

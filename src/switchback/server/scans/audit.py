@@ -21,12 +21,12 @@ from switchback.ledger.records import Deliver, Open, PartClosed, Sealed, Withdra
 from switchback.ledger.refold import Refold
 from switchback.ledger.seal import Doubt, Seal
 from switchback.ledger.shards import END, FIRST, shard_name
-from switchback.log.chain import Head, read_chapter, read_ledger, read_since
+from switchback.log.chain import Head, read_chapter, read_since
 from switchback.log.expiry import Stretch
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
-from switchback.server.scans.scan import Scan, late_notes, published_seals, unexpired
+from switchback.server.scans.scan import Scan, late_notes, published_seals, replay_since, unexpired
 
 _Doubts = dict[tuple[str, int], tuple[Doubt, ...]]
 """By block."""
@@ -149,8 +149,7 @@ async def _replay(store: SegmentStore, scan: Scan, head: Head, doubts: _Doubts) 
     What the owner withdrew is ignored, and folded anew. The published `doubts` only say where to look: the
     first shard's replay works out its own, and they are in the digest.
     """
-    checkpoint, steps = await read_since(store, head, scan.since_us, scan.history.name)
-    ledger = await read_ledger(store, scan.cluster, checkpoint)
+    checkpoint, ledger, steps = await replay_since(store, scan, head, scan.since_us)
     blocks = set(scan.digests)
     if checkpoint and not (await read_chapter(store, checkpoint)).segments:
         # A log that was restored past a lost chapter lacks the first rows of the blocks that were open.

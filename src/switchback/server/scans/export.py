@@ -33,7 +33,7 @@ from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
 from switchback.server.scans.export_rows import LostRows, RawRows
 from switchback.server.scans.export_seals import sealed_schema, sealed_table
-from switchback.server.scans.scan import Scan, late_by_shard, published_seals, unexpired
+from switchback.server.scans.scan import Scan, late_by_shard, published_seals, replay_since, unexpired
 from switchback.wire.source_names import without_secrets
 
 _CHUNK_BYTES = 1 << 19
@@ -148,8 +148,7 @@ async def _gather(
     """Feed one shard's log to `rows`, and pause whenever they should be taken."""
     name, since_us, last_block = scan.history.name, scan.history.experiment.start_of(min(blocks)), max(blocks)
     for stretch in (each for each in stretches if each.until_us >= since_us):
-        checkpoint, steps = await read_since(store, stretch.head, max(since_us, stretch.since_us), name)
-        ledger = await read_ledger(store, scan.cluster, checkpoint)
+        _, ledger, steps = await replay_since(store, scan, stretch.head, max(since_us, stretch.since_us))
         state = ledger.state
         joined = _joined(ledger)
         rows.opened = state.opened.get(name, -1)

@@ -11,10 +11,20 @@ import msgspec
 from msgspec.structs import replace
 
 from switchback.api.scans import Expired
-from switchback.ledger.records import PartClosed, Sealed, Split
+from switchback.errors import UnavailableError
+from switchback.ledger.ledger import Ledger
+from switchback.ledger.records import PartClosed, Sealed, Split, Step
 from switchback.ledger.seal import LateNote, Seal
 from switchback.ledger.shards import END, FIRST
-from switchback.log.chain import Head, read_cluster_heads, read_ledger, read_reports, read_since
+from switchback.log.chain import (
+    Checkpoint,
+    Head,
+    read_chapter,
+    read_cluster_heads,
+    read_ledger,
+    read_reports,
+    read_since,
+)
 from switchback.log.expiry import Stretch, whole_stretches
 from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
@@ -175,3 +185,18 @@ async def late_notes(store: SegmentStore, scan: Scan, head: Head) -> AsyncIterat
         has_met = has_met or any(seal.plan.experiment == scan.history.name for seal in seals)
         older = has_met and any(seal.sealed_us < scan.since_us for seal in seals)
         ref = None if older else link.previous
+
+
+async def replay_since(
+    store: SegmentStore, scan: Scan, head: Head, since_us: int
+) -> tuple[Checkpoint | None, Ledger, AsyncIterator[Step]]:
+    """As `read_since`, with the checkpoint's ledger. It begins earlier for each state that cannot be read."""
+    while True:
+        checkpoint, steps = await read_since(store, head, since_us, scan.history.name)
+        try:
+            return checkpoint, await read_ledger(store, scan.cluster, checkpoint), steps
+        except UnavailableError:
+            assert checkpoint
+            if (date_us := (await read_chapter(store, checkpoint)).date_us(scan.history.name)) >= since_us:
+                raise
+            since_us = date_us
