@@ -29,7 +29,6 @@ from switchback.service.renewing import RenewingTls
         ("--listen 8016 --monitor 0.0.0.0:8017", "token in clear"),
         ("--listen [::]:8016 --key k", "needs --certificate"),
         ("--listen [::]:8016 --certificate absent", "Cannot use the certificate"),
-        ("--listen 8016 --certificate c", "loopback have no TLS"),
         ("--listen [::]:8016 --no-tls", "SWITCHBACK_CONFIG is not set"),
     ],
 )

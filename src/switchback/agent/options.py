@@ -34,7 +34,6 @@ class Options(NamedTuple):
     scraping: Scraping | None = None
     otlp: tuple[str, int] | None = None
     tls: ssl.SSLContext | None = None
-    """For the ports that are not on loopback."""
 
     @property
     def timeout_s(self) -> float:

@@ -11,7 +11,6 @@ import signal
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
-from ipaddress import ip_address
 from pathlib import Path
 
 from aiohttp import web
@@ -228,6 +227,7 @@ async def _listen(
     monitor: Monitor,
     receiver: Receiver | None,
 ) -> None:
+    tls = options.tls
     for address, routes, option, announcement in (
         (options.listen, port.routes(), "--listen", "Listening on %s for apps."),
         (options.monitor, list[web.RouteDef](), "--monitor", "Serving %s for health and metrics."),
@@ -235,13 +235,11 @@ async def _listen(
         if address:
             app = application(monitor.beside(routes), options.token, monitor.statuses)
             listener = _bind(*address, option)
-            tls = None if ip_address(address[0]).is_loopback else options.tls
             await listening.enter_async_context(serving(app, listener, tls))
             log.info(announcement, _url_of(listener, tls))
     if options.otlp and receiver:
         listener = _bind(*options.otlp, "--otlp")
         app = application(receiver.routes(), options.token, monitor.statuses, refusal)
-        tls = None if ip_address(options.otlp[0]).is_loopback else options.tls
         await listening.enter_async_context(serving(app, listener, tls, LINE_KEPT_S))
         log.info("Taking OTLP at %s/v1/metrics.", _url_of(listener, tls))
 

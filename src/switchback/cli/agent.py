@@ -68,7 +68,7 @@ TOKEN_VARIABLE = "SWITCHBACK_AGENT_TOKEN"
 @click.option("--otlp", metavar="[IP:]PORT", help="Take OpenTelemetry metrics over HTTP, usually on 4318.")
 @click.option("--listen", metavar="[IP:]PORT", help="Serve OFREP and record calls, by default on loopback.")
 @click.option("--monitor", metavar="[IP:]PORT", help="Serve only health and metrics. --listen has them too.")
-@click.option("--certificate", type=Path, help="In PEM, for the ports that are not on loopback.")
+@click.option("--certificate", type=Path, help="Serve every port with TLS. Needed off loopback.")
 @click.option("--key", type=Path, help="The certificate's key, if it is in another file.")
 @click.option(
     "--no-tls",
@@ -257,8 +257,6 @@ def _tls(hosts: list[str], certificate: Path | None, key: Path | None, no_tls: b
             f"Callers of {exposed[0]} would send the agent's token in clear. Give --certificate and --key, "
             "or listen on loopback. If the network encrypts by itself, as a service mesh does, give --no-tls."
         )
-    if certificate and not exposed:
-        raise InputError("Ports on loopback have no TLS, so --certificate needs one on another address.")
     return RenewingTls(certificate, key or certificate) if certificate else None
 
 
