@@ -193,14 +193,15 @@ def with_mix(control, treatment, better="lower", writes_none=False):
         x = summary(random.normal(values, 1, (SLICES, len(values))))
         x = replace(x, slice_invalid=((200 - len(values)) * writes_none,) * SLICES)
         sealed.append(replace(seal, metrics=seal.metrics | {"x": x}))
-    return answer(sealed, History.begin(plan)).verdict
+    found = answer(sealed, History.begin(plan))
+    assert bool(halting_verdict(found)) == (found.verdict == "harmful")
+    return found.verdict
 
 
 def test_skipping_a_metric_that_control_nearly_always_records_excuses_no_harm():
     assert with_mix([30] * 20 + [10] * 176, [30] * 15 + [10] * 65) == "harmful"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only values that are left out can explain it")
 @pytest.mark.parametrize(
     "mix",
     [
@@ -210,4 +211,18 @@ def test_skipping_a_metric_that_control_nearly_always_records_excuses_no_harm():
     ids=["none-on-a-hit", "more-small-orders"],
 )
 def test_a_sound_change_of_mix_is_not_harmful(mix):
-    assert with_mix(*mix) != "harmful"
+    assert with_mix(*mix) == "withheld"
+
+
+@pytest.mark.parametrize(
+    "mix",
+    [
+        ([30] * 30 + [10] * 50, [36] * 30 + [10] * 20, "lower", True),
+        ([30] * 30, [26] * 30 + [20] * 30, "higher"),
+        ([30] * 30, [30] * 30 + [0] * 30, "higher"),
+        ([10] * 30, [10] * 30 + [30] * 30, "lower"),
+    ],
+    ids=["dearer-misses", "large-orders-shrink", "more-failures", "more-slow-queries"],
+)
+def test_a_change_of_mix_excuses_no_harm(mix):
+    assert with_mix(*mix) == "harmful"

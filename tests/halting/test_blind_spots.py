@@ -186,7 +186,6 @@ def test_a_ratio_whose_denominator_is_rare_suspends_nothing(limit):
     assert not any(suspension(metric, draw, seed=seed) for seed in range(30))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each request is taken for a piece of evidence")
 def test_a_mean_that_is_nearly_always_zero_suspends_nothing():
     def revenue(random, _):
         return random.normal(500, 50, 1000) * (random.random(1000) < 1 / 1500)
@@ -238,12 +237,10 @@ def test_levels_that_the_last_release_stored_serve_the_default_rule_beside_a_lim
     assert suspender.monitor.bars.bar[0, :2].tolist() == [500, 41]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An unknown share of them is taken for 0.")
 def test_infinite_values_that_both_arms_have_do_not_suspend_a_run_that_begins_on_treatment():
     assert not suspension(Metric("lower"), timeouts(0.05, 0.05), before=())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each batch is taken for a stray value.")
 def test_a_mean_that_comes_in_batches_breaks_no_limit_that_it_keeps():
     reports = itertools.count()
 

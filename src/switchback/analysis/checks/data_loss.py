@@ -11,12 +11,18 @@ import math
 from functools import cached_property
 
 import numpy as np
+from msgspec.structs import replace
 
 from switchback.analysis.checks.absent import harm_of
 from switchback.analysis.checks.by_arm import Lean, gap_by_arm
 from switchback.analysis.checks.loss_under_load import Hidden, LossUnderLoad, Outages
 from switchback.analysis.checks.outlasting import CLEAR, check_outlasting
-from switchback.analysis.checks.recorded import EVERYWHERE, check_recorded, check_recorded_everywhere
+from switchback.analysis.checks.recorded import (
+    EVERYWHERE,
+    check_recorded,
+    check_recorded_everywhere,
+    is_change_of_mix,
+)
 from switchback.analysis.checks.silent_holds import QUIET_COUNT, check_silent_holds
 from switchback.analysis.checks.traffic import check_traffic, harmless_share
 from switchback.analysis.checks.uncounted import check_uncounted
@@ -74,9 +80,17 @@ class DataLoss:
         self._left_out = 1 - (1 - ratio(measure.excluded, requests)) * (1 - self._invalid)
 
     def checks(self) -> list[Check]:
+        checks = self._guardrail_checks() if self._measure.guardrails else self._primary_checks()
+        # An app may write None where a metric does not apply.
+        return [
+            replace(check, explains_loss=is_change_of_mix(self._measure))
+            if check.name == "invalid" and check.status != "passed"
+            else check
+            for check in checks
+        ]
+
+    def _primary_checks(self) -> list[Check]:
         measure = self._measure
-        if measure.guardrails:
-            return self._guardrail_checks()
         checks = [self._lost_blocks(), self._missing_spans(), self._exclusions(), self._contamination()]
         if not self._traffic.any():
             nothing = "No node has reported a request in these blocks, so there is nothing to compare."

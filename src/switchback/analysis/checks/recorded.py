@@ -28,8 +28,7 @@ def check_recorded(measure: Measure, ahead: Arm = Arm.TREATMENT) -> Check | None
     shares = ratio(measure.recorded + measure.invalid, requests)
     if np.allclose(shares, requests > 0, rtol=1e-12):
         return None
-    by_arm = [requests * (schedule.arms == arm) for arm in (1, 0)]
-    treatment, control = (float((shares * each).sum() / max(each.sum(), 1)) for each in by_arm)
+    control, treatment = _for_each_request(measure, measure.recorded + measure.invalid)
     finding = f"It is recorded on {treatment:.2%} of requests in treatment and {control:.2%} in control"
     gap, harmless = gap_by_arm(schedule, shares, requests), harmless_shift(measure, ahead)
     if gap and gap.value < 0 and measure.enough and ahead == Arm.TREATMENT:
@@ -46,24 +45,54 @@ def check_recorded(measure: Measure, ahead: Arm = Arm.TREATMENT) -> Check | None
     )
     if not failure:
         return Check("recorded", "passed", f"{finding}.")
+    return replace(failure, explains_loss=is_change_of_mix(measure))
+
+
+def is_change_of_mix(measure: Measure) -> bool:
+    """Whether one arm's valid values could be some of the other's, so that no request need have done worse.
+
+    A cache spares the database its cheapest queries, or a shop gains small orders. Values that treatment adds
+    must be a gain, since more slow queries, or more failures, are harm.
+    """
+    control, treatment = _for_each_request(measure, measure.recorded)
     # What control records nearly always is meant for all, so treatment's gaps are only missing evidence.
-    selects = 0 < treatment < control < NEARLY_ALL and _has_no_more_bad_values(measure, control / treatment)
-    return replace(failure, explains_loss=selects)
+    if not (treatment > 0 and 0 < control < NEARLY_ALL and _clear_sign(measure, measure.recorded)):
+        return False
+    if treatment < control:
+        return _are_among_the_others(measure, Arm.TREATMENT, control / treatment)
+    gains = measure.series.metric.better == "higher" and (
+        _clear_sign(measure, over_slices(measure.series.sums, measure.kept)) > 0
+    )
+    return gains and _are_among_the_others(measure, Arm.CONTROL, treatment / control)
 
 
-def _has_no_more_bad_values(measure: Measure, times: float) -> bool:
-    """Treatment's could be some of control's, as when a cache spares the database its cheapest queries.
+def _for_each_request(measure: Measure, counts: Floats) -> list[float]:
+    """By arm."""
+    arms, requests = measure.table.schedule.arms, measure.confirmed
+    blocks = [(arms == arm) & (requests > 0) for arm in Arm]
+    return [float(counts[own].sum() / max(requests[own].sum(), 1)) for own in blocks]
 
-    Control has that many `times` the values, for each request.
+
+def _clear_sign(measure: Measure, totals: Floats) -> float:
+    """Of treatment's effect on these, for each request. 0 if that could be chance."""
+    gap = gap_by_arm(measure.table.schedule, ratio(totals, measure.confirmed), measure.confirmed)
+    return float(np.sign(gap.value)) if gap and abs(gap.value) > gap.half_width(TRAFFIC_ERROR) else 0
+
+
+def _are_among_the_others(measure: Measure, arm: Arm, times: float) -> bool:
+    """Treatment has no more bad values than control, or control no more good ones than treatment.
+
+    The other arm has that many `times` this one's values, for each request.
     """
     if not (histograms := measure.series.histograms):
         return False
     counts = histograms.short[histograms.short.sum(axis=2).min(axis=1) > 0]
     if (pairs := len(counts)) < MIN_PAIRS:
         return False
-    as_bad = counts[..., :: -1 if measure.series.metric.better == "lower" else 1].cumsum(axis=2)
-    shares = as_bad / as_bad[..., -1:]
-    more = shares[:, Arm.TREATMENT] - times * shares[:, Arm.CONTROL]
+    from_the_top = (measure.series.metric.better == "lower") == (arm == Arm.TREATMENT)
+    as_extreme = counts[..., :: -1 if from_the_top else 1].cumsum(axis=2)
+    shares = as_extreme / as_extreme[..., -1:]
+    more = shares[:, arm] - times * shares[:, 1 - arm]
     reach = Estimate(0.0, pairs**-0.5, pairs - 1).half_width(BUCKET_ERROR)
     return bool((more.mean(axis=0) <= np.maximum(reach * more.std(axis=0, ddof=1), LARGE_SHIFT)).all())
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.signals import Flags, Floats, Signal, over
-from switchback.analysis.halting.strays import OddLooks
+from switchback.analysis.halting.strays import Lumps, OddLooks
 from switchback.analysis.halting.traffic import Traffic
 
 FACTOR, GRAVE_FACTOR = 2, 10
@@ -32,6 +32,8 @@ PLAIN_EVENTS = 12
 """However noisy its metric seems, a look that is twice as bad as its limit is worth this many failures."""
 MOST_EVENTS = 10
 """However few requests a look has, it may be this many failures from usual, and be learned whole."""
+MOST_INFINITE = 0.5
+"""The bar for treatment's share of infinite values, while nothing usual is known."""
 DOUBTED_S, BETTER_S = 1800, 30
 """In its first half hour, control sets what is usual if it is twice as good for this long."""
 
@@ -54,6 +56,7 @@ class Bars:
         self.is_share = np.broadcast_to(~self.traffic, shape).copy()
         self._signed, self._by_peers = np.zeros(shape, bool), np.zeros(shape, bool)
         self._no_shares, self._negative, self._wild = OddLooks(shape), OddLooks(shape), OddLooks(shape)
+        self._lumps = Lumps(shape)
         self._pending_negative, self._harmed = np.zeros(shape), np.zeros(shape, bool)
         self._to_twice = np.full(shape, np.nan)
         """From what is usual to twice as bad."""
@@ -127,14 +130,13 @@ class Bars:
         """`treated` is by cluster."""
         self._note_shares(reading, passed_s)
         self._only_treated &= treated
+        self._lumps.add(reading, ~treated[:, None], self._only_treated[:, None], passed_s)
         total, divisor, count, squares = self._sums
         usual = over(total, divisor * (count >= LEAST_MEASUREMENTS))
         usual[:, self.traffic] = traffic.usual[:, None]
         noise = np.sqrt(np.maximum(squares, self.is_share * np.minimum(total, divisor - total).clip(1)))
+        noise = np.maximum(noise, np.sqrt(np.abs(total) * self._lump()))
         lenient = np.where(self.traffic, usual, usual + self.sign * 2 * over(noise, divisor))
-        # Treatment's infinite values are never the first thing that is usual.
-        unknown = self._infinite & treated[:, None] & np.isnan(usual)
-        usual[unknown] = lenient[unknown] = 0
         self._factor[:] = FACTOR
         self._factor[:, self.traffic] = traffic.factor[:, None]
         self._factor[:, self.wary] **= 0.5
@@ -142,6 +144,7 @@ class Bars:
         accepted = self.sign * usual + self._margin + self._margin_share * np.abs(usual)
         bar = np.where(self._signed, np.nan, self.sign * np.maximum(self.sign * bar, accepted))
         bar = np.where(np.isnan(self.limit), bar, self.limit)
+        bar[self._infinite & treated[:, None] & np.isnan(bar)] = MOST_INFINITE
         # A spell that began with only the peers to go by keeps that bar through its suspension.
         kept = np.isnan(bar) & ~calm & ~self._signed & ~self.traffic & ~self._infinite
         self._set(np.where(kept, self.usual, usual), np.where(kept, self.bar, bar))
@@ -160,7 +163,8 @@ class Bars:
         to_twice = np.abs(self._raised(self.limit, FACTOR) - self.limit)
         single = np.where(self.is_share, 1, to_twice * self._divisor_of_one(reading))
         most = np.maximum(to_twice * reading[1] / PLAIN_EVENTS, MOST_EVENTS * single)
-        event = np.fmax(np.fmin(np.fmax(self._event(reading), by_noise), most), 1e-100)
+        event = np.fmin(np.fmax(self._event(reading), by_noise), most)
+        event = np.fmax(np.fmax(event, self._lump()), 1e-100)
         return np.asarray(self.sign * (reading[0] - self.bar * reading[1]) / event)
 
     def without_strays(self, reading: Floats) -> Floats:
@@ -246,7 +250,13 @@ class Bars:
 
     def _event(self, reading: Floats) -> Floats:
         gap = np.fmin(self.gap, np.abs(self.bar - self.usual))
-        return np.where(self.is_share, 1, 2 * gap * self._divisor_of_one(reading))
+        single = np.where(self.is_share, 1, 2 * gap * self._divisor_of_one(reading))
+        return np.where((lump := self._lump()) > 0, np.fmax(single, lump), single)
+
+    def _lump(self) -> Floats:
+        """Its size, for a good thing. A bad one that comes in lumps looks like a run of incidents."""
+        is_good = (self.sign < 0) & ~self.traffic
+        return np.fmax(np.fmax(np.abs(self.usual), np.abs(self.bar)) * self._lumps.apart * is_good, 0)
 
     def _divisor_of_one(self, reading: Floats) -> Floats:
         """Measurement. A ratio's total failure has none, and takes the usual one."""

@@ -8,7 +8,7 @@ Arrays are by cluster and signal.
 
 import numpy as np
 
-from switchback.analysis.halting.signals import Flags, Floats
+from switchback.analysis.halting.signals import Flags, Floats, over
 
 LEAST_ODD = 2.5
 """Three, of which the first have faded a little."""
@@ -35,6 +35,11 @@ class OddLooks:
         return np.asarray(self._odd > MOST * self._looks)
 
     @property
+    def share(self) -> Floats:
+        """As if one more look had been plain, so it is under 1."""
+        return np.asarray(self._odd / (self._looks + 1))
+
+    @property
     def are_first(self) -> Flags:
         return np.asarray(self._looks < FIRST_LOOKS)
 
@@ -45,3 +50,33 @@ class OddLooks:
     def assume_common(self, cells: Flags) -> None:
         """On the word of an earlier watch, which fades like any other."""
         self._odd = np.maximum(self._odd, cells * (LEAST_ODD + 1 + LEAST_ODD_SHARE * self._looks))
+
+
+class Lumps:
+    """A mean that is nearly always 0 rests on its few other values, however many requests there are.
+
+    If a share p of its looks are empty, a look holds about -ln(p) such lumps. An outage also gives empty
+    looks, but in one run. So p is no more than the share of the other looks that such a run follows.
+    """
+
+    def __init__(self, shape: tuple[int, int]) -> None:
+        self._empty, self._runs = OddLooks(shape), OddLooks(shape)
+        self._divisor, self._looks = np.zeros((2, *shape))
+        self._was_empty, self._was_filled = np.zeros((2, *shape), bool)
+        self.apart = np.zeros(shape)
+        """How much of a reading's divisor there is to each lump. 0 if no look has been empty."""
+
+    def add(self, reading: Floats, untreated: Flags, only_treated: Flags, passed_s: float) -> None:
+        """Treatment's looks count only until control has run, and its runs only once they have ended."""
+        heard = reading[1] > 0
+        empty, filled = heard & (reading[0] == 0), heard & (reading[0] != 0)
+        counts = heard & (untreated | only_treated)
+        runs = np.where(untreated, empty & self._was_filled, filled & self._was_empty)
+        self._empty.add(empty & counts, counts, passed_s)
+        self._runs.add(runs & counts, filled & counts, passed_s)
+        kept = np.where(counts, np.exp(-passed_s / REMEMBERED_S), 1)
+        self._divisor, self._looks = self._divisor * kept + reading[1] * counts, self._looks * kept + counts
+        self._was_empty[heard], self._was_filled[heard] = empty[heard], filled[heard]
+        share = np.minimum(self._empty.share, self._runs.share)
+        lumps = -np.log(share, out=np.zeros_like(share), where=share > 0)
+        self.apart = np.fmax(over(self._divisor, self._looks * lumps), 0)
