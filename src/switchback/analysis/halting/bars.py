@@ -256,7 +256,8 @@ class Bars:
     def _lump(self) -> Floats:
         """Its size, for a good thing. A bad one that comes in lumps looks like a run of incidents."""
         is_good = (self.sign < 0) & ~self.traffic
-        return np.fmax(np.fmax(np.abs(self.usual), np.abs(self.bar)) * self._lumps.apart * is_good, 0)
+        level = np.fmax(np.abs(self.usual), np.abs(self.bar))
+        return np.asarray(np.fmax(level * self._lumps.apart * is_good, 0))
 
     def _divisor_of_one(self, reading: Floats) -> Floats:
         """Measurement. A ratio's total failure has none, and takes the usual one."""
