@@ -1,5 +1,6 @@
 import asyncio
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
@@ -79,3 +80,11 @@ async def test_events_follow_changes_and_have_a_bound(listener):
     for verdict in ["worse", "better"] * MAX_UNDELIVERED:
         ended = after(ended, verdict)
     assert len(ended.undelivered) == MAX_UNDELIVERED and ended.undelivered[1].event == "finished"
+
+
+def test_no_number_of_suspensions_pushes_out_the_latest_verdict():
+    history, announced = Mock(webhook="https://example.com", trip=None), Announced()
+    for kind in ["suspended", "verdict", *["suspended"] * 2 * MAX_UNDELIVERED]:
+        announced = announced._owing(kind, history, T0, "")
+    kinds = [event.event for event in announced.undelivered]
+    assert len(kinds) == MAX_UNDELIVERED and "verdict" in kinds

@@ -17,7 +17,7 @@ from switchback.schedule.versions import History, Trip
 
 ANNOUNCEMENTS = "announcements/"
 MAX_UNDELIVERED = 32
-"""Past this, the oldest suspension or change of verdict that is not being sent is dropped."""
+"""Past this, the oldest suspension or change of verdict is dropped, if a later one replaces it."""
 
 Kind = Literal["suspended", "halted", "verdict", "finished"]
 
@@ -111,7 +111,8 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
         )
         owed = [*self.undelivered, event]
         if len(owed) > MAX_UNDELIVERED:
-            owed.remove(next(old for old in owed[1:] if old.event in ("verdict", "suspended")))
+            latest = {each.event: each for each in owed}
+            owed.remove(next(old for old in owed[1:] if old is not latest[old.event]))
         return msgspec.structs.replace(self, events=self.events + 1, undelivered=tuple(owed))
 
 
