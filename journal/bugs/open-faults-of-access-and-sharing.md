@@ -9,11 +9,11 @@
 | An agent's token crosses the network in clear, as the chart runs it. | Its ports have no TLS. |
 | Any certificate of a shared authority opens etcd, and a backup holds webhooks in clear. Both were read, and not run. | etcd is given only the authority, and a backup copies each history whole. |
 | `restore` takes 130 to 150 bytes for every segment. | `FolderSegments._note` merges their spans only at the end. |
-| One credential's 4,200 cluster names took every shard, and `status` was silent. | The limit is the install's alone. |
+| One credential's 4,200 cluster names took every shard. `status` was silent, and now says so. | The limit is the install's alone. |
 | With 80 ms to the servers, one experiment's short blocks exclude rows of another. | A batch in doubt is excluded from all experiments. |
 | A confirmed halt is named again while its successor changes the same setting. | `exposures` cancels a handover on any trouble. |
 | After its agent's upgrade from 0.5.0, a healthy OTLP app is named missing for a lease. | The new agent gives it another name. |
-| An absurd `first_block` kills a scan, whose caller gets an error. `plan --prometheus` calls a native histogram no histogram. | Neither is checked for. |
+| `plan --prometheus` calls a native histogram no histogram. | It is not checked for. |
 
 **Cause.** As in the table.
 

@@ -10,7 +10,7 @@ from switchback.ledger.roster import Roster, RosterEntry
 from switchback.schedule.changes import create, end_by_restore, halt
 from switchback.server.catalog.restore_state import Restoration
 from switchback.server.results.exposure import exposures
-from switchback.server.results.halted import of_ends, of_halts
+from switchback.server.results.halted import of_ends, of_lost_experiments
 from switchback.server.results.reach import Reach, Unconfirmed, Unheard, unheard_in
 from switchback.wire.node_report import NodeReport
 from tests.schedule.world import experiment
@@ -93,7 +93,13 @@ def test_a_callback_that_still_owes_control_after_a_planned_end_is_named(after_s
     assert ["web-1 of a" in each.text for each in of_ends(catalog, [report])] == [True] * is_named
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The restored servers do not know of them")
-def test_a_restore_warns_of_experiments_that_are_newer_than_its_backup():
-    restoration, now = Restoration(done=True, backup="b", at_us=NOW), Interval(NOW + S, NOW + S)
-    assert list(of_halts(SimpleNamespace(histories={}, restoration=restoration, now=lambda: now), []))
+@pytest.mark.parametrize(("backup", "after_s", "count"), [("b", 1, 2), ("b", 86_401, 1), ("", 1, 0)])
+def test_a_restore_warns_of_experiments_that_are_newer_than_its_backup(backup, after_s, count):
+    restoration, now = Restoration(done=True, backup=backup, at_us=NOW), Interval(*[NOW + after_s * S] * 2)
+    catalog = SimpleNamespace(histories={"e": halted_now()}, restoration=restoration, now=lambda: now)
+    reach = Reach("a", [], [], 0, [], [Unconfirmed("web-1", name, 0, True, "") for name in ("e", "newer")])
+    found = list(of_lost_experiments(catalog, [SimpleNamespace(reaches=[reach])]))
+    assert [("web-1 of a" in each.text, each.experiments) for each in found] == [
+        (True, ["newer"]),
+        (False, []),
+    ][:count]

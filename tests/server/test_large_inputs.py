@@ -7,8 +7,10 @@ import socket
 import msgspec
 import pytest
 
+from switchback.api.credentials import token_hash
 from switchback.clock import SECOND_US
 from switchback.ledger.ledger import Ledger
+from switchback.log.chain import Head
 from switchback.metadata.transaction import MAX_TRANSACTION_BYTES
 from switchback.node.child_roster import ROSTER_BYTES, ChildRoster
 from switchback.node.parent import Board
@@ -16,16 +18,21 @@ from switchback.schedule import grant_size, rules
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import BlockPlan
 from switchback.server import worker_link
+from switchback.server.catalog.credentials import Credential
+from switchback.server.http.blocks import _Span
 from switchback.server.ingest import owned_shards
 from switchback.server.placement import assigner, heartbeat_loop
 from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
 from switchback.server.placement.briefing import Briefing, Report
 from switchback.server.placement.health import HUNG_AFTER_US, HealthMonitor
 from switchback.server.placement.workers import Slot, Workers
+from switchback.server.results.status import of_shard_limit
+from switchback.server.scans.scan import Scan, unexpired
 from switchback.wire.limits import MAX_EXPERIMENTS, MAX_FRAME_BYTES, MAX_GRANT_BYTES
-from switchback.wire.messages import ExperimentGrant, GrantedRun
+from switchback.wire.messages import ExperimentGrant, GrantedRun, Refuse
 from tests.ledger import driver
-from tests.server.clients import CLUSTER, started
+from tests.reports.logs import history
+from tests.server.clients import CLUSTER, RawClient, started
 from tests.server.test_assigner import Servers
 from verification.simulation.checkers import broken_promises
 from verification.simulation.clocks import SimulatedClock, true_us
@@ -187,3 +194,29 @@ async def test_a_node_is_granted_the_most_and_largest_experiments():
     assert MAX_FRAME_BYTES < len(msgspec.msgpack.encode(granted)) < MAX_GRANT_BYTES // 4
     (board := Board(ChildRoster(mmap.mmap(-1, ROSTER_BYTES)))).post(node.stream.grant_state)
     assert len(board.read().experiments) == MAX_EXPERIMENTS
+
+
+@pytest.mark.parametrize("first_block", [10**15 - 1, -(10**15)])
+async def test_a_span_far_outside_the_experiment_is_scanned_like_any_other(first_block):
+    wanted = _Span(first_block).of(stored := history())
+    assert len(wanted) == stored.experiment.blocks * (first_block < 0)
+    assert not (await unexpired(None, Scan("audit", stored, "a", Head(), wanted.start, {}, {}))).scans
+
+
+def test_status_says_when_no_shard_is_left():
+    shards = set(map(str, range(owned_shards.MAX_SHARDS)))
+    assert "4,096" in next(of_shard_limit(shards)).text and not list(of_shard_limit(shards - {"0"}))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The limit is the install's alone.")
+@simulated
+async def test_one_credential_s_clusters_leave_a_shard_for_another_s(monkeypatch):
+    monkeypatch.setattr(owned_shards, "MAX_SHARDS", 4)
+    server = (world := await started()).install.machines["s1"].server
+    other = Credential(sha256=token_hash("other"), role="node", clusters=("a-*",))
+    await server.process.spawn(server.core.catalog.change_credentials(lambda _: [other]))
+    for number in range(4):
+        world.node(f"b-{number}")
+    await asyncio.sleep(5)
+    (client := await RawClient.connect(world)).hello(cluster="a-new", token="other")
+    assert not isinstance(answer := await client.next(), Refuse), answer

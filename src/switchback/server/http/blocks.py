@@ -57,9 +57,10 @@ class _Span(msgspec.Struct, frozen=True):
     end_block: int | None = None
 
     def of(self, history: History) -> range:
-        return range(
-            self.first_block, history.experiment.blocks if self.end_block is None else self.end_block
-        )
+        """A span that reaches outside the experiment has no blocks there."""
+        blocks = history.experiment.blocks
+        end_block = blocks if self.end_block is None else self.end_block
+        return range(*(min(max(block, 0), blocks) for block in (self.first_block, end_block)))
 
 
 class _Page(_Span, frozen=True):

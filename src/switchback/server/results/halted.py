@@ -1,11 +1,14 @@
 """What the servers' reports show to be left of halted or ended experiments, for all that tells of it."""
 
 import shlex
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from switchback.api.checks import Exposure
 from switchback.api.status import Concern
 from switchback.clock import SECOND_US
+from switchback.schedule.durations import format_instant
+from switchback.schedule.rules import LEASE_RANGE_US
 from switchback.schedule.versions import History
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.results.exposure import HEARD_WITHIN_US, exposures
@@ -59,6 +62,26 @@ def of_ends(catalog: Catalog, reports: Sequence[SelfReport]) -> Iterator[Concern
             found = exposures_of(catalog, history, reports)
             if texts := [each.text for each in found if each.kind == "on_flip"]:
                 yield _concern(name, "has ended", texts)
+
+
+def of_lost_experiments(catalog: Catalog, reports: Sequence[SelfReport]) -> Iterator[Concern]:
+    """Those that were made after the backup. A callback can name one, but a node that is cut off cannot."""
+    if (now := catalog.now()) is None or not catalog.restoration.is_restored:
+        return
+    texts = defaultdict[str, list[str]](list)
+    for reach in (reach for report in reports for reach in report.reaches):
+        for each in reach.unconfirmed:
+            if each.experiment not in catalog.histories:
+                texts[each.experiment].append(f"{each.node} of {reach.cluster} has not confirmed control.")
+    for name in sorted(texts):
+        yield _concern(name, "is not in the restored backup", texts[name])
+    if now.low_us < (at_us := catalog.restoration.at_us) + LEASE_RANGE_US[1]:
+        yield Concern(
+            "cache",
+            f"A backup was restored at {format_instant(at_us // SECOND_US * SECOND_US)}. If an experiment "
+            "was created after that backup, a node that has not reconnected may run its treatment for one "
+            "lease more.",
+        )
 
 
 def _concern(name: str, state: str, texts: list[str], command: str = "") -> Concern:
