@@ -6,6 +6,7 @@
 
 **Cause.** The webhook moved before the retry was recognized. And a request with no coin is given the latest one, after which it no longer matched its own version.
 
-**Fix.** A retry is recognized first, whatever its coin. **Still open:** an edit of only the webhook makes no version, so nothing remembers its request.
+**Fix.** A retry is recognized first, whatever its coin. An edit of only the webhook makes no version, so the history keeps the last 100 such requests.
+A server of 0.6.0 ignores them, and drops them when it writes that history.
 
-**Test.** `tests/schedule/test_crossed_requests.py`, with an expected failure for what is open.
+**Test.** `tests/schedule/test_crossed_requests.py`.

@@ -1,8 +1,11 @@
 """Requests that come late, twice or at a limit harm no other."""
 
+import contextlib
+
 import pytest
 
 from switchback.errors import InputError
+from switchback.server.core import admissions_of
 from switchback.server.halting.halts import AskedHalt, Halts
 from switchback.wire.limits import MAX_EXPERIMENTS
 from tests.schedule.world import T0, S, World, experiment
@@ -30,7 +33,6 @@ async def test_a_retry_that_is_given_a_later_coin_is_still_a_retry(catalog):
     assert catalog.histories["eviction"].experiment.seed == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It makes no version to remember its request.")
 async def test_a_retried_edit_of_only_the_webhook_undoes_no_later_edit(catalog):
     await catalog.edit(experiment(), request="r", webhook=HERS)
     await catalog.edit(experiment(seed=3), request="s")
@@ -52,10 +54,25 @@ async def test_at_the_limit_a_halted_experiment_gives_way_to_one_that_runs():
     assert {grant.name for grant in catalog.grants("a")} == catalog.histories.keys() - {"old"}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A halt that waits is only a name.")
 async def test_a_halt_that_waited_on_a_cut_off_server_ends_no_experiment_that_was_made_since():
     halts = Halts((world := World()).server())
     halts.ask("eviction", AskedHalt(world.now_us - 600 * S, "someone"))
     await world.server().create(experiment())
     with pytest.raises(InputError):
         await halts.commit("eviction")
+
+
+@pytest.mark.parametrize(("waits_s", "is_meant"), [([600], False), ([0], True), ([600, 0], True)])
+async def test_nodes_are_told_of_such_a_halt_only_if_its_experiment_existed(waits_s, is_meant):
+    halts = Halts(catalog := (world := World()).server())
+    await world.server().create(experiment())
+    for wait_s in waits_s:
+        halts.ask("eviction", AskedHalt(world.now_us - wait_s * S, "someone"))
+    world.now_us = T0 + S
+    await catalog.refresh()
+    assert bool(admissions_of(catalog, halts).halted_in("a")) == catalog.grants("a")[0].halted == is_meant
+    with contextlib.suppress(InputError):
+        await halts.commit("eviction")
+    assert (catalog.history("eviction").halted_us is not None) == catalog.grants("a")[0].halted == is_meant
+    halts.ask("eviction", halts.asked_now("someone"))
+    assert catalog.grants("a")[0].halted and (await halts.commit("eviction")).halted_us

@@ -258,9 +258,17 @@ def first_answer(history: History, experiment: Experiment, request: str) -> Chan
     """None unless it is a retry. One that names no coin has been given the latest, which may be newer."""
     for version in history.versions:
         as_then = msgspec.structs.replace(experiment, coin=version.experiment.coin)
-        if request and version.request == request and _say_the_same(version.experiment, as_then):
-            return Change.of(version, changed=True)
+        moved_webhook = history.webhook_requests.get(request) == version.number
+        is_its = moved_webhook or version.request == request
+        if request and is_its and _say_the_same(version.experiment, as_then):
+            change = Change.of(version, changed=not moved_webhook)
+            return msgspec.structs.replace(change, webhook_changed=moved_webhook)
     return None
+
+
+def with_webhook_request(history: History, request: str) -> History:
+    requests = [*history.webhook_requests.items(), (request, history.versions[-1].number)]
+    return msgspec.structs.replace(history, webhook_requests=dict(requests[-MAX_VERSIONS:]))
 
 
 def _check_start(experiment: Experiment, now_us: int) -> None:

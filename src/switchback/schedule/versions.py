@@ -190,6 +190,8 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     """In the order in which they began."""
     repeated_from_us: int | None = None
     """Set if fleet time went back to then, after blocks had run that end later."""
+    webhook_requests: dict[str, int] = {}
+    """The latest edits of only the webhook, which make no version, each with the number of the one it met."""
 
     @classmethod
     def begin(cls, experiment: Experiment, now_us: int = 0, author: str = "", request: str = "") -> "History":

@@ -334,7 +334,7 @@ class ServerCore(Core):
 
 def admissions_of(catalog: Catalog, halts: Halts) -> Admissions:
     known = halts.last_read.experiments
-    names = halts.uncommitted.keys() | {name for name, one in known.items() if one.halted}
+    names = halts.in_force().keys() | {name for name, one in known.items() if one.halted}
     now = catalog.now() or Interval(0, 0)
     return Admissions(
         current=catalog.revision > 0,

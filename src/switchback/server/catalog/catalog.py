@@ -8,7 +8,7 @@ least as new as the copy.
 
 import itertools
 import logging
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -93,7 +93,7 @@ class Catalog:
         self._by_cluster: dict[str, dict[str, Schedule]] = {}
         self._grants: dict[str, tuple[ExperimentGrant, ...]] = {}
         self._roundings: dict[str, Rounding] = {}
-        self._halting: frozenset[str] = frozenset()
+        self._halting: Mapping[str, Callable[[], bool]] = {}
         self._tickets = itertools.count(1)
         self._read_ticket = 0
         self._read_us: int | None = None
@@ -126,7 +126,7 @@ class Catalog:
         """
         schedules = self._by_cluster.get(cluster, {})
         histories = (one.history for one in schedules.values() if not one.history.stays_finished)
-        return {each.name: _edit(each, cluster, each.name in self._halting) for each in histories}
+        return {each.name: _edit(each, cluster, self._is_halting(each.name)) for each in histories}
 
     def grants(self, cluster: str) -> tuple[ExperimentGrant, ...] | None:
         """None until there has been a read with fleet time."""
@@ -143,7 +143,7 @@ class Catalog:
             )
             grants = filter(None, (schedule.grant(cluster, read_us) for schedule in live))
             self._grants[cluster] = tuple(
-                msgspec.structs.replace(grant, halted=True) if grant.name in self._halting else grant
+                msgspec.structs.replace(grant, halted=True) if self._is_halting(grant.name) else grant
                 for grant in fitted(grants, read_us)
             )
         return self._grants[cluster]
@@ -157,13 +157,19 @@ class Catalog:
             )
         return known
 
-    def treat_as_halted(self, names: Collection[str]) -> None:
+    def treat_as_halted(self, names: Mapping[str, Callable[[], bool]]) -> None:
         """In grants, whatever is stored. This replaces the last call's names, but a halt is final.
+
+        Each comes with a test of whether its halt was meant for the experiment that has the name now.
 
         An owner hears that a halt waits no longer before it has read the commit. Undoing it meanwhile would
         send every node a grant, and then the halt again.
         """
-        self._halting, self._grants = frozenset(names) | (self._halting & self.histories.keys()), {}
+        earlier = {name: test for name, test in self._halting.items() if name in self.histories}
+        self._halting, self._grants = {**earlier, **names}, {}
+
+    def _is_halting(self, name: str) -> bool:
+        return name in self._halting and self._halting[name]()
 
     def plans(
         self, cluster: str, opened: Mapping[str, int], now_us: int, limit: int | None = None
@@ -248,6 +254,7 @@ class Catalog:
             moves_webhook = webhook is not None and webhook != history.webhook and not is_retry
             if moves_webhook and history.experiment.canonical() == experiment.canonical():
                 change = Change.of(history.versions[-1], changed=False)  # Even after a halt.
+                history = changes.with_webhook_request(history, request)
             else:
                 history, change = changes.edit(self.histories, experiment, now_us, author, request)
             if moves_webhook:

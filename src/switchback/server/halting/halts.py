@@ -12,10 +12,12 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Mapping
+from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
-from switchback.clock import ServerClock, SystemClock
+from switchback.clock import SECOND_US, ServerClock, SystemClock
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule.versions import History, Trip
 from switchback.server.catalog.catalog import Catalog
@@ -36,6 +38,8 @@ class AskedHalt(msgspec.Struct, frozen=True):
     trip: Trip | None = None
     undated: tuple[str, int] | None = None
     """The server's boot and monotonic clock, if it had no fleet time. `asked_us` is then its wall clock."""
+    is_blind: bool = False
+    """The server knew no experiment of that name. Then it holds only for one that existed by `asked_us`."""
 
 
 class KnownExperiment(msgspec.Struct, frozen=True):
@@ -91,12 +95,18 @@ class Halts:
 
     def obey(self, uncommitted: Mapping[str, AskedHalt]) -> None:
         """From now on, these are the halts that wait."""
-        added = uncommitted.keys() - self.uncommitted.keys()
+        added = any(halt != self.uncommitted.get(name) for name, halt in uncommitted.items())
         self.uncommitted = uncommitted
         self._waiting.set() if uncommitted else self._waiting.clear()
-        self._catalog.treat_as_halted(uncommitted.keys())
+        self._catalog.treat_as_halted(
+            {name: partial(self._is_meant, name, halt) for name, halt in uncommitted.items()}
+        )
         if added:
             self._regrant()
+
+    def in_force(self) -> dict[str, AskedHalt]:
+        """Those that wait, less any whose name has been given to an experiment since."""
+        return {name: halt for name, halt in self.uncommitted.items() if self._is_meant(name, halt)}
 
     def asked_now(self, by: str) -> AskedHalt:
         if now := self._catalog.now():
@@ -108,12 +118,21 @@ class Halts:
         known = self.last_read.experiments
         if name not in known and len(self.uncommitted.keys() - known.keys()) >= MAX_UNKNOWN_NAMES:
             raise UnavailableError(f"This server has no quorum, and knows no experiment named {name}.")
-        self.obey({name: halt, **self.uncommitted})
+        is_known = name in known or name in self._catalog.histories
+        earlier = self.in_force().get(name)
+        if earlier is None or (earlier.is_blind and not is_known):
+            self.obey({**self.uncommitted, name: halt if is_known else replace(halt, is_blind=True)})
 
     async def commit(self, name: str) -> History:
         """Of a halt that waits. On UnavailableError it goes on waiting."""
         halt = self.uncommitted[name]
         try:
+            if halt.is_blind:
+                await self._catalog.read()
+                self._catalog.check_restored()
+                self._catalog.history(name)
+                if not self._is_meant(name, halt := self.uncommitted.get(name, halt)):
+                    raise InputError(f"{name} was created after this halt was asked for.")
             history = await self._catalog.halt(name, halt.by, halt.trip, self._date_us(halt))
         except InputError:
             self._forget(name)
@@ -134,6 +153,15 @@ class Halts:
                             await self.commit(name)
                 except InputError as error:
                     log.warning("dropping the halt of %s: %s", name, error)
+
+    def _is_meant(self, name: str, halt: AskedHalt) -> bool:
+        """It is, unless the experiment is surely newer. A wall clock's word is not enough for that."""
+        history, now = self._catalog.histories.get(name), self._catalog.now()
+        if not (halt.is_blind and history and now):
+            return True
+        if halt.undated and not halt.undated[0] == self._clock.boot() != "":
+            return True
+        return not self._date_us(halt) + SECOND_US < history.versions[0].created_us <= now.high_us + SECOND_US
 
     def _date_us(self, halt: AskedHalt) -> int:
         if halt.undated is None:
