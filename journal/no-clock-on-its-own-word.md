@@ -14,6 +14,7 @@ Fleet time runs on monotonic clocks. A jump needs a second word.
 | Ahead, to the wall clocks | `clock --accept`, or the `start` of a new experiment while no other runs or waits |
 | Ahead, over a pause that the servers' monotonic clocks missed | A node whose clock has gained as much as the wall clocks |
 | A door's clock, over a stall of half a second | Another server |
+| A server's clock, over a stall as long as its lead | Another server, or it loses a tied vote |
 | Back | `clock --accept`, while nothing runs and every block is sealed |
 
 Automatic jumps are deleted, with their watch on seals and both exceptions. Wall clocks are still believed, within the old limits,
@@ -44,4 +45,4 @@ expiries move back too, or else a rotated token would work again. It is refused 
 ## What is left
 
 - A lone server whose wall clock stood still too sets its nodes back, as does a pause of under a second.
-- A leap of under half a second is given to nodes until the servers' next vote, within a second.
+- A leap of under half a second is given to nodes until the servers' next vote, within a second. With the third server down, one of about a second wins that vote.

@@ -96,10 +96,11 @@ async def test_no_node_gets_the_time_that_both_clocks_of_one_server_leapt_to(see
     assert await worst_node_error_after_leaps_us(seed, leap_s) < 100_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The later time wins a tie.")
+@pytest.mark.parametrize("leap_s", [1.2, 3, 12])
+@pytest.mark.parametrize("seed", range(3))
 @simulated
-async def test_a_short_leap_moves_nothing_while_the_third_server_is_down():
-    assert await worst_node_error_after_leaps_us(1, 3, one_is_down=True) < 100_000
+async def test_a_short_leap_moves_nothing_while_the_third_server_is_down(seed, leap_s):
+    assert await worst_node_error_after_leaps_us(seed, leap_s, one_is_down=True) < 100_000
 
 
 def test_two_steps_of_a_wall_clock_do_not_pass_the_limit_on_one():

@@ -34,6 +34,8 @@ TIME_KEYS = TIME, ACCEPTED_JUMP, SET_BACK_BY
 SET_BACK = "time-set-back"
 """Release 0.5.0 wrote it when it set time back. A bookmark that was stored before then is void."""
 _CHECK_WITHIN_S = 0.3
+_STALL_US = ASK_EVERY_US + TURN_US
+"""A server looks at its clock more often than this."""
 _JUMPS_WITHIN_US = 5 * SECOND_US
 _GOES_BACK_WITHIN_US = 30 * SECOND_US
 """An experiment that starts sooner than this might begin first."""
@@ -58,6 +60,7 @@ class FleetTime:
         self._catalog = catalog
         self._time = TimeState(membership.name, clock.boot(), copies_needed)
         self._gaps = GapWatch(clock)
+        self._looked_us = clock.monotonic_us()
         self._reached_us = 0
         """Fleet time at the last heartbeat of any server that knew it."""
         self._accepted: Jump | None = None
@@ -96,6 +99,7 @@ class FleetTime:
             is_new=state is State.BORROWED,
             delays_us={stream: each.high_us - each.low_us for stream, each in witnesses.items()},
             set_back_us=self._time.set_back_us,
+            stall_us=self._time.stall_us,
         )
 
     def witness(self, stream: str, offset_us: int, delay_us: int = 0) -> None:
@@ -229,6 +233,9 @@ class FleetTime:
     def _look(self) -> int:
         """The monotonic clock. Nothing may be worked out from it without this."""
         now_us = self._clock.monotonic_us()
+        if now_us - self._looked_us > _STALL_US:
+            self._time.note_stall(self._looked_us, now_us)
+        self._looked_us = now_us
         if gap := self._gaps.look(now_us):
             if self._time.fix:
                 log.warning("this machine was paused, or its clock has leapt, so it asks for the time again")

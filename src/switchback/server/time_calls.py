@@ -39,6 +39,8 @@ class Reading(msgspec.Struct, frozen=True):
     """For each of `witnessed_us`, the longest that the node's word can have been on its way."""
     set_back_us: int = 0
     """How far operators have set fleet time back in all, as far as its times allow for."""
+    stall_us: int = 0
+    """For how long it has stalled since another server last agreed with its time."""
 
 
 AskTime = Callable[[Peer], Awaitable[Reading]]

@@ -3,6 +3,8 @@
 A paused virtual machine's clock does not count the pause, and that machine cannot see it. So the servers
 vote, and the keeper's vote counts as any other's. A later time wins a tie. An earlier one needs a majority of
 all the servers, not counting those that have only just borrowed it.
+
+A leap looks like a stall. So a later time loses the tie if its server has just stalled for that long.
 """
 
 from collections.abc import Collection
@@ -21,6 +23,8 @@ class Vote(NamedTuple):
     is_borrowed: bool = False
     is_set: bool = False
     """Its server has just set it, with a majority of the wall clocks or of the nodes behind it."""
+    stall_us: int = 0
+    """For how long its server has stalled since another last agreed with it."""
 
 
 def overruling(mine: Vote, theirs: Vote, heard: Collection[Vote], servers: int, now_us: int) -> bool:
@@ -28,9 +32,16 @@ def overruling(mine: Vote, theirs: Vote, heard: Collection[Vote], servers: int, 
     ours = [mine, *(vote for vote in heard if agree(vote.fix, mine.fix, now_us))]
     others = [vote for vote in heard if vote not in ours and agree(vote.fix, theirs.fix, now_us)]
     if is_ahead(theirs.fix, mine.fix, now_us):
-        return theirs.is_set or len(others) >= sum(not vote.is_borrowed for vote in ours)
+        against = sum(not vote.is_borrowed for vote in ours)
+        return theirs.is_set or len(others) - _may_have_leapt(theirs, mine, now_us) >= against
     is_spreading = any(vote.is_set for vote in ours)
-    return not is_spreading and is_majority(theirs, others, servers, now_us)
+    has_leapt = len(ours) == 1 and not theirs.is_borrowed and _may_have_leapt(mine, theirs, now_us)
+    return not is_spreading and (has_leapt or is_majority(theirs, others, servers, now_us))
+
+
+def _may_have_leapt(later: Vote, earlier: Vote, now_us: int) -> bool:
+    lead_us = later.fix.at(now_us).low_us - earlier.fix.at(now_us).high_us
+    return 0 < lead_us <= later.stall_us
 
 
 def is_majority(theirs: Vote, heard: Collection[Vote], servers: int, now_us: int) -> bool:

@@ -78,6 +78,8 @@ class TimeState:
         """From when this server last had the time."""
         self.set_back_us = 0
         """How far operators have set fleet time back in all."""
+        self._stall = 0, 0
+        """When the last one ended, and how long those that are unchecked took."""
         self.start = Start()
         self._name, self._boot, self._fewest_clocks = name, boot, fewest_clocks
         self._state, self._since_us = State.SEEKING, 0
@@ -93,6 +95,14 @@ class TimeState:
     def state(self, now_us: int) -> State:
         lasts_us = _LASTS_US.get(self._state)
         return State.SETTLED if lasts_us and now_us - self._since_us >= lasts_us else self._state
+
+    def note_stall(self, from_us: int, now_us: int) -> None:
+        self._stall = now_us, self.stall_us + now_us - from_us
+
+    @property
+    def stall_us(self) -> int:
+        """The most that its clock can have leapt since a second server last agreed with it."""
+        return self._stall[1] if self.checked_us < self._stall[0] else 0
 
     def bookmark(self, now_us: int) -> Bookmark | None:
         if self.fix is None:
@@ -159,7 +169,7 @@ class TimeState:
         self._walls.hear(name, reading.wall_us, sent_us, now_us, at.wall_us)
         self.make_up_lost_time(at)
         vote = reading.fleet and Vote(
-            observe(None, sent_us, reading.fleet, now_us), reading.is_new, reading.jumped
+            observe(None, sent_us, reading.fleet, now_us), reading.is_new, reading.jumped, reading.stall_us
         )
         self._heard[name] = sent_us, vote
         for stream, fleet_us in reading.witnessed_us.items() if self.fix is None else ():
@@ -173,7 +183,7 @@ class TimeState:
             self._enter(State.BORROWED, vote.fix)
         elif not agree(vote.fix, self.fix, now_us):
             state = self.state(now_us)
-            mine = Vote(self.fix, state is State.BORROWED, state is State.SET)
+            mine = Vote(self.fix, state is State.BORROWED, state is State.SET, self.stall_us)
             if not overruling(mine, vote, votes.values(), at.servers, now_us):
                 return
             self.fix = vote.fix
@@ -237,6 +247,7 @@ class TimeState:
 
     def _enter(self, state: State, fix: Fix) -> None:
         self.fix, self._state, self._since_us = fix, state, fix.monotonic_us
+        self._stall = 0, 0
         self.start.witnesses.clear()
 
     def _votes(self, now_us: int) -> dict[str, Vote]:
