@@ -1,7 +1,7 @@
 """What the rows of a metric mean, when an agent has made them from series.
 
-A gauge's rows are ticks, one from each source, and not requests. A ratio's zeros are no evidence if one of
-its selectors never matched anything. And a quantile needs buckets.
+A gauge's rows are ticks, one from each source, and not requests. A ratio's zeros are no evidence in a
+cluster where one of its selectors never matched anything. And a quantile needs buckets.
 """
 
 from dataclasses import replace
@@ -10,7 +10,7 @@ import numpy as np
 
 from switchback.analysis.absences import Absences
 from switchback.analysis.panel import Panel
-from switchback.analysis.table import Floats, Series, Table, Totals, ratio
+from switchback.analysis.table import Flags, Floats, Series, Table, Totals, ratio
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT
 
@@ -45,14 +45,21 @@ def as_made(
                 at_zero, in_doubt = _empty_ticks(own, ticks, panel.absences(table.clusters, blocks))
                 invalid = _invalid(made) + in_doubt[..., KEPT].sum(axis=2)
                 series[rule.metric] = replace(made, counts=made.counts + at_zero, invalid=invalid)
-        elif rule.unmatched and counts.any() and (kept_counts(rule.unmatched) >= counts).all():
-            series[rule.metric] = Series(own.counts * 0, own.sums * 0, own.metric)
+        elif rule.unmatched and counts.any():
+            has_matched = np.asarray((kept_counts(rule.unmatched) < counts).any(axis=1))
+            series[rule.metric] = _only_of(own, has_matched)
         elif rule.edges:
             in_buckets = kept_counts(rule.edges[0]).sum(axis=0)
             since = int(np.argmax(in_buckets > 0)) if blocks else 0  # An edit may have added the quantiles.
             if in_buckets.sum() < WITH_BUCKETS * counts[:, since:].sum():
                 series[rule.metric] = replace(own, histograms=None, edges=None)
     return series
+
+
+def _only_of(own: Series, clusters: Flags) -> Series:
+    if not clusters.any():
+        return Series(own.counts * 0, own.sums * 0, own.metric)
+    return replace(own, counts=own.counts * clusters[:, None, None], sums=own.sums * clusters[:, None, None])
 
 
 def _ticks(experiment: Experiment, blocks: range) -> Floats:

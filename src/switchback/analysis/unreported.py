@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from itertools import compress
 
+import numpy as np
 from msgspec.structs import replace
 
 from switchback.analysis.guardrails import SHIPPABLE
@@ -40,9 +41,11 @@ def despite_unreported(found: Results, table: Table, weights: Mapping[str, float
 
 
 def _measured(table: Table) -> Flags:
-    """By cluster and pair."""
+    """By cluster and pair. A gauge ticks even where no request is measured, so it stands only for gauges."""
     assert table.confirmed is not None
-    return (table.confirmed[:, 0::2] > 0) & (table.confirmed[:, 1::2] > 0)
+    of_requests = [each.counts.any(axis=2) for each in table.series.values() if not each.metric.gauge]
+    measured = (table.confirmed > 0) & np.any(of_requests or [np.True_], axis=0)
+    return np.asarray(measured[:, 0::2] & measured[:, 1::2])
 
 
 def _unreported(table: Table) -> list[str]:

@@ -62,8 +62,8 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
 
     @property
     def series_unit(self) -> str:
-        """That to which agents convert a histogram or a gauge. Any other metric's unit is only shown."""
-        return self.unit if self.series and not self.per else ""
+        """That to which agents convert its series. Any other metric's unit is only shown."""
+        return self.unit if self.series else ""
 
     def unmatched_name(self, name: str) -> str:
         """The metric that marks a ratio's measurements from a source that lacked one of its series."""

@@ -179,3 +179,33 @@ def test_a_bad_point_costs_no_other_series():
 def test_a_counter_is_no_gauge():
     bench = twice(Bench(gauge("x", "asked_total")), "# TYPE asked_total counter\nasked_total N")
     assert not bench.stored and "not a gauge" in bench.said("x")
+
+
+@pytest.mark.parametrize(
+    ("rule", "first", "second"),
+    [
+        (gauge("m", "ready + delayed"), "ready 1", "delayed 0"),
+        (SeriesRule("m", "a + b", "", 1.0, None), "a_count N\na_sum N", "b_count 0\nb_sum 0"),
+    ],
+    ids=["gauges", "histograms"],
+)
+def test_a_term_of_a_sum_is_a_zero_only_once_some_source_has_shown_its_name(rule, first, second):
+    bench = twice(Bench(rule, peers=(peers := Peers())), first)
+    assert bench.stored["m"] and bench.included("m") == (0, 0) and "No series is named" in bench.said("m")
+    twice(Bench(rule, peers=peers), second)
+    assert twice(Bench(rule, peers=peers), first).included("m") == (10, 10)
+
+
+@pytest.mark.parametrize(
+    ("series", "per", "scale", "total"),
+    [
+        ("took_seconds_sum", "took_seconds_count", 1, 10_000),
+        ("took_seconds_sum", "took_seconds_count", 1000, 10_000),
+        ("cpu_seconds_total", "asked_total", 1, 10_000),
+        ("took_seconds_count", "asked_total", 1, 10),
+    ],
+)
+def test_a_ratio_s_numerator_is_converted_to_its_unit(series, per, scale, total):
+    text = "took_seconds_sum N\ntook_seconds_count N\ncpu_seconds_total N\nasked_total N"
+    bench = twice(Bench(SeriesRule("m", series, per, scale * 1.0, None, unit="ms")), text)
+    assert bench.included("m") == (10, total)

@@ -103,15 +103,14 @@ class Matching:
             if any(each.grade is Grade.MATCHED for each in tops):
                 return Finding("blind", f"{best.text}. Both sides of a ratio must come from one source")
             return Finding("absent", best.text)
-        if not rule.per:
-            shape = max(self._shapes.get(term, "") for term in terms)
-            return Finding("blind", shape) if shape else None
-        if (best := max(tops)).grade is Grade.WRONG:
+        if shape := max(self._shapes.get(term, "") for term in terms):
+            return Finding("blind", shape)
+        if (best := max(tops or counts)).grade is Grade.WRONG:
             return Finding("blind", best.text, "invalid")
         self._possible |= {term.selector for term, each in terms.items() if each.grade >= Grade.ZERO}
         if unseen := [each for term, each in terms.items() if term.selector not in self._possible]:
             fix = "If the name and labels are right, have the service export that series as 0"
-            return Finding("absent", f"{unseen[0].text}. {fix}", "unmatched")
+            return Finding("absent", f"{unseen[0].text}. {fix}", "unmatched" if rule.per else "invalid")
         return None
 
 

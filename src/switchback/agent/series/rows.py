@@ -85,7 +85,7 @@ class Columns:
                 if rule.per:
                     value = point.count if counts else point.total
                     if not is_per:
-                        each.totals.append(value)
+                        each.totals.append(value * factor)
                     elif math.isfinite(value):
                         each.count += value
                     if rule.labels:

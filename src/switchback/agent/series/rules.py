@@ -32,8 +32,9 @@ class Term(NamedTuple):
     def unit_of(self, series: Series) -> tuple[str, float]:
         """The unit that it reads this series in, unless its name or its metric says so, and the factor."""
         rule = self.rule
-        word = series.unit or series.name.rpartition("_")[2]
-        if factor := not rule.per and conversion(word, rule.unit, rule.scale):
+        word = series.unit or series.name.removesuffix("_total").removesuffix("_sum").rpartition("_")[2]
+        is_count = self.is_per or self.selector.name == f"{series.name}_count"
+        if factor := not is_count and conversion(word, rule.unit, rule.scale):
             return "", factor
         return "" if is_named_in(series.name, word) else series.unit, 1.0
 
