@@ -108,6 +108,7 @@ def test_a_file_with_a_column_of_labels(cli, tmp_path):
             lines.append(f"{c},{b},{s},{table.schedule.arms[c, b]},{count},{series.sums[c, b, s]},{route}")
     (tmp_path / "run.csv").write_text("\n".join(lines))
     command = "analyze", tmp_path / "run.csv", "--washout-slices", 6, "--better", "lower", "--json"
+    command += "--block", "20m"
     found = json.loads(cli(*command, "--by", "route").stdout)
     a, b = (row["metrics"][0] for row in found["breakdown"]["values"])
     assert a["low"] < -2 < a["high"] < found["low"] < -1 < found["high"] < b["low"] < 0 < b["high"]

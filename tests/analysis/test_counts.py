@@ -69,15 +69,8 @@ def test_the_deaths_of_other_clusters_hide_none_that_comes_in_every_block_of_one
     assert outcome([dying(seal, deaths(seal)) for seal in seals(plan)], plan) == expected
 
 
-@pytest.mark.parametrize("deaths", [None, Deaths(0, (), 1), Deaths(0, (), 0)], ids=["none", "some", "all"])
-def test_a_verdict_says_so_unless_every_node_would_have_reported_its_death(deaths):
-    found = answer([replace(seal, format=5, deaths=deaths) for seal in seals(SHORT)], History.begin(SHORT))
-    said = "In 10 treatment and 10 control blocks, some nodes or sources would not have reported a death."
-    assert found.verdict == "better" and (said in " ".join(found.reasons)) == (deaths != Deaths(0, (), 0))
-
-
 def test_deaths_that_lean_only_since_an_upgrade_say_that_earlier_ones_went_unreported():
-    sealed = [dying(seal, seal.plan.arm) if seal.plan.block > 7 else seal for seal in seals(SHORT)]
+    sealed = [dying(s, s.plan.arm) if s.plan.block > 7 else replace(s, deaths=None) for s in seals(SHORT)]
     found = answer(sealed, History.begin(SHORT))
     assert found.verdict == "withheld" and "In 4 treatment and 4 control blocks" in " ".join(found.reasons)
 

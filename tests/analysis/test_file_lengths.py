@@ -12,11 +12,11 @@ from switchback.schedule.experiment import MINUTE_US, Metric
 from switchback.schedule.plan import KEPT, SLICES
 from switchback.schedule.versions import History
 from tests.analysis import test_results
-from tests.analysis.test_files import ANALYZE, CLEAN, HEADER, answer, as_csv, renumbered, run  # noqa: F401
+from tests.analysis.test_files import ANALYZE, BY_TIMES, CLEAN, HEADER, answer, as_csv, renumbered, run  # noqa: F401
 from tests.analysis.worlds import HOUR_US, World, experiment, recorded
 
 pytestmark = pytest.mark.filterwarnings("error")
-UNDECLARED = ANALYZE[:-2]
+UNDECLARED = BY_TIMES[:-2]
 
 
 def held(hold_blocks, pairs):
@@ -44,10 +44,11 @@ def test_analyze_refuses_a_block_that_the_times_contradict(run):  # noqa: F811
 
 
 @pytest.mark.parametrize("options", [(), ("--settles-within", "15m")])
-def test_numbered_blocks_last_twenty_minutes(answer, options):  # noqa: F811
+def test_numbered_blocks_need_their_length(run, answer, options):  # noqa: F811
     text = CLEAN if options else held(4, 60)
-    found = answer(text, *UNDECLARED, *options)
-    assert found["verdict"] == "undecided" and found == answer(text, *UNDECLARED, *options, "--block", "20m")
+    refused = run(text, *UNDECLARED, *options)
+    assert refused.exit_code == 1 and "Give --block" in refused.stderr and not refused.stdout
+    assert answer(text, *UNDECLARED, *options, "--block", "20m")["verdict"] == "undecided"
 
 
 @pytest.mark.parametrize(

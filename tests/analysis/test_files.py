@@ -37,7 +37,8 @@ def as_csv(table: Table, first: int = 0) -> str:
 TABLE = World().table(experiment(3, 8))
 CLEAN = as_csv(TABLE)
 HEADER, *ROWS = CLEAN.splitlines(keepends=True)
-ANALYZE = ("analyze", "--washout-slices", "6", "--better", "lower", "--settles-within", "0s")
+BY_TIMES = ("analyze", "--washout-slices", "6", "--better", "lower", "--settles-within", "0s")
+ANALYZE = (*BY_TIMES, "--block", "20m")
 
 
 @pytest.fixture
@@ -142,7 +143,7 @@ def test_counts_may_be_fractions_and_a_block_needs_no_slices(answer: Callable[..
 
     assert answer(HEADER + "".join(map(row, ROWS)))["effect"] == pytest.approx(answer(CLEAN)["effect"])
     one_slice = "".join(row for row in (HEADER, *ROWS) if row.split(",")[2] in ("slice", "0"))
-    whole = "analyze", "--washout-slices", "0", "--better", "lower"
+    whole = "analyze", "--washout-slices", "0", "--better", "lower", "--block", "20m"
     found = answer(re.sub(r"(?m)^([^,]+,[^,]+),[^,]+", r"\1", one_slice), *whole)
     assert found == answer(one_slice, *whole) and found["effect"] is not None
 

@@ -42,6 +42,7 @@ class Run:
     mixed: float = 0
     """In both arms, as is the next."""
     never_in_first_cluster: str = ""
+    deaths_unreported: bool = False
 
     def results(self):
         plan = experiment(2, 20, self.seed, metrics=METRICS, primary=self.primary, coin="fleet", hold_us=0)
@@ -75,7 +76,8 @@ class Run:
             metrics[name] = replace(summary(drawn[:, invalid + skipped :]), slice_invalid=(invalid,) * SLICES)
         mixed = {"mixed": (round(REQUESTS * self.mixed),) * SLICES} if self.mixed else {}
         seal = replace(seal, format=5, metrics=metrics, confirmed=(REQUESTS,) * SLICES, excluded=mixed)
-        return counted(dying(seal, self.deaths * arm), SLICES * REQUESTS * self.hangs * arm)
+        seal = replace(seal, deaths=None) if self.deaths_unreported else dying(seal, self.deaths * arm)
+        return counted(seal, SLICES * REQUESTS * self.hangs * arm)
 
 
 def objections(found):
@@ -153,6 +155,8 @@ def test_no_fault_that_is_added_moves_a_run_towards_shipping(seed):
         run = dataclasses.replace(run, **{field: faults[field]})
         outcomes.append(run.outcome())
         assert outcomes == sorted(outcomes, key=[SHIPS, RUNNING, STOPPED].index), run
+    blank = dataclasses.replace(run, deaths_unreported=True)
+    assert blank.outcome() in (STOPPED, RUNNING if outcomes[-1] == SHIPS else outcomes[-1]), run
 
 
 @pytest.mark.parametrize(("dear_ms", "verdict"), [(30, "withheld"), (36, "harmful"), (60, "harmful")])

@@ -1,7 +1,5 @@
 """Wrong answers that have no fix yet. Each test says what should hold."""
 
-# ruff: noqa: F811
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -19,8 +17,6 @@ from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History
 from switchback.web.overview import Cell
 from switchback.wording.states import tell
-from tests.analysis.test_file_lengths import UNDECLARED, held
-from tests.analysis.test_files import run  # noqa: F401
 from tests.analysis.test_launch import adding, lagged, plan
 from tests.analysis.test_neighbours import named
 from tests.analysis.test_rule import hours_on
@@ -64,10 +60,6 @@ def test_a_leak_does_not_ship_when_rosters_show_that_a_restart_split_the_longest
 def test_a_wrong_settles_within_ships_no_loss():
     table = World().table(plan(4, days=2, settles_within_us=0))
     assert analyze(adding(table, lambda arms, share: 3 * (hours_on(arms, 36) > 2))).verdict != "better"
-
-
-def test_numbered_blocks_of_unknown_length_are_not_said_to_cover_twelve_hours(run):
-    assert "That covers 12h" not in run(held(40, 400), *UNDECLARED).stdout
 
 
 def power(history_days, wander, idle):

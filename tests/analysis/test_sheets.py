@@ -10,7 +10,7 @@ import pytest
 
 from switchback.analysis_files import formats
 from tests.analysis.test_file_lengths import UNDECLARED, held
-from tests.analysis.test_files import ANALYZE, CLEAN, HEADER, PLAN, answer, as_csv, renumbered, run  # noqa: F401
+from tests.analysis.test_files import ANALYZE, BY_TIMES, CLEAN, HEADER, PLAN, answer, as_csv, renumbered, run  # noqa: F401
 from tests.analysis.worlds import World, experiment
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -117,15 +117,16 @@ def with_time(text, cell):
     return f"{header},time\n" + "".join(f"{each},{cell(*map(int, each.split(',')[1:3]))}\n" for each in lines)
 
 
-def test_times_beside_the_blocks_numbers_give_their_length(answer):
+def test_times_beside_the_blocks_numbers_bound_their_length(answer, run):
     text = held(40, 400)
     dated = with_time(text, lambda b, s: datetime(2027, 2, 1) + timedelta(seconds=60 * b + 5 * s + b % 3 / 9))
-    assert answer(dated, *UNDECLARED) == answer(text, *UNDECLARED, "--block", "1m")
+    assert "--block is too long" in run(dated, *UNDECLARED, "--block", "2m").stderr
+    assert answer(dated, *UNDECLARED, "--block", "1m") == answer(text, *UNDECLARED, "--block", "1m")
 
 
 def test_times_beside_the_numbers_never_lengthen_a_block(answer, run):
     nightly = with_time(CLEAN, lambda b, s: datetime(2027, 2, 1) + timedelta(days=b))
-    assert answer(nightly) == answer(CLEAN)
+    assert "Give --block" in run(nightly, *BY_TIMES).stderr
     assert answer(nightly, *ANALYZE, "--block", "10m") == answer(CLEAN, *ANALYZE, "--block", "10m")
     assert "--block is too long" in run(nightly, *ANALYZE, "--block", "2d").stderr
 
@@ -138,7 +139,7 @@ def test_a_time_column_that_dates_no_block_is_ignored(answer, cell):
 @pytest.mark.parametrize(("spelling", "hours"), [("%Y%m%d", 24), ("%Y%m%d%H", 1), ("%Y%m%d%H%M", 1)])
 def test_dates_without_dashes_are_dates(answer, spelling, hours):
     text = renumbered(FLEET, lambda b: f"{datetime(2027, 1, 31) + timedelta(hours=hours * b):{spelling}}")
-    assert answer(text) == answer(FLEET, *ANALYZE, "--block", f"{hours}h")
+    assert answer(text, *BY_TIMES) == answer(FLEET, *ANALYZE, "--block", f"{hours}h")
 
 
 @pytest.mark.parametrize(
@@ -155,7 +156,7 @@ def test_local_times_that_skip_an_hour_are_refused_wherever_and_whenever_clocks_
         return (datetime(2027, *day, tzinfo=UTC) + timedelta(hours=block)).astimezone(ZoneInfo(zone))
 
     assert "change of clocks" in run(renumbered(FLEET, lambda b: times(b).replace(tzinfo=None))).stderr
-    assert run(renumbered(FLEET, times)).exit_code == 0
+    assert run(renumbered(FLEET, times), *BY_TIMES).exit_code == 0
 
 
 @pytest.mark.parametrize("day", [15, 6], ids=["tuesday", "sunday"])

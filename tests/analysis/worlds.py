@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import structs
 
 from switchback.analysis.table import Floats, Schedule, Series, Table
-from switchback.ledger.seal import Member, MetricSummary, Seal
+from switchback.ledger.seal import Deaths, Member, MetricSummary, Seal
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.plan import KEPT, SLICES, BlockPlan
@@ -145,6 +145,7 @@ def seals(
                     confirmed=(requests,) * SLICES,
                     excluded={},
                     metrics=metrics,
+                    deaths=Deaths(0, (), 0),
                 )
             )
     return found

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from switchback.ledger.seal import Member, MetricSummary, Missing, Requests, Seal
+from switchback.ledger.seal import Deaths, Member, MetricSummary, Missing, Requests, Seal
 from switchback.schedule.plan import KEPT, SLICES
 from verification.calibration import latency, layout
 from verification.calibration.world import Run
@@ -32,6 +32,7 @@ def seals(run: Run) -> Iterator[Seal]:
                 confirmed=tuple(run.counts[row, block].tolist()),
                 excluded={"mixed": tuple(run.excluded[row, block].tolist())},
                 format=5,
+                deaths=Deaths(0, (), 0),
                 requests=_requests(run, row, block),
                 outlasting=(),
                 metrics={metric: _summary(run, metric, row, block) for metric in run.sums},

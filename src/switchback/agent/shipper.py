@@ -96,7 +96,8 @@ class Shipper:
         return min(due_us - self._watermark_us(now.low_us), self._cut_us + link.interval_us - now.low_us)
 
     def _note_dead_clients(self) -> None:
-        if self.clients.has_had_any:
+        """Rows of unnamed clients say so themselves, so an agent that nobody records through hides none."""
+        if self._receipts or self.clients.has_had_any:
             self._stream.spool.note_deaths(*self.clients.take_dead(self._stream.clock.monotonic_us()))
 
     def _watermark_us(self, now_us: int) -> int:

@@ -5,6 +5,7 @@ import math
 
 from msgspec.structs import replace
 
+from switchback.analysis.checks.blind_spots import blind_spots
 from switchback.analysis.checks.data_loss import BOUND_CHECKS, FLEET_CHECKS, DataLoss
 from switchback.analysis.guardrails import SHIPPABLE, as_guardrail, conclude
 from switchback.analysis.halting.losses import unless_explained
@@ -30,7 +31,7 @@ POWER_Z = 2.9
 """An effect of this many standard errors has an 80% chance of a verdict at the planned end."""
 LAUNCH_POWER_Z = 2.4
 """The same for the bound on a launch."""
-LIMITS = ("carry_over", "long_holds", "shared", "minutes", "silenced", "silent_holds")
+LIMITS = ("carry_over", "long_holds", "shared", "minutes", "silenced", "silent_holds", "uncounted")
 """These say what they could not rule out. That is a caveat, unless the check went untested or it `bears`."""
 
 
@@ -45,6 +46,8 @@ def analyze(table: Table) -> Results:
         # Nothing can ship now, so the checks ask instead what could have flattered control.
         loss = DataLoss(measure, ahead=Arm.CONTROL)
         (primary, *rows), covers_us = _metric(measure, loss, table.primary_quantile, look, guardrail_look)
+    if primary.verdict in SHIPPABLE:
+        primary = _despite_blind_spots(measure, primary)
     for name in table.series:
         if name != table.primary:
             other = Measure(table, name, len(table.series) - 1)
@@ -85,6 +88,14 @@ def analyze(table: Table) -> Results:
         metrics=(primary, *guardrails),
     )
     return announced(results, conclusion)
+
+
+def _despite_blind_spots(measure: Measure, row: MetricResult) -> MetricResult:
+    found = blind_spots(measure)
+    row = replace(row, checks=(*row.checks, *found))
+    if all(check.status == "passed" for check in found):
+        return row
+    return concluded(replace(row, reasons=(), next_steps=()), row.checks)
 
 
 def _metric(

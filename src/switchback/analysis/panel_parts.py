@@ -81,7 +81,7 @@ class Tallies(NamedTuple):
     """Of the whole, those from nodes that count their requests as they begin."""
     unrecorded: Floats
     unwatched: Floats
-    """How many streams would not have reported a death."""
+    """How many apps would not have reported a death."""
     unasked: Floats
     """Of the confirmed."""
 
@@ -234,7 +234,7 @@ class PartBuilder:
         ]
         tallies = confirmed, excluded, off_arm, sum(seal.counts.values()), *texts, suspended
         requests = (seal.requests.recorded, seal.requests.unrecorded) if seal.requests else (0, 0)
-        unwatched = seal.deaths.unwatched if seal.deaths else len(seal.roster) + seal.unlisted
+        unwatched = _unwatched_apps(seal)
         absences = absences_of(seal, confirmed + excluded)
         self._rows.append(place, (*tallies, *_mixed(seal), *requests, unwatched, seal.unasked, *absences))
         self._digests += bytes.fromhex(digest)
@@ -283,6 +283,13 @@ class PartBuilder:
             if by_label:
                 self._label_keys.add(name)
         return self._metrics[name]
+
+
+def _unwatched_apps(seal: Seal) -> int:
+    """A source's death is named as `unread`, though it reports none."""
+    sources = sum(member.role == "source" for member in seal.roster)
+    streams = seal.deaths.unwatched if seal.deaths else len(seal.serving()) + seal.unlisted
+    return max(streams - sources - seal.unlisted * bool(sources), 0)
 
 
 def _exclusion_cause(seal: Seal) -> str:

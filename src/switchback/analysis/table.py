@@ -255,7 +255,7 @@ class Table:
     deaths: tuple[Floats, ...] = ()
     """How many nodes crashed or fell silent in the whole block, for each way of dating that."""
     unwatched: Flags | None = None
-    """Some of the block's nodes or sources would not have reported a death."""
+    """Some of the block's apps would not have reported a death."""
     begun: Begun | None = None
     late: Floats | None = None
     """Measurements of the whole block that came after its seal. `missing` and `off_arm` allow for them."""

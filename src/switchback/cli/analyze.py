@@ -10,7 +10,6 @@ import click
 
 from switchback.analysis.by_label import breakdown
 from switchback.analysis.decision import analyze
-from switchback.analysis.table import ASSUMED_BLOCK_US
 from switchback.analysis_files.formats import COLUMNS
 from switchback.analysis_files.grid import read_grid
 from switchback.cli.output import json_option, note
@@ -45,7 +44,7 @@ from switchback.schedule.experiment import Metric
     metavar="TIME",
     help="You know that a flip has had all its effect after this long, such as 2m. The data still checks it.",
 )
-@click.option("--block", metavar="TIME", help="How long a numbered block was.  [default: 20m]")
+@click.option("--block", metavar="TIME", help="How long a block was, unless the file's times say so.")
 @click.option(
     "--by", metavar="COLUMN", help="Each slice has a row for each value of this column. Show their effects."
 )
@@ -88,7 +87,8 @@ def analyze_command(
         raise InputError(
             f"The times in {file.name} are {format_duration(grid.spacing_us)} apart, so --block is too long."
         )
-    block_us = block_us or grid.block_us or min(ASSUMED_BLOCK_US, grid.spacing_us or ASSUMED_BLOCK_US)
+    if not (block_us := block_us or grid.block_us):
+        raise InputError(f"{file.name} does not say how long a block was. Give --block, such as --block 20m.")
     table = replace(
         grid.table(washout_slices, "metric", metric),
         settles_within_us=settles_within_us,

@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from switchback.analysis.checks.absent import harm_of
+from switchback.analysis.checks.blind_spots import unwatched_blocks
 from switchback.analysis.checks.by_arm import Lean, gap_by_arm
 from switchback.analysis.checks.loss_under_load import Hidden, LossUnderLoad, Outages
 from switchback.analysis.checks.outlasting import CLEAR, check_outlasting
@@ -95,7 +96,7 @@ class DataLoss:
         if not self._traffic.any():
             nothing = "No node has reported a request in these blocks, so there is nothing to compare."
             return [Check(c.name, "untested", nothing) if c.status == "passed" else c for c in checks]
-        checks += filter(None, (self._deaths(), self._unwatched(), check_recorded(measure, self._ahead)))
+        checks += filter(None, (self._deaths(), check_recorded(measure, self._ahead)))
         if measure.enough:
             by_arm = check_unrecorded, check_invalid, check_traffic
             checks += filter(None, (check(measure, self._ahead) for check in by_arm))
@@ -253,23 +254,10 @@ class DataLoss:
                     )
                     if loses and arm == Arm.TREATMENT:
                         return Check("deaths", "passed", finding, bears=True)
-                    if unwatched := self._unwatched():
-                        finding = f"{finding} {unwatched.finding}"
+                    finding = f"{finding} {unwatched_blocks(measure.table)}".strip()
                     return Check("deaths", measure.table.doubt, finding, step)
         counts = self._by_arm(datings[1])
         return Check("deaths", "passed", self._death_counts(datings[1]), bears=counts[0] > 0 == counts[1])
-
-    def _unwatched(self) -> Check | None:
-        """No report of a death is no evidence where none would have come."""
-        unwatched = self._measure.table.unwatched
-        if unwatched is None or not unwatched.any():
-            return None
-        treatment, control = self._by_arm(unwatched * 1.0)
-        finding = (
-            f"In {treatment:,} treatment and {control:,} control blocks, some nodes or sources would not "
-            "have reported a death. One of theirs counts only if it lost data."
-        )
-        return Check("unwatched", "passed", finding, bears=True)
 
     def _one_sided_deaths(self, deaths: Floats, arm: Arm) -> str:
         schedule, clusters = self._schedule, self._measure.table.clusters

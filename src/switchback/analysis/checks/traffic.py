@@ -7,6 +7,7 @@ shift fails only if it is large, or if the requests that one arm lacks could exp
 import numpy as np
 
 from switchback.analysis.checks.absent import LARGE_SHIFT, harm_of, room_of
+from switchback.analysis.intervals import Estimate
 from switchback.analysis.measure import Measure
 from switchback.analysis.quantiles import rank_shift
 from switchback.analysis.report import Check
@@ -18,13 +19,18 @@ ABSENT_HARM = 3
 """With no histograms, and if lower is better, an absent request may have been worse by this many means."""
 
 
-def check_traffic(measure: Measure, ahead: Arm) -> Check:
+def traffic_change(measure: Measure) -> Estimate:
+    """As a share."""
     contrast = measure.contrast
     requests = _requests(measure) * contrast.seen
     usual = ratio(requests.sum(axis=1), contrast.seen.sum(axis=1) * 1.0)[:, None]
     # What a cell's change is a share of must not depend on the cell's toss.
     typical = contrast.levels(requests) if measure.table.schedule.paired else usual
-    change = contrast.estimate(ratio(contrast.differences(requests), typical))
+    return contrast.estimate(ratio(contrast.differences(requests), typical))
+
+
+def check_traffic(measure: Measure, ahead: Arm) -> Check:
+    change = traffic_change(measure)
     finding = f"Treatment blocks have {change.value:+.2%} requests against control"
     failure = measure.judge(
         "traffic",
@@ -51,6 +57,12 @@ def harmless_share(measure: Measure, ahead: Arm) -> float:
 def harmless_shift(measure: Measure, ahead: Arm) -> float:
     if measure.guardrails or not measure.enough:
         return LARGE_SHIFT
+    surely_too_few = min(explaining_shift(measure, ahead, errors=2), LARGE_SHIFT)
+    return max(surely_too_few, harmless_share(measure, ahead), 1e-9)
+
+
+def explaining_shift(measure: Measure, ahead: Arm, errors: float) -> float:
+    """The least share of absent requests that could explain the verdict, less so many standard errors."""
     metric, effect, control = measure.series.metric, abs(measure.effect.value), abs(measure.control)
     harm = control * (ABSENT_HARM if metric.better == "lower" else 1)
     inside_margin = (metric.margin_at(control) or 0) - effect
@@ -59,10 +71,10 @@ def harmless_shift(measure: Measure, ahead: Arm) -> float:
     if measure.series.histograms and effect > inside_margin:
         # Taking the most extreme share s from one arm moves the ranks by s / 2, whatever their values.
         shift = rank_shift(measure.series.histograms)
-        explains = 2 * (np.sign(measure.effect.value) * shift.value - 2 * shift.se) if shift else 0.0
+        explains = 2 * (np.sign(measure.effect.value) * shift.value - errors * shift.se) if shift else 0.0
     else:
         explains = max(effect, inside_margin) / harm if harm else 0.0
-    return max(min(float(explains), LARGE_SHIFT), harmless_share(measure, ahead), 1e-9)
+    return float(explains)
 
 
 def _requests(measure: Measure) -> Floats:

@@ -1,0 +1,88 @@
+"""Nothing ships where a crash would have gone unseen, or where unseen hangs could explain the gain."""
+
+import pytest
+from msgspec.structs import replace
+
+from switchback.analysis.shapes import stays
+from switchback.analysis.table import Schedule
+from switchback.ledger.seal import Deaths, Member, Requests
+from switchback.schedule.plan import SLICES
+from switchback.schedule.versions import History
+from tests.analysis.test_counts import SHIPPED, SHORT, counted, outcome
+from tests.analysis.test_results import answer
+from tests.analysis.worlds import experiment, recorded, seals
+
+pytestmark = pytest.mark.filterwarnings("error")
+ONE_UNWATCHED, BLIND = Deaths(0, (), 1), ("withheld", {"unwatched"})
+SOURCE, AGENT = Member("s" * 32, "app-1", "source"), Member("a" * 32, "agent", "app")
+
+
+@pytest.mark.parametrize("deaths", [None, ONE_UNWATCHED])
+def test_nothing_ships_where_nobody_would_have_reported_a_death(deaths):
+    sealed = [replace(seal, deaths=deaths) for seal in seals(SHORT)]
+    found = answer(sealed, History.begin(SHORT))
+    assert found.headline.endswith("withheld because nobody would have seen a crash in cache-00.")
+    assert '"client"' in found.next_steps[0] and outcome(sealed, SHORT) == BLIND
+    assert outcome(sealed[:-2], SHORT) == ("undecided", {"unwatched"})
+
+
+def test_a_loss_stands_though_nobody_would_have_reported_a_death():
+    assert outcome([replace(seal, deaths=None) for seal in seals(SHORT, factor=1.3)], SHORT)[0] == "worse"
+
+
+@pytest.mark.parametrize(("blocks", "expected"), [(2, SHIPPED), (8, SHIPPED), (10, BLIND)])
+def test_a_run_ships_once_most_of_it_was_watched(blocks, expected):
+    sealed = [replace(s, deaths=ONE_UNWATCHED) if s.plan.block < blocks else s for s in seals(SHORT)]
+    assert outcome(sealed, SHORT) == expected
+
+
+@pytest.mark.parametrize(("hours", "expected"), [([60], SHIPPED), (range(40, 80), BLIND)])
+def test_the_end_of_the_longest_hold_must_have_been_watched(hours, expected):
+    plan = experiment(1, pairs=168, seed=2, coin="staged", settles_within_us=None)
+    stay = stays(Schedule.of(plan.design).arms[0])
+    sealed = [replace(s, deaths=ONE_UNWATCHED) if stay[s.plan.block] in hours else s for s in seals(plan)]
+    assert outcome(sealed, plan) == expected
+
+
+@pytest.mark.parametrize(
+    ("roster", "deaths", "expected"),
+    [
+        ((SOURCE, replace(AGENT, role="reader")), None, SHIPPED),
+        ((SOURCE, AGENT), ONE_UNWATCHED, SHIPPED),
+        ((SOURCE, AGENT), Deaths(0, (), 2), BLIND),
+    ],
+    ids=["scraped", "beside-named-clients", "beside-unnamed-clients"],
+)
+def test_a_source_is_watched_by_its_agent(roster, deaths, expected):
+    assert outcome([replace(seal, roster=roster, deaths=deaths) for seal in seals(SHORT)], SHORT) == expected
+
+
+@pytest.mark.parametrize(("rows", "expected"), [(0, SHIPPED), (3, SHIPPED), (300, BLIND)])
+def test_an_unwatched_app_matters_by_the_rows_that_it_may_have_sent(rows, expected):
+    requests = Requests(SLICES * 50 - rows, 0)
+    sealed = [replace(seal, deaths=ONE_UNWATCHED, requests=requests) for seal in seals(SHORT)]
+    assert outcome(sealed, SHORT) == expected
+
+
+def with_traffic(noise, gain, hangs=0):
+    plan = experiment(1, 20)
+
+    def draw(random, seal):
+        requests = round(1000 * random.lognormal(0, noise) * (1 - hangs * seal.plan.arm))
+        return {"latency_ms": (1 - gain * seal.plan.arm) * random.lognormal(2, 0.5, (SLICES, requests))}
+
+    return recorded(plan, draw), plan
+
+
+@pytest.mark.parametrize(
+    ("noise", "gain", "expected"),
+    [(0.4, 0.02, ("withheld", {"uncounted"})), (0.01, 0.02, SHIPPED), (0.4, 0.3, SHIPPED)],
+)
+def test_uncounted_traffic_must_rule_out_the_hangs_that_could_explain_a_gain(noise, gain, expected):
+    sealed, plan = with_traffic(noise, gain)
+    assert outcome(sealed, plan) == expected and outcome(map(counted, sealed), plan) == SHIPPED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are within the traffic's noise")
+def test_uncounted_hangs_that_are_too_few_to_explain_a_gain_do_not_ship():
+    assert outcome(*with_traffic(0.02, 0.08, hangs=0.005))[0] != "better"
