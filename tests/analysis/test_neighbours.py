@@ -184,3 +184,27 @@ def test_neighbours_share_a_cluster_and_some_time():
     found = overlapping(ours, [later, ours, near, elsewhere])
     assert [each.name for each in found] == ["near"]
     assert found == overlapping(ours, [replace(near, horizon=4)])
+
+
+TWO_WEEKS = experiment(1, pairs=168, seed=2, coin="staged", settles_within_us=None)
+
+
+def test_an_experiment_on_other_clusters_makes_no_verdict_through_a_shared_backend():
+    other = replace(named(4, TWO_WEEKS), weights={"database": 1})
+    warm = lagged(1.0 * Schedule.of(other.design).arms.repeat(36, axis=1), 3)[0, 27::36]
+
+    def draw(random, seal):
+        return {"latency_ms": random.normal(20 - 2 * warm[seal.plan.block], 2, (13, 50))}
+
+    history = History.begin(TWO_WEEKS)
+    others = overlapping(history, [History.begin(other)])
+    panel = Panel.of(recorded(TWO_WEEKS, draw))
+    found = results(panel, history, others)
+    assert results(panel, history).verdict == "better"
+    assert found.verdict == "withheld" and f"{other.name}, through something" in found.headline
+
+
+def test_of_many_experiments_on_other_clusters_those_that_began_nearest_count():
+    others = [replace(TWO_WEEKS, name=f"e{n}", weights={"db": 1}, start_us=n * HOUR_US) for n in range(30)]
+    found = overlapping(History.begin(TWO_WEEKS), map(History.begin, others))
+    assert [each.experiment for each in found] == others[:16]

@@ -7,7 +7,6 @@ from scipy.signal import lfilter
 
 from switchback.analysis import planning
 from switchback.analysis.decision import analyze
-from switchback.analysis.neighbours import overlapping
 from switchback.analysis.panel import Panel
 from switchback.analysis.results import results
 from switchback.analysis.shapes import stays
@@ -17,8 +16,7 @@ from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History
 from switchback.web.overview import Cell
 from switchback.wording.states import tell
-from tests.analysis.test_launch import adding, lagged, plan
-from tests.analysis.test_neighbours import named
+from tests.analysis.test_launch import adding, plan
 from tests.analysis.test_rule import hours_on
 from tests.analysis.worlds import HOUR_US, World, experiment, recorded
 from tests.halting.test_verdicts import suspended
@@ -28,18 +26,6 @@ from tests.web.worlds import SEALS, view_of
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 TWO_WEEKS = experiment(1, pairs=168, seed=2, coin="staged", settles_within_us=None)
-
-
-def test_an_experiment_on_other_clusters_makes_no_verdict_through_a_shared_backend():
-    other = replace(named(4, TWO_WEEKS), weights={"database": 1})
-    warm = lagged(1.0 * Schedule.of(other.design).arms.repeat(36, axis=1), 3)[0, 27::36]
-
-    def draw(random, seal):
-        return {"latency_ms": random.normal(20 - 2 * warm[seal.plan.block], 2, (13, 50))}
-
-    history = History.begin(TWO_WEEKS)
-    others = overlapping(history, [History.begin(other)])
-    assert results(Panel.of(recorded(TWO_WEEKS, draw)), history, others).verdict != "better"
 
 
 def test_a_leak_does_not_ship_when_rosters_show_that_a_restart_split_the_longest_hold():

@@ -1,6 +1,7 @@
-"""The other experiments that ran on an experiment's clusters, and their arms during its blocks."""
+"""The other experiments that ran beside an experiment, and their arms during its blocks."""
 
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
 
 import msgspec
 import numpy as np
@@ -10,18 +11,28 @@ from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.versions import History
 
+MOST_ELSEWHERE = 16
+
 
 def overlapping(history: History, histories: Iterable[History]) -> tuple[History, ...]:
-    """Those that share a cluster and some time with it. The answer stays equal while their horizons move."""
+    """Those that share some time with it. The answer stays equal while their horizons move.
+
+    On other clusters only holds can pass for ours, and most of all those of experiments that began with it.
+    """
     clusters, start_us = history.clusters(), history.experiment.start_us
-    return tuple(
-        msgspec.structs.replace(other, horizon=other.blocks)
-        for other in sorted(histories, key=lambda each: each.name)
-        if other.name != history.name
-        and other.experiment.start_us < history.end_us
-        and start_us < other.end_us
-        and clusters & other.clusters()
-    )
+    near, elsewhere = list[History](), list[History]()
+    for other in sorted(histories, key=lambda each: each.name):
+        overlaps = other.experiment.start_us < history.end_us and start_us < other.end_us
+        if overlaps and other.name != history.name:
+            (near if clusters & other.clusters() else elsewhere).append(other)
+    elsewhere.sort(key=lambda each: abs(each.experiment.start_us - start_us))
+    if elsewhere and _has_holds(history):
+        near += islice(filter(_has_holds, elsewhere), MOST_ELSEWHERE)
+    return tuple(msgspec.structs.replace(other, horizon=other.blocks) for other in near)
+
+
+def _has_holds(history: History) -> bool:
+    return any(next(version.experiment.design.rounds(), None) for version in history.versions)
 
 
 def neighbours_in(
@@ -30,12 +41,14 @@ def neighbours_in(
     """`traffic` has each cluster's requests. An edit of the arms makes another neighbour of that name."""
     for other in others:
         shared = {cluster: traffic[cluster] for cluster in sorted(other.clusters()) if traffic.get(cluster)}
+        if elsewhere := other.clusters().isdisjoint(traffic):
+            shared = {name: w for each in other.versions for name, w in each.experiment.weights.items()}
         lead = min(max(blocks.start - grid.block_at(other.experiment.start_us), 0), grid.blocks)
         starts_us = grid.start_us + grid.block_us * np.arange(blocks.start - lead, blocks.stop)
         kept_us = starts_us + np.array([[grid.washout_us], [grid.block_us - grid.guard_us]])
         for treated in _treated(other, shared, kept_us) if shared else ():
             if np.ptp(treated):
-                yield Neighbour(other.name, treated, lead)
+                yield Neighbour(other.name, treated, lead, elsewhere)
 
 
 def _treated(other: History, traffic: Mapping[str, float], windows_us: Integers) -> Iterable[Floats]:

@@ -148,13 +148,15 @@ class Totals(NamedTuple):
 
 
 class Neighbour(NamedTuple):
-    """Another experiment that ran on some of the same clusters."""
+    """Another experiment that ran at the same time."""
 
     name: str
     treated: Floats
     """By block: the share of those clusters' kept requests that had its treatment. It may go on further."""
     lead: int = 0
     """So many of those blocks come before the run's first."""
+    elsewhere: bool = False
+    """It shares no cluster, but may share a backend. `treated` is then the share of its own stated weight."""
 
 
 class Begun(NamedTuple):
@@ -316,7 +318,7 @@ class Table:
     @property
     def neighbours_treated(self) -> list[tuple[str, Floats]]:
         """Each one's name, and its treated share in just the run's blocks."""
-        return [(name, treated[lead : lead + 2 * self.pairs]) for name, treated, lead in self.neighbours]
+        return [(name, treated[lead : lead + 2 * self.pairs]) for name, treated, lead, _ in self.neighbours]
 
     def first(self, pairs: int) -> "Table":
         """As it stood when this many pairs were sealed."""

@@ -1,4 +1,4 @@
-"""Other experiments on the same clusters, whose holds may fall when ours do.
+"""Other experiments on the same clusters or behind one backend, whose holds may fall when ours do.
 
 Each begins with ours, or so many hours before the next. One that acts moves latency by 1% to 10%, either way.
 """
@@ -30,9 +30,10 @@ class Company:
     count: int
     acting: int
     hours_apart: int
+    elsewhere: bool = False
 
     def label(self) -> str:
-        return f"{self.acting}-of-{self.count}-{self.hours_apart}h-apart"
+        return f"{self.acting}-of-{self.count}-{self.hours_apart}h-apart" + "-elsewhere" * self.elsewhere
 
     def of(self, ours: Experiment) -> list[Experiment]:
         """They end with ours."""
@@ -41,6 +42,7 @@ class Company:
             structs.replace(
                 ours,
                 name=f"n{n}",
+                weights={"far-" * self.elsewhere + name: weight for name, weight in ours.weights.items()},
                 start_us=-lead_us,
                 blocks=ours.blocks - -lead_us // (2 * ours.block_us) * 2,
             )
@@ -96,5 +98,6 @@ CASES = [
     *(case(kind, company) for kind in _KINDS for company in (*_COMPANIES, Company(3, 3, 0))),
     *(case("nothing", company, (20, 5)) for company in _COMPANIES if company.acting == company.count),
     *(case("3%-gain", Company(count, 0, hours)) for count, hours in ((0, 0), (1, 0), (10, 0), (10, 24))),
+    *(case(kind, Company(n, n, 0, True)) for kind in ("nothing", "3%-gain") for n in (1, 10)),
     *(case(kind, Company(n, n, 0), declared=True) for kind in ("nothing", "3%-gain") for n in (1, 10)),
 ]

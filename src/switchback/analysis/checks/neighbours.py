@@ -1,4 +1,4 @@
-"""The check `neighbours`: in words, what other experiments on the same clusters did to an answer."""
+"""The check `neighbours`: in words, what other experiments did to an answer."""
 
 from collections.abc import Iterable
 
@@ -11,6 +11,7 @@ from switchback.wire.stamp import Arm
 _NAMED = 5
 _WAIT = "Let the experiment run. Later holds may tell them apart."
 _RUN_ALONE = "Run a new experiment while no other runs on these clusters."
+_RUN_APART = "Run a new experiment that starts a day or more from any other."
 
 
 def check_neighbours(answer: Answer, row: MetricResult, alone: MetricResult) -> Check | None:
@@ -23,8 +24,11 @@ def check_neighbours(answer: Answer, row: MetricResult, alone: MetricResult) -> 
     lost_its_bound = row.launch.low is None and alone.launch.low is not None
     if standing in ("undecided", "unproven") and (standing != otherwise or lost_its_bound):
         names = _named([*answer.neighbours, *_most_alike(table)])
-        finding = f"Its effect on {row.name} cannot be told from that of {names}, on the same clusters."
-        return Check("neighbours", table.doubt, finding, _WAIT if table.running else _RUN_ALONE)
+        elsewhere = any(each.elsewhere and each.name in answer.neighbours for each in table.neighbours)
+        where = "through something that their clusters share" if elsewhere else "on the same clusters"
+        finding = f"Its effect on {row.name} cannot be told from that of {names}, {where}."
+        step = _RUN_APART if elsewhere else _RUN_ALONE
+        return Check("neighbours", table.doubt, finding, _WAIT if table.running else step)
     if not answer.neighbours:
         return None
     finding = f"The answer allows for {_named(answer.neighbours)}, whose arms may move {row.name} too."
