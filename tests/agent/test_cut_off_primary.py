@@ -21,7 +21,7 @@ __all__ = ["app"]
 IDLE_NODE = "import switchback as s, time; print(s.connect('a').wait_ready(90), flush=True); time.sleep(900)"
 
 
-def cut_off_a_primary(rig, remote=False):
+def cut_off_a_primary(rig, remote=False, silently=False):
     """Only its own client can still reach it. Returns it once it has been given up."""
     (primary, replica), port = pair(rig), free_port()
     if remote:  # The agent cannot learn that it is on this machine, where a refusal would prove it stopped.
@@ -34,9 +34,12 @@ def cut_off_a_primary(rig, remote=False):
     until(lambda: agent.said().count("keeps its state") == 3)
     for each in primary, replica:
         each.await_readings(2)
-    primary.client.config_set("bind", "127.0.0.2")
-    for kind in "replica", "normal", "pubsub":
-        primary.client.client_kill_filter(_type=kind, skipme=True)
+    if silently:
+        primary.process.send_signal(signal.SIGSTOP)
+    else:
+        primary.client.config_set("bind", "127.0.0.2")
+        for kind in "replica", "normal", "pubsub":
+            primary.client.client_kill_filter(_type=kind, skipme=True)
     until(lambda: f"{name(primary)} has left" in agent.said())
     return primary, agent
 
@@ -79,7 +82,7 @@ def test_a_server_that_returns_was_idle_only_while_its_lookups_show_that(instanc
 
 
 @pytest.mark.parametrize("until_it", ["returns", "is retired"])
-def test_a_primary_that_may_be_dead_or_cut_off_excludes_nothing_and_is_named_in_seals(rig, app, until_it):
+def test_a_primary_that_closed_its_connections_excludes_nothing_and_is_named_in_seals(rig, app, until_it):
     def unreached():
         block = next_block(rig)
         detail = rig.json("blocks", "e", "--cluster", "a", "--block", block["block"])["detail"]
@@ -99,3 +102,17 @@ def test_a_primary_that_may_be_dead_or_cut_off_excludes_nothing_and_is_named_in_
     else:
         rig.cli("agent", "--cluster", "a", "--name", name(primary), "--retire")
     until(lambda: unreached() == ([], True))
+
+
+@pytest.mark.parametrize("until_it", ["returns", "is retired"])
+def test_a_primary_that_fell_silent_excludes_its_cluster(rig, app, until_it):
+    begin(rig)
+    primary, agent = cut_off_a_primary(rig, silently=True)
+    until(lambda: "It fell silent" in agent.said())
+    assert not any(next_block(rig)["counts"]["included"] for _ in range(2))
+    until(lambda: "It fell silent" in str(rig.json("status")))
+    if until_it == "returns":
+        primary.process.send_signal(signal.SIGCONT)
+    else:
+        rig.cli("agent", "--cluster", "a", "--name", name(primary), "--retire")
+    until(lambda: next_block(rig)["counts"]["included"])

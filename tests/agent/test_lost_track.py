@@ -1,24 +1,30 @@
-"""Ways in which an agent still loses track of what a target is on."""
+"""Ways in which an agent could lose track of what a target is on."""
 
 import asyncio
-import threading
+import json
+import time
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from switchback.agent.targets.driver import Driver
 from switchback.agent.targets.handovers import Handovers
+from switchback.agent.targets.left_behind import LeftBehind
 from switchback.agent.targets.observer import Observer
 from switchback.agent.targets.pending import PendingRestore
-from switchback.agent.targets.rules import Returned
-from switchback.agent.targets.target import Reading
-from switchback.agent.targets.watchdog import Duty
+from switchback.agent.targets.rules import Returned, Wanted, choose
+from switchback.agent.targets.specs import CommandSpec
+from switchback.agent.targets.state import State
+from switchback.agent.targets.target import Reading, TargetDownError, TargetError, Usage
+from switchback.agent.targets.valkey.server import DEFAULT_PARAMETERS, Valkey
+from switchback.agent.targets.watchdog import Duty, Orders, _Restorer
 from switchback.clock import SystemClock
 from switchback.ledger.targets import Targets
 from switchback.node.stamper import GrantState
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.stamp import Arm
-from switchback.wire.vouch import CacheReport, CacheState
+from switchback.wire.vouch import CacheState
+from tests.agent.rig import LFU, LRU
 from tests.agent.test_rules import CONTROL, TREATMENT, Rollout, S, want
 
 ON_TREATMENT = PendingRestore(instance="first", saves=0).adding({"pool": CONTROL}, [{"pool": TREATMENT}])
@@ -26,67 +32,119 @@ PLAN = BlockPlan("e", 0, 1, Arm.TREATMENT, 100 * S, 200 * S, 0, 0, 100 * S, ("ms
 is_open = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 
 
-def successor(target=None):
+def successor(target=None, pending=ON_TREATMENT):
     """Its agent has found a pending restore in its folder, and has not reached a server yet."""
-    watch = Mock(duty=Duty(ON_TREATMENT, True))
-    watch.orders.spec = Mock(lands_within_us=S, converges_us=0)
+    watch = Mock(duty=Duty(pending, True))
+    watch.orders.spec = Mock(lands_within_us=S, timeout_s=1, converges_us=0)
     stream = Mock(ready=False, question=None, news=asyncio.Event(), grant_state=GrantState((), 0, None))
-    membership = Mock(claim=lambda _, pending: pending)
-    return Driver(target, Observer(["pool"], S, None), stream, Mock(), watch, membership, S, SystemClock())
+    stream.configure_mock(first_state=None, now=lambda: None)
+    membership, folder = Mock(claim=lambda _, pending: pending, twin=None), Mock(owed_age_us=lambda: 60 * S)
+    return Driver(target, Observer(["pool"], S, None), stream, folder, watch, membership, S, SystemClock())
 
 
-@is_open
-def test_a_primary_that_may_only_be_cut_off_excludes_its_cluster():
-    (targets := Targets()).enrol("primary", 0)
-    left = CacheReport(retired_us=50 * S, state=CacheState(50 * S, "down", may_return=True))
-    targets.take("primary", left, [PLAN], 50 * S)
-    assert targets.doubts(PLAN)
+def failed(kind=TargetError, **how):
+    vars(error := kind()).update(how)
+    return error
 
 
-@is_open
-def test_a_restarted_agent_remembers_the_server_that_its_address_has_left():
-    driver = successor()
-    driver._follow_address(Reading({"pool": CONTROL}, instance="second", uptime_us=86_400 * S), 0)
-    assert driver._keeper.left_behind
+PRIMARY, REPLICA = Reading({}, usage=Usage(5, 0)), Reading({}, usage=Usage(5, 0), standby=True)
+SILENT, REFUSED = failed(fell_silent=True), TargetDownError()
 
 
-@is_open
-async def test_a_replica_that_stops_on_treatment_may_have_saved_it_since_its_last_reading():
-    driver = successor()
+@pytest.mark.parametrize(
+    ("seen", "is_excluded"),
+    [
+        pytest.param([PRIMARY, SILENT], True, id="a silent primary"),
+        pytest.param([PRIMARY, SILENT, REFUSED], True, id="behind a firewall that refuses"),
+        pytest.param([REPLICA, REPLICA._replace(usage=Usage(6, 0)), SILENT], True, id="a replica in use"),
+        pytest.param([PRIMARY, REFUSED, TargetError()], False, id="one that ended, and lost its address"),
+        pytest.param([PRIMARY, SILENT, PRIMARY, REFUSED], False, id="one that stalled, and ended later"),
+        pytest.param([PRIMARY._replace(local=True), SILENT, REFUSED], False, id="on this machine"),
+        pytest.param([PRIMARY, REPLICA, REPLICA, SILENT], False, id="one that had handed over"),
+        pytest.param([PRIMARY._replace(stops_alone=True), SILENT], False, id="of a Valkey cluster"),
+    ],
+)
+async def test_a_primary_that_may_only_be_cut_off_excludes_its_cluster(seen, is_excluded):
+    driver = successor(pending=PendingRestore())
+    for each in seen:
+        driver._observe(each, 0, 0, {})
     (observer,) = driver.observers
-    driver._step, observer.state, observer.down = AsyncMock(), CacheState(0), True
+    driver._step, observer.state, observer.settled_us = AsyncMock(), CacheState(50 * S), 50 * S
     driver.stop()
     await driver.run()
-    assert observer.state.may_return
+    (targets := Targets()).enrol("primary", 0)
+    targets.take("primary", observer.take().report, [PLAN], 50 * S)
+    assert bool(targets.doubts(PLAN)) == bool(targets.troubles("a", (), [PLAN], 60 * S)) == is_excluded
 
 
-@is_open
-async def test_control_does_not_wait_for_a_reading_that_hangs():
-    reading, applied = threading.Event(), threading.Event()
-
-    def read():
-        reading.set()
-        applied.wait()
-        return Reading({"pool": CONTROL})
-
-    driver = successor(Mock(settings=["pool"], read=read, apply=lambda *_: applied.set()))
-    running = asyncio.create_task(driver.run())
-    await asyncio.to_thread(reading.wait)
-    driver.stop()
-    was_applied = await asyncio.to_thread(applied.wait, 2)
-    running.cancel()
-    applied.set()
-    assert was_applied
+@pytest.mark.parametrize(("uptime_s", "has_moved"), [(86_400, True), (50, False)])
+def test_a_restarted_agent_remembers_the_server_that_its_address_has_left(uptime_s, has_moved):
+    (driver := successor()).stop()
+    driver._follow_address(Reading({"pool": CONTROL}, instance="second", uptime_us=uptime_s * S), 0)
+    behind = LeftBehind.of(driver._keeper.left_behind.stored_with(PendingRestore()))
+    assert list(behind.left_behind) == behind.unwatched == ["first"] * has_moved
 
 
-@is_open
-def test_control_is_pending_while_work_that_an_interrupted_apply_handed_on_may_be_spreading():
+@pytest.mark.parametrize("failure", [SILENT, REFUSED])
+def test_a_server_that_fell_silent_before_its_address_moved_is_unwatched_until_that_returns(failure):
+    driver = successor(pending=PendingRestore())
+    old, new = (PRIMARY._replace(instance=each, uptime_us=86_400 * S) for each in ("old", "new"))
+    for each in old, failure, new:
+        driver._observe(each, SystemClock().monotonic_us(), 0, {})
+        driver._state = driver._state._replace(last=old)
+    assert driver._keeper.left_behind.unwatched == ["old"] * (failure is SILENT)
+    driver._observe(old, 0, 0, {})
+    assert not (driver._keeper.left_behind or driver._keeper.left_behind.unwatched)
+
+
+@pytest.mark.parametrize(("arm", "saves"), [(LFU, True), (LFU, False), (LRU, True)])
+def test_a_replica_that_stops_on_treatment_may_have_saved_it_since_its_last_reading(cache, arm, saves):
+    valkey, wanted = Valkey(cache.url, None, DEFAULT_PARAMETERS, 30), Wanted(frozenset(["policy"]))
+    cache.client.config_set("maxmemory-policy", arm)
+    state = State(PendingRestore().adding({"policy": LRU}, [{"policy": LFU}]), last=valkey.read())
+    if saves:
+        cache.client.config_rewrite()
+    cache.kill()
+    with pytest.raises(TargetDownError) as down:
+        valkey.read()
+    assert choose(state, wanted, down.value, 0, 0).state.pending.saved == (saves and arm == LFU)
+
+
+@pytest.mark.parametrize("who", ["agent", "watchdog"])
+async def test_control_does_not_wait_for_a_reading_that_hangs(tmp_path, who):
+    """Its `--read` answers only once control has been applied."""
+    served, timeout_s = tmp_path / "served", 60
+    spec = CommandSpec(
+        ["tee", str(served)], ["sh", "-c", f"cat {served} || sleep 900"], ["pool"], timeout_s=timeout_s
+    )
+    began_s = time.monotonic()
+    if who == "agent":
+        (driver := successor(spec.open())).stop()
+        await driver._step()
+    else:
+        assert _Restorer(Orders(0, str(tmp_path), spec, 1), Duty(ON_TREATMENT, unseen={"pool"})).step()
+    assert json.loads(served.read_text()) == {"pool": CONTROL} and time.monotonic() - began_s < timeout_s
+
+
+@pytest.mark.parametrize("returned", [Returned("interrupted", True), Returned("took too long"), Returned()])
+def test_control_is_pending_while_work_that_an_interrupted_apply_handed_on_may_be_spreading(returned):
     (world := Rollout(takes_s=30)).run(2, CONTROL)
     world.choose(world.read(), want(TREATMENT))
     world.asked, world.serves_s, world.now_s = TREATMENT, 32, 26
-    world.choose(Returned("interrupted", interrupted=True))
-    world.run(5)
+    world.choose(returned)
+    world.run(60)
     assert world.state.pending
+    world.run(1)
+    assert not world.state.pending
+
+
+def test_a_target_that_says_that_no_change_is_under_way_is_back_at_once():
+    (world := Rollout()).run(2, CONTROL)
+    world.choose(world.read(), want(TREATMENT))
+    world.choose(Returned("interrupted", interrupted=True))
+    world.read = lambda: Reading({"pool": CONTROL}, tells=True)
+    world.run(2)
+    assert not world.state.pending
 
 
 @is_open

@@ -5,12 +5,12 @@ import threading
 from pathlib import Path
 from unittest.mock import Mock
 
+import psutil
 import pytest
-import redis
 
 from switchback.agent.targets.target import Change, TargetError
 from switchback.agent.targets.valkey.address import Address
-from switchback.agent.targets.valkey.server import DEFAULT_PARAMETERS, Valkey
+from switchback.agent.targets.valkey.server import DEFAULT_PARAMETERS, Valkey, client_of
 from tests.agent.rig import LFU, Cache
 from tests.agent.test_valkey_rules import failure
 from tests.waiting import until
@@ -55,11 +55,26 @@ def test_a_full_server_is_read_and_one_that_has_lost_its_address_can_still_be_se
     assert cache.policy() == LFU
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A timeout is taken for its end.")
-def test_a_server_that_was_left_is_not_forgotten_when_it_stalls():
-    info = {"role": "slave", "keyspace_hits": 0, "keyspace_misses": 0}
-    address = Address(lambda: Mock(info=lambda *_: info | {"run_id": "new"}))
-    address.note(info | {"run_id": "old"})
-    address.follow(Mock(info=Mock(side_effect=redis.TimeoutError)))
-    with pytest.raises(TargetError):
-        address.check_those_left()
+def test_a_server_that_was_left_is_not_forgotten_when_it_stalls(rig):
+    old, new = Cache(rig), Cache(rig)
+    address, client = Address(lambda: client_of(new.url, None, 30)), client_of(old.url, None, 30)
+    address.note(client.info())
+    client.connection_pool.release(connection := client.connection_pool.get_connection())
+    connection.port = new.port  # Only the open connection leads to the old server now.
+    address.follow(client)
+
+    def problem():
+        return failure(Mock(read=address.check_those_left))
+
+    assert not problem()
+    (process := psutil.Process(old.process.pid)).suspend()
+    until(lambda: process.status() == psutil.STATUS_STOPPED)
+    connection.socket_timeout = 0.1
+    assert "does not answer" in problem() and "does not answer" in problem()
+    connection.socket_timeout = 30
+    process.resume()
+    until(lambda: not problem())
+    old.client.get("key")
+    assert "still serves clients" in problem()
+    old.kill()
+    assert not problem()

@@ -33,9 +33,10 @@ class Command:
         self._read = read
         self._timeout_s = timeout_s
 
-    def read(self) -> Reading:
+    def read(self, interrupted: threading.Event | None = None) -> Reading:
+        output = self._run(self._read, b"", 0, interrupted or threading.Event())
         try:
-            printed = msgspec.json.decode(self._run(self._read, b"", 0, threading.Event()), type=Settings)
+            printed = msgspec.json.decode(output, type=Settings)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise TargetError(
                 f"{self._read[0]} must print one JSON object of the present settings, "
@@ -43,10 +44,11 @@ class Command:
             ) from error
         if lacking := [name for name in self.settings if name not in printed]:
             raise TargetError(f"{self._read[0]} printed no value for the setting {lacking[0]!r}")
-        converging = "converging" not in self.settings and printed.get("converging", False)
+        tells = "converging" not in self.settings and "converging" in printed
+        converging = tells and printed["converging"]
         if not isinstance(converging, bool):
             raise TargetError(f'{self._read[0]} must print "converging" as true or false')
-        return Reading(among(self.settings, printed), converging, printed.get("instance"))
+        return Reading(among(self.settings, printed), converging, printed.get("instance"), tells=tells)
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
         with _running(self._apply), _guarded_group() as group:

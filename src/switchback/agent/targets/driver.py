@@ -20,7 +20,18 @@ from switchback.agent.targets.handovers import Handovers
 from switchback.agent.targets.keeper import Keeper
 from switchback.agent.targets.membership import Membership
 from switchback.agent.targets.observer import SERVES_NOTHING, Look, Observer, digest_of, is_another_server
-from switchback.agent.targets.rules import Action, Observed, Returned, Running, Step, Wanted, choose
+from switchback.agent.targets.rules import (
+    READ_PATIENCE_US,
+    Action,
+    Observed,
+    Returned,
+    Running,
+    Step,
+    Wanted,
+    choose,
+    needs_no_reading,
+)
+from switchback.agent.targets.silence import Silence
 from switchback.agent.targets.state import UNSETTLED, Phase, State
 from switchback.agent.targets.target import Reading, Target, TargetDownError, TargetError
 from switchback.agent.targets.wants import asked, unaffected_by, wants_of
@@ -32,9 +43,14 @@ from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheAnswer, CacheState
 
 _LEDGER_WAIT_US = 5 * SECOND_US
 """What its folder has may be long out of date, so it acts on that alone only after this."""
+_LOOK_S = 0.1
 _LAST_STEPS = 4
 """To restore control, to save it and to read that back, with one to spare."""
 _LEFT_PENDING = "It left its deployment before control was restored, and may come back on treatment."
+_CUT_OFF = (
+    "It fell silent, and its deployment gave it up. It may only be cut off, with clients that still use it, "
+    "so its cluster is excluded until it returns or you `--retire` it."
+)
 _OTHER_WRITES = (
     "Something else has written its configuration more than once between two readings. That could hide a "
     "change, so the time between those readings is excluded. Have it write once at a time, or shorten --poll."
@@ -71,6 +87,8 @@ class Driver:
         self._handovers = Handovers(poll_us + watch.orders.spec.lands_within_us + SECOND_US)
         self._stopping = False
         self._began_us = self._read_us = clock.monotonic_us()
+        self._silence = Silence()
+        self._read_took_us = 0
         self._answer: CacheAnswer | None = None
         self._said: Troubles = {}
 
@@ -94,7 +112,11 @@ class Driver:
             await self._step()
             if not self._state.pending or self._observer.unreadable:
                 break
-        if self._membership.left and (state := self._observer.state):
+        is_cut_off = self._membership.left and self._silence.may_hide_clients(self._stream.first_state)
+        if is_cut_off and (state := self._observer.state):
+            log.warning(_CUT_OFF)
+            self._observer.state = replace(state, trouble="unconfirmed", detail=_CUT_OFF, may_return=True)
+        elif self._membership.left and (state := self._observer.state):
             # Unless it is seen to have stopped, it may be only cut off. It may also come back on treatment.
             pending, stopped = self._state.pending, self._observer.down
             on_treatment = bool(pending) and (pending.saved or not stopped)
@@ -104,7 +126,7 @@ class Driver:
                 detail=_LEFT_PENDING if on_treatment else "",
                 may_return=on_treatment or (self._observer.unreadable and not stopped),
             )
-        if self._observer.down or self._membership.left:
+        if (self._observer.down or self._membership.left) and not is_cut_off:
             self._observer.retire()
         self._beat()
 
@@ -119,24 +141,20 @@ class Driver:
             self._inherit(None)
         self._beat()
         began_us = self._clock.monotonic_us()
-        observed: Reading | TargetError
-        try:
-            observed = await asyncio.to_thread(self._target.read)
-        except TargetError as error:
-            observed = error
+        observed = await self._read(began_us)
         ended_us = self._clock.monotonic_us()
         decisions, until_us = due(self._stream.grant_state, ended_us)
         self._inherit(observed if isinstance(observed, Reading) else None)
         self._follow_grant()
         self._observe(observed, began_us, ended_us, decisions)
         step = Step(self._state)
-        if self._keeper.inherited or self._stopping or ended_us - self._began_us >= _LEDGER_WAIT_US:
+        if self._may_act(ended_us):
             step = self._choose(observed, began_us, decisions)
         troubles: Troubles = {**dict(step.troubles), **self._own_troubles(observed, decisions)}
         if isinstance(observed, Reading):
             in_use = (asked(self._target.settings, decision) for decision in decisions.values())
             stray = self._state.moved(observed).difference(*in_use)  # An edit may have dropped a setting.
-            if stray or self._state.unproven:
+            if stray or self._state.unproven or self._keeper.left_behind.unwatched:
                 self._observer.interrupt()
         if self._observer.wants_a_cut:
             self._stream.cut_wanted.set()
@@ -149,9 +167,32 @@ class Driver:
         await self._answer_question()
         return min(until_us, ended_us + self._poll_us)
 
-    def _choose(self, observed: Observed, now_us: int, decisions: Mapping[str, Decision]) -> Step:
-        before, member, now = self._state, self._membership, self._stream.now()
-        wanted = Wanted(frozenset(self._target.settings), recorded=self._keeper.recorded(before.pending))
+    def _may_act(self, now_us: int) -> bool:
+        return self._keeper.inherited or self._stopping or now_us - self._began_us >= _LEDGER_WAIT_US
+
+    async def _read(self, began_us: int) -> Reading | TargetError:
+        """One that hangs is interrupted once control is due, since a treatment may be why it does."""
+        interrupted, converges_us = threading.Event(), self._watch.orders.spec.converges_us
+        call = asyncio.create_task(asyncio.to_thread(self._target.read, interrupted))
+        try:
+            await asyncio.wait([call], timeout=(self._read_took_us + READ_PATIENCE_US) / SECOND_US)
+            while not call.done():
+                now_us = self._clock.monotonic_us()
+                wanted = self._wanted(due(self._stream.grant_state, now_us)[0])
+                if self._may_act(now_us) and needs_no_reading(self._state, wanted, now_us, converges_us):
+                    interrupted.set()
+                await asyncio.wait([call], timeout=_LOOK_S)
+            reading = call.result()
+        except TargetError as error:
+            return error
+        finally:
+            interrupted.set()
+        self._read_took_us = self._clock.monotonic_us() - began_us
+        return reading
+
+    def _wanted(self, decisions: Mapping[str, Decision]) -> Wanted:
+        member, now = self._membership, self._stream.now()
+        wanted = Wanted(frozenset(self._target.settings), recorded=self._keeper.recorded(self._state.pending))
         if (
             now
             and self._keeper.inherited
@@ -160,6 +201,10 @@ class Driver:
         ):
             wants = wants_of(self._target.settings, self._stream.grant_state, decisions, now.low_us)
             wanted = wanted._replace(wants=tuple(wants))
+        return wanted
+
+    def _choose(self, observed: Observed, now_us: int, decisions: Mapping[str, Decision]) -> Step:
+        before, wanted = self._state, self._wanted(decisions)
         step = choose(before, wanted, observed, now_us, self._watch.orders.spec.converges_us)
         new = step.state.rolled_back - before.rolled_back
         by_agents = self._handovers.explain(new, self._observer.name_is_shared, now_us)
@@ -225,6 +270,9 @@ class Driver:
             if (pending := member.claim(observed.instance, self._state.pending)) != self._state.pending:
                 self._state = self._state.inheriting(pending, ())
             self._follow_address(observed, began_us)
+            self._silence.see(SERVES_NOTHING if member.twin else observed)
+        else:
+            self._silence.miss(observed)
         if not fix:
             return
         earliest_us, latest_us = fix.at(began_us).low_us, fix.at(ended_us).high_us
@@ -240,11 +288,20 @@ class Driver:
     def _follow_address(self, reading: Reading, began_us: int) -> None:
         state, behind = self._state, self._keeper.left_behind
         between_us, self._read_us = self._clock.monotonic_us() - self._read_us, began_us
-        if state.last and is_another_server(state.last, reading, between_us):
+        owed_to = state.pending.instance
+        if state.last and is_another_server(state.last.instance, reading, between_us):
             unseen = state.settings_in(Phase.INHERITED, *UNSETTLED)
-            if state.pending.saved or unseen or state.moved(state.last):
-                behind.add(state.last.instance, state.pending)
+            is_unwatched = self._silence.may_hide_clients()
+            if is_unwatched or state.pending.saved or unseen or state.moved(state.last):
+                behind.add(state.last.instance, state.pending, is_unwatched)
             state = state._replace(writes={}).inheriting(state.pending.with_unsettled(()), unseen)
+        elif (
+            state.pending.with_treatment
+            and owed_to not in (None, state.last and state.last.instance)
+            and self._may_act(self._clock.monotonic_us())
+            and self._keeper.has_moved_from(owed_to, reading)
+        ):  # It moved between two agents.
+            behind.add(owed_to, state.pending, is_unwatched=True)
         if returned := behind.take(reading.instance):
             state = state.inheriting(state.pending.merged(returned), ())
         self._state = state
@@ -278,8 +335,9 @@ class Driver:
         for grant in grant_state.experiments:
             if grant.name in self._state.rolled_back and not grant.halted:
                 troubles[_rolled_back(grant.name)] = "unconfirmed"
-        if self._keeper.left_behind:
-            troubles[left_behind.EXPLAINED] = "left_on_treatment"
+        if behind := self._keeper.left_behind:
+            text = left_behind.UNWATCHED if behind.unwatched else left_behind.EXPLAINED
+            troubles[text] = "left_on_treatment" if any(behind.left_behind.values()) else "unconfirmed"
         return troubles
 
     async def _keep(self, troubles: Troubles, not_back: str) -> None:

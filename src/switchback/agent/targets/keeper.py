@@ -1,11 +1,12 @@
 """Where a pending restore is kept, so that whoever comes next can carry it out: the folder and the ledger."""
 
 import asyncio
+import math
 
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
 from switchback.agent.targets.left_behind import LeftBehind
-from switchback.agent.targets.observer import digest_of
+from switchback.agent.targets.observer import digest_of, is_another_server
 from switchback.agent.targets.pending import PendingRestore
 from switchback.agent.targets.state import State
 from switchback.agent.targets.target import Reading
@@ -33,7 +34,7 @@ class Keeper:
         assert now
         state = state._replace(rolled_back=state.rolled_back.union(last.rolled_back))
         stored = PendingRestore.decode(last.pending_restore)
-        self.left_behind.left_behind |= LeftBehind.of(last.pending_restore).left_behind
+        self.left_behind.inherit(last.pending_restore)
         is_later = last.at_us > now.high_us - self._state_dir.owed_age_us() + _CLOCK_ERROR_US
         restarted = reading and reading.instance != self._found_on
         # No agent applies what the ledger lacks, so its later word on this server is the whole truth.
@@ -41,6 +42,16 @@ class Keeper:
             return state._replace(writes={}).inheriting(stored, stored.movable)
         both = state.pending.merged(stored)
         return state.inheriting(both, both.movable - state.pending.movable)
+
+    def has_moved_from(self, instance: object, reading: Reading) -> bool:
+        """Whether an earlier agent's server is still owed control, and lived beside the one that was read."""
+        ages_us = [self._state_dir.owed_age_us() or math.inf] if instance == self._found_on else []
+        last, now = self._stream.first_state, self._stream.now()
+        if self.inherited and not (last and last.pending_restore):  # As after `--retire`.
+            return False
+        if last and now and last.instance == digest_of(instance):
+            ages_us.append(now.high_us - last.at_us)
+        return is_another_server(instance, reading, min(ages_us, default=math.inf))
 
     def recorded(self, pending: PendingRestore) -> PendingRestore:
         """As much of it as the ledger is sure to have."""

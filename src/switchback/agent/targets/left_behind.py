@@ -15,11 +15,18 @@ EXPLAINED = (
     "that if the address leads to it again. If it is gone or on control, stop the agent, `--retire` its "
     "name, and start it again."
 )
+UNWATCHED = (
+    "Its address has moved to another server, and the one before may be serving clients, on either arm, "
+    "where the agent cannot see it. So its cluster is excluded until the address leads there again. If that "
+    "server is gone, stop the agent, `--retire` its name, and start it again."
+)
 
 
 class LeftBehind(msgspec.Struct):
     left_behind: dict[str, PendingRestore] = {}
     """By instance."""
+    unwatched: list[str] = []
+    """Those of them that may be serving clients."""
 
     @staticmethod
     def of(stored: bytes) -> "LeftBehind":
@@ -28,10 +35,18 @@ class LeftBehind(msgspec.Struct):
     def __bool__(self) -> bool:
         return bool(self.left_behind)
 
-    def add(self, instance: object, pending: PendingRestore) -> None:
+    def add(self, instance: object, pending: PendingRestore, is_unwatched: bool = False) -> None:
         self.left_behind[str(instance)] = pending
+        if is_unwatched:
+            self.unwatched = sorted({*self.unwatched, str(instance)})
+
+    def inherit(self, stored: bytes) -> None:
+        earlier = LeftBehind.of(stored)
+        for instance, pending in earlier.left_behind.items():
+            self.add(instance, pending, instance in earlier.unwatched)
 
     def take(self, instance: object) -> PendingRestore:
+        self.unwatched = [each for each in self.unwatched if each != str(instance)]
         return self.left_behind.pop(str(instance), PendingRestore())
 
     def stored_with(self, pending: PendingRestore) -> bytes:

@@ -57,9 +57,9 @@ def digest_of(instance: object) -> int:
     return 0 if instance is None else zlib.crc32(msgspec.json.encode(instance))
 
 
-def is_another_server(before: Reading, after: Reading, between_us: int) -> bool:
+def is_another_server(instance: object, after: Reading, between_us: float) -> bool:
     """If not, a new instance is the same one restarted."""
-    return before.instance != after.instance and (after.uptime_us or 0) > between_us + _UPTIME_ERROR_US
+    return instance != after.instance and (after.uptime_us or 0) > between_us + _UPTIME_ERROR_US
 
 
 def _counts_on(before: Reading, after: Reading) -> bool:
@@ -277,7 +277,7 @@ class Observer:
         if not (self.hit_metric and before and after):
             return
         reset = after.hits < before.hits or after.misses < before.misses
-        if is_another_server(last.reading, look.reading, look.latest_us - last.earliest_us):
+        if is_another_server(last.reading.instance, look.reading, look.latest_us - last.earliest_us):
             return  # Its counts are of its own past.
         if reset or not _counts_on(last.reading, look.reading):
             before = Usage(0, 0)

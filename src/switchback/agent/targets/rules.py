@@ -19,6 +19,8 @@ from enum import Enum, auto
 from itertools import chain
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from switchback.agent.targets.pending import PendingRestore
 from switchback.agent.targets.state import UNSETTLED, Backoff, Phase, State, Write
 from switchback.agent.targets.target import Change, Reading, TargetDownError, TargetError, among
@@ -30,6 +32,8 @@ from switchback.wire.vouch import MAX_PENDING_BYTES, Trouble
 RETRY_US = SECOND_US
 TREATMENT_DOUBLINGS, CONTROL_DOUBLINGS = 6, 2
 """Control is retried within the time that `halt` waits for it."""
+READ_PATIENCE_US = 3 * SECOND_US
+"""Control waits for a reading that has taken up to this much longer than the last good one."""
 ROOM_BYTES = MAX_PENDING_BYTES // 2
 """For a pending restore of this agent's own. It may also inherit one."""
 SAVE = Change({}, save=True)
@@ -110,6 +114,8 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
     else:
         if not isinstance(observed, TargetDownError):  # Nothing serves there.
             state = _give_up_unseen(state, wanted, now_us, converges_us)
+        elif observed.may_have_saved and state.last and state.last.local and state.moved(state.last):
+            state = state._replace(pending=replace(state.pending, saved=True))
         arms, restore = [], _blind_restore(state, wanted, now_us)
 
     changes = [Change(values) for values in (restore, *arms) if _needs_writing(state, values)]
@@ -125,6 +131,11 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
     if change := next((each for each in changes if not _backs_off(state, each, now_us)), None):
         return step._replace(state=_before_apply(state, change), action=Action.APPLY)
     return step
+
+
+def needs_no_reading(state: State, wanted: Wanted, now_us: int, converges_us: int) -> bool:
+    """Whether control would be applied now, if the reading that is under way failed."""
+    return choose(state, wanted, TargetError(), now_us, converges_us).action is Action.APPLY
 
 
 def _before_apply(state: State, change: Change) -> State:
@@ -167,12 +178,16 @@ def _is_in_the_way(state: State, wanted: Wanted) -> bool:
 
 def _after_reading(state: State, wanted: Wanted, reading: Reading, now_us: int) -> State:
     pending, rolled_back, writes = state.pending.after(state.last, reading), state.rolled_back, {}
+    pending = pending.with_unsettled(state.settings_in(*UNSETTLED))
     restarted = state.last is not None and state.last.instance != reading.instance
     treated, changed_by_others = pending.to_restore(reading), set()
     for name, write in among(reading.values, state.writes).items():
         holds = bool(write.values) and reading.holds({name: write.values[name]})
         control_landed = write.overtook_control and reading.holds({name: pending.control[name]})
-        if write.phase is Phase.CONVERGING and not holds and name not in reading.unknown:
+        may_spread = write.phase is Phase.CONVERGING or (
+            write.phase is Phase.UNFINISHED and not reading.tells
+        )
+        if may_spread and not holds and name not in reading.unknown:
             pending = pending.with_lagging([name])
         if not holds or now_us >= write.until_us:
             write = write._replace(reads_as_before=False)

@@ -15,9 +15,15 @@ from switchback.node.stamper import Settings
 class TargetError(SwitchbackError):
     """A setting could not be read or applied. Part of it may have been."""
 
+    fell_silent = False
+    """Since its last answer, a call on an open connection has had none. A process that ends closes those."""
+
 
 class TargetDownError(TargetError):
     """Nothing listens at the target's address."""
+
+    may_have_saved = False
+    """Its settings, for its next start, since the last reading."""
 
 
 class Usage(NamedTuple):
@@ -48,6 +54,10 @@ class Reading(NamedTuple):
     """It is serving only while `usage` grows."""
     local: bool = False
     """It is on this machine, with no proxy between. Only then does a refusal show that it has stopped."""
+    stops_alone: bool = False
+    """It serves nothing while it is cut off from its peers."""
+    tells: bool = False
+    """It has said whether it is `converging`."""
     means: Callable[[Any, Any], bool] = operator.eq
     """Whether a value as the target spells it is one as an experiment's file does."""
 
@@ -84,7 +94,8 @@ class Target(Protocol):
     def settings(self) -> Collection[str]:
         """The names, as in experiment files, that it drives."""
 
-    def read(self) -> Reading: ...
+    def read(self, interrupted: threading.Event | None = None) -> Reading:
+        """Once `interrupted` is set, give up, if an `apply` could succeed where this hangs."""
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
         """It need not be serving on return. Once `interrupted` is set, stop spreading it, and return."""

@@ -25,11 +25,20 @@ import msgspec
 from switchback.agent.state_dir import StateDir
 from switchback.agent.targets.notice import TargetName, send_notice
 from switchback.agent.targets.pending import PendingRestore
-from switchback.agent.targets.rules import Action, Observed, Returned, Step, Wanted, choose
+from switchback.agent.targets.rules import (
+    READ_PATIENCE_US,
+    Action,
+    Observed,
+    Returned,
+    Step,
+    Wanted,
+    choose,
+    needs_no_reading,
+)
 from switchback.agent.targets.specs import Spec
 from switchback.agent.targets.state import State
 from switchback.agent.targets.target import Reading, TargetDownError, TargetError
-from switchback.clock import SystemClock
+from switchback.clock import SECOND_US, SystemClock
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.service.logs import start_logging
 from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheState
@@ -161,11 +170,7 @@ class _Restorer:
         wanted = Wanted(frozenset(self._target.settings), keep_pending=keep_pending)
         for _ in range(_READINGS):
             began_us = _now_us()
-            observed: Reading | TargetError
-            try:
-                observed = self._target.read()
-            except TargetError as error:
-                observed = error
+            observed = self._read(wanted)
             step = self._choose(wanted, observed, began_us)
             if step.action is not Action.APPLY:
                 break
@@ -181,6 +186,18 @@ class _Restorer:
             log.error("The watchdog cannot restore control, and will keep trying: %s", failure)
         self._problem = failure or step.not_back
         return done
+
+    def _read(self, wanted: Wanted) -> Reading | TargetError:
+        interrupted = threading.Event()
+        timer = threading.Timer(READ_PATIENCE_US / SECOND_US, interrupted.set)
+        if needs_no_reading(self._state, wanted, _now_us(), self._orders.spec.converges_us):
+            timer.start()
+        try:
+            return self._target.read(interrupted)
+        except TargetError as error:
+            return error
+        finally:
+            timer.cancel()
 
     def _choose(self, wanted: Wanted, observed: Observed, now_us: int) -> Step:
         step = choose(self._state, wanted, observed, now_us, self._orders.spec.converges_us)

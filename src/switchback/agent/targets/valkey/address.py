@@ -1,5 +1,6 @@
 """An address that may come to lead to another server, while open connections stay with the one before."""
 
+import contextlib
 from collections.abc import Callable
 from typing import Any
 
@@ -11,14 +12,47 @@ Info = dict[str, Any]
 _STILL_SERVES = (
     "its address has moved, and the server before still serves clients. Have them connect again, or stop it"
 )
+_SILENT = (
+    "its address has moved, and the server before does not answer, so it may still serve clients. If it is "
+    "gone, stop the agent, `--retire` its name, and start it again"
+)
+_SECTIONS = "server", "stats", "replication", "persistence"
+
+
+class _Left:
+    """A server that only one open connection still leads to. So a timeout must not close that."""
+
+    def __init__(self, client: redis.Redis, info: Info) -> None:
+        self.client, self.work = client, _work(info)
+        self._connection: Any = client.connection_pool.get_connection()
+        self._is_asked = self._is_lost = False
+
+    def info(self) -> Info | None:
+        """None while it is silent, and empty once it has closed the connection."""
+        connection, was_asked = self._connection, self._is_asked
+        if self._is_lost:
+            return None
+        try:
+            if not was_asked:
+                connection.send_command("INFO", *_SECTIONS)
+            self._is_asked = not connection.can_read(0 if was_asked else connection.socket_timeout)
+            if self._is_asked:
+                return None
+            info: Info = self.client.parse_response(connection, "INFO")
+        except redis.ResponseError:  # Such as BUSY.
+            return None
+        except redis.RedisError as error:
+            self._is_lost = not isinstance(error.__context__, ConnectionError | None)
+            return None if self._is_lost else {}
+        return self.info() if was_asked else info  # A late answer may be old.
 
 
 class Address:
     def __init__(self, dial: Callable[[], redis.Redis]) -> None:
         self._dial = dial
         self._info: Info = {}
-        self._left: dict[str, tuple[redis.Redis, tuple[int, int]]] = {}
-        """By run id, each with its work so far."""
+        self._left: dict[str, _Left] = {}
+        """By run id."""
 
     def note(self, info: Info) -> None:
         """From the latest reading."""
@@ -35,29 +69,27 @@ class Address:
                 return old
             raise unreadable(error) from error
         if returned := self._left.pop(info["run_id"], None):
-            returned[0].close()
+            returned.client.close()
         if info["run_id"] == self._info["run_id"]:
             old.close()
         else:
-            self._left[self._info["run_id"]] = old, _work(self._info)
+            with contextlib.suppress(redis.RedisError):  # Its connection has ended.
+                self._left[self._info["run_id"]] = _Left(old, self._info)
         self._info = info
         return new
 
     def check_those_left(self) -> None:
-        """Raise if one has served a client since the last call. One whose connection ends is forgotten."""
-        has_served = False
-        for run_id, (client, before) in list(self._left.items()):
-            try:
-                info = _info(client)
-            except redis.RedisError:
-                info = {}
-            if info.get("run_id") == run_id:  # A client whose connection has ended dials the address again.
-                self._left[run_id] = client, _work(info)
-                has_served |= _work(info) != before
-            else:
-                self._left.pop(run_id)[0].close()
-        if has_served:
-            raise TargetError(_STILL_SERVES)
+        """Raise if one may have served since the last call. One that closes its connection is forgotten."""
+        problem = ""
+        for run_id, left in list(self._left.items()):
+            if (info := left.info()) is None:
+                problem = _SILENT
+            elif info.get("run_id") != run_id:  # A client whose connection has ended dials the address again.
+                self._left.pop(run_id).client.close()
+            elif left.work != _work(info):
+                left.work, problem = _work(info), _STILL_SERVES
+        if problem:
+            raise TargetError(problem)
 
     def _has_turned_callers_away(self, client: redis.Redis) -> bool:
         """Then it is at its limit of clients, and the address still leads to it."""
@@ -73,7 +105,7 @@ def unreadable(error: redis.RedisError) -> TargetError:
 
 
 def _info(client: redis.Redis) -> Info:
-    return client.info("server", "stats", "replication", "persistence")
+    return client.info(*_SECTIONS)
 
 
 def _work(info: Info) -> tuple[int, int]:

@@ -217,7 +217,7 @@ class Follower:
         for address, membership in self._drivers.items():
             membership.listed = address in members and address in self._recorded
             if self._complete and not (address in members or membership.left):
-                log.info("%s has left the deployment, and is retired.", address)
+                log.info("%s has left the deployment.", address)
                 membership.left, self._known_since_us = True, None
             if membership.left and membership.observer:
                 membership.stop.set()

@@ -6,22 +6,24 @@ between them, nothing changed, however briefly. That order makes a transaction n
 one while it is out of memory.
 """
 
+import contextlib
 import ipaddress
+import os
 import re
 import threading
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-from switchback.agent.targets.target import Change, Reading, TargetError, Usage
+from switchback.agent.targets.target import Change, Reading, TargetDownError, TargetError, Usage
 from switchback.agent.targets.valkey.address import Address, unreadable
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
@@ -39,6 +41,7 @@ _NEEDS = (
     f"The agent needs Valkey, or Redis {OLDEST_MAJOR} or later, and the right to run INFO, CONFIG GET and "
     "CONFIG SET. Where a host forbids CONFIG, use --apply and --read."
 )
+_READS_WHEN_DOWN = "cluster-allow-reads-when-down"
 _UNITS = {"b": 1, "k": 10**3, "m": 10**6, "g": 10**9, "kb": 1 << 10, "mb": 1 << 20, "gb": 1 << 30}
 
 
@@ -73,6 +76,15 @@ def url_at(url: str, address: str) -> str:
     return parts._replace(netloc=user + at + address).geturl()
 
 
+class _ConfigFile(NamedTuple):
+    """As of a reading."""
+
+    path: str = ""
+    changed_ns: int | None = None
+    """None if the agent cannot see the file."""
+    rewrites: int = 0
+
+
 class Valkey:
     def __init__(
         self,
@@ -92,6 +104,8 @@ class Valkey:
         self._address = Address(dial := partial(client_of, url, password, timeout_s))
         self._client = dial()
         self._direct: dict[str, bool] = {}
+        self._fell_silent = False
+        self._file = _ConfigFile()
 
     @property
     def settings(self) -> Collection[str]:
@@ -103,7 +117,34 @@ class Valkey:
         options = self._client.connection_pool.connection_kwargs
         return str(options.get("path") or f"{options.get('host')}:{options.get('port', 6379)}")
 
-    def read(self) -> Reading:
+    def read(self, interrupted: threading.Event | None = None) -> Reading:
+        try:
+            return self._read_at_address()
+        except TargetError as error:
+            error.fell_silent = self._fell_silent
+            if isinstance(error, TargetDownError):
+                error.may_have_saved = self._may_have_saved()
+            raise
+
+    def _may_have_saved(self) -> bool:
+        """If its file cannot be seen, that goes for a deployment's server, and one that has saved before."""
+        path, changed_ns, rewrites = self._file
+        if changed_ns is None:
+            return bool(path) and (rewrites > 0 or not self._may_move)
+        return _changed_ns(path) not in (changed_ns, None)
+
+    @contextlib.contextmanager
+    def _calling(self) -> Iterator[None]:
+        """It connects first, so that a timeout is one on an open connection."""
+        pool = self._client.connection_pool
+        pool.release(pool.get_connection())
+        try:
+            yield
+        except redis.TimeoutError:
+            self._fell_silent = True
+            raise
+
+    def _read_at_address(self) -> Reading:
         may_have_moved = self._may_move and self._direct and not any(self._direct.values())
         if may_have_moved and time.monotonic() - self._dialled_s >= REDIAL_S:
             self._client = self._address.follow(self._client)
@@ -114,28 +155,34 @@ class Valkey:
 
     def _read(self) -> Reading:
         pipeline = self._client.pipeline(transaction=False)
-        pipeline.info("server", "stats", "replication", "persistence", "commandstats")
-        pipeline.config_get(*self._parameters.values())
+        pipeline.info("server", "stats", "replication", "persistence", "cluster", "commandstats")
+        pipeline.config_get(*self._parameters.values(), _READS_WHEN_DOWN)
+        changed_ns = _changed_ns(self._file.path)
         try:
-            info, found = replies = pipeline.execute(raise_on_error=False)
+            with self._calling():
+                info, found = replies = pipeline.execute(raise_on_error=False)
         except redis.RedisError as error:
             raise unreadable(error) from error
+        self._fell_silent = False
         if refusal := next((str(reply) for reply in replies if isinstance(reply, Exception)), None):
             raise TargetError(refusal if refusal.startswith("BUSY") else f"{refusal.rstrip('. ')}. {_NEEDS}")
         if unknown := sorted(set(self._parameters.values()) - found.keys()):
             raise TargetError(f"the server has no parameter {unknown[0]!r}. Check --setting.")
         self._address.note(info)
         rewrites = info.get("cmdstat_config|rewrite", {"calls": 0, "failed_calls": 0})
+        saves, path = rewrites["calls"] - rewrites["failed_calls"], str(info["config_file"])
+        self._file = _ConfigFile(path, changed_ns if path == self._file.path else _changed_ns(path), saves)
         resets = self._count_resets(info)
         return Reading(
             values={name: found[parameter] for name, parameter in self._parameters.items()},
             instance=info["run_id"],
             revision=self._count_revisions(((info["run_id"], resets), found), _writes_in(info)),
             uptime_us=(info["uptime_in_seconds"] + 1) * SECOND_US,
-            saves=rewrites["calls"] - rewrites["failed_calls"] if info["config_file"] else None,
+            saves=saves if path else None,
             usage=Usage(info["keyspace_hits"], info["keyspace_misses"], resets),
             standby=info["role"] != "master",
             local=self._is_direct(info),
+            stops_alone=bool(info.get("cluster_enabled")) and found.get(_READS_WHEN_DOWN) == "no",
             means=_means,
         )
 
@@ -161,13 +208,15 @@ class Valkey:
 
     def _set(self, texts: dict[str, str]) -> None:
         try:
-            self._client.config_set(*chain.from_iterable(texts.items()))
+            with self._calling():
+                self._client.config_set(*chain.from_iterable(texts.items()))
         except redis.RedisError as error:
             raise TargetError(str(error)) from error
 
     def _save(self) -> None:
         try:
-            self._client.config_rewrite()
+            with self._calling():
+                self._client.config_rewrite()
         except redis.RedisError as error:
             advice = "Run CONFIG REWRITE while the cache is on control, or let the agent run it"
             raise TargetError(f"{str(error).rstrip('. ')}. {advice}.") from error
@@ -175,14 +224,18 @@ class Valkey:
     def _count_revisions(self, seen: tuple[object, object], writes: int) -> int:
         """A second call may have come between INFO and CONFIG GET, so a single one is counted again."""
         last, calls = self._last, writes - self._writes
-        try:
-            is_one = calls == 1 and seen == last and _writes_in(self._client.info("commandstats")) == writes
-        except redis.RedisError as error:
-            raise TargetError(str(error)) from error
+        is_one = calls == 1 and seen == last and self._count_writes() == writes
         self._revision += not (is_one or (calls == 0 and seen == last))
         has_uncounted_call = calls == 0 and last is not None and seen[0] == last[0] and seen != last
         self._last, self._writes = None if has_uncounted_call else seen, writes
         return self._revision
+
+    def _count_writes(self) -> int:
+        try:
+            with self._calling():
+                return _writes_in(self._client.info("commandstats"))
+        except redis.RedisError as error:
+            raise TargetError(str(error)) from error
 
     def _is_direct(self, info: dict[str, Any]) -> bool:
         """A proxy ends, or a firewall refuses, while the server goes on. Each instance is asked once."""
@@ -221,6 +274,13 @@ class Valkey:
         self._resets += gets <= self._gets or reset != self._last_reset
         self._gets, self._last_reset = gets, reset
         return self._resets
+
+
+def _changed_ns(path: str) -> int | None:
+    try:
+        return os.stat(path).st_mtime_ns
+    except OSError:
+        return None
 
 
 def _writes_in(info: dict[str, Any]) -> int:
