@@ -298,10 +298,17 @@ def _take_on(
 
 
 def _rests(state: State, values: Settings, now_us: int) -> bool:
-    """A treatment that went wrong waits out its time, and waits for the control that replaced it."""
-    unsettled = among(state.settings_in(*UNSETTLED), values)
+    """A treatment that went wrong waits out its time, and waits for the control that replaced it.
+
+    Only a stuck one waits for a control that no reading can show to have arrived.
+    """
+    if not (backoff := state.backoff_of(Change(values))):
+        return False
+    unsettled = among(
+        state.settings_in(*UNSETTLED).difference(() if backoff.stuck else state.unproven), values
+    )
     returning = any(not _is(state.writes[name], name, value) for name, value in unsettled.items())
-    return bool(state.backoff_of(Change(values))) and (returning or _backs_off(state, Change(values), now_us))
+    return returning or now_us < backoff.until_us
 
 
 def _restore(state: State, reading: Reading, taken: set[str]) -> Settings:
