@@ -14,4 +14,6 @@
 connection there, and a reading fails whenever that server has served a lookup. And a server at `maxclients` could not be read. Its count of rejected connections now shows that the address still leads to it.
 A second tester showed that a primary's writes must count too. Other commands do not, since replication and monitors send those.
 
-**Still open,** with an expected failure: if that server stalls past `--timeout`, the agent loses its only connection there, and forgets it.
+**A stall.** If that server stalled past `--timeout`, the client library closed the only connection there, and the agent forgot it. It now asks once and waits on that
+connection, and every reading fails until the server answers or closes it. A server that had [fallen silent](cut-off-primary-serves-on.md) before the address moved has no
+such connection, so it excludes its cluster until the address returns or the name is retired.

@@ -12,5 +12,9 @@
 `test_a_treatment_that_has_yet_to_take_effect_is_overwritten` had demanded the fault, an exit of 0 on the old reading. It now demands 1 at first, and 0 once the minute is over.
 It then failed 3 times in 20: a new reason for the same trouble waited for the next regular batch, so `halt` gave the old one. A new reason is now sent at once.
 
-**Still open,** as a model tester of the fix showed: an `--apply` that is interrupted while it waits has had no reading, so the old value is believed at once.
-`test_control_is_pending_while_work_that_an_interrupted_apply_handed_on_may_be_spreading` is its expected failure.
+**What the first fix missed,** as a model tester showed. An `--apply` that is interrupted while it waits has had no reading, so the old value was believed at once. So it was
+after one that failed or timed out, and after one that returned just as the halt came. Any write that has not shown now counts, unless `--read` prints `"converging": false`
+after an `--apply` that did not finish. A target that prints no such word pays `--converges-within` for control after each of those. Retries of a failed treatment do not wait for that.
+`test_control_is_pending_while_work_that_an_interrupted_apply_handed_on_may_be_spreading` has the three cases.
+
+Nothing can stop the work that was handed on, since only the user's command knows where it went. Control is applied after it, and is not called serving until it has had its time.

@@ -38,7 +38,7 @@ class _Left:
             self._is_asked = not connection.can_read(0 if was_asked else connection.socket_timeout)
             if self._is_asked:
                 return None
-            info: Info = self.client.parse_response(connection, "INFO")
+            info: Info = self.client.parse_response(connection, "INFO")  # type: ignore[no-untyped-call]
         except redis.ResponseError:  # Such as BUSY.
             return None
         except redis.RedisError as error:
