@@ -35,4 +35,7 @@ A process that dies after `close` opens one more stream for each cluster, which 
 connection for each such crash, and up to 8 s if no server answers.
 
 At first that replaced the rule that closing on an exception is a death. A model tester of the fix then crashed an app inside `with node:`, while a thread kept the process alive until
-it was killed. No status was ever seen, and the death was lost. So that rule is back. It only adds to the real status, and errs towards withholding.
+it was killed. No status was ever seen, and the death was lost. The rule came back, and counted a death for every app that closed while it handled an error.
+
+Now such a close leaves one idle stream open until the process ends, so a kill is seen as any other is. The cost is that stream. A process that then connects again and dies
+counts twice, as does any with two nodes.

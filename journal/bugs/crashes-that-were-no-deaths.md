@@ -15,8 +15,8 @@ The SDK guessed the status from Python's idioms, and took whatever it did not kn
 
 ## Fix
 
-It takes [the real status](../the-real-exit-status.md), and the guesses at it are deleted. Closing on an exception is still a death.
+It takes [the real status](../the-real-exit-status.md), and the guesses at it are deleted.
 
 ## Test
 
-`tests/node/test_deaths.py`. `test_a_process_that_closes_on_an_exception_and_then_ends_cleanly_is_no_death` is expected to fail.
+`tests/node/test_deaths.py`.

@@ -15,6 +15,7 @@ Any call enrols its client, and no agent knows what another has heard.
 ## Fix
 
 None yet. Enrolling only on a second call would miss a crash after the first, and fail on two retries. Agents would have to report their clients' signs of life, for the ledger to judge.
+But names need only be distinct at one agent, so a live `web` on one machine would then excuse a dead one on another. A false death errs towards withholding, and that would not.
 
 ## Test
 

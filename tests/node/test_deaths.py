@@ -108,7 +108,7 @@ ENDINGS = [
     ("import ctypes; ctypes.CDLL(None).exit(1)", 1, True),
     ("import ctypes; ctypes.CDLL(None).exit(0)", 0, False),
     ("node.close(90); sys.exit(1)", 1, True),
-    ("exec('try: 1 / 0\\nexcept Exception: node.close(90)'); os._exit(0)", 0, True),
+    ("exec('try: 1 / 0\\nexcept Exception: node.close(90)'); os._exit(0)", 0, False),
     ("with node: 1 / 0", 1, True),
     (CAUGHT.format("sys.exit(1)") + "; sys.exit(0)", 0, False),
     (CAUGHT.format("sys.exit(1)") + "; raise KeyboardInterrupt", -signal.SIGINT, False),
@@ -125,18 +125,24 @@ def test_a_process_s_death_follows_from_its_real_status(platform, ending, status
     run(PATIENT + f"node.begin().record(n=1)\n{ending}", status)
     streams = list(platform.streams.values())
     assert len(deaths(platform)) == (is_death and status != -signal.SIGKILL)  # Its spool may go with it.
-    closed_first = ending.startswith("node.close")
-    assert len(streams) == 1 + (is_death and closed_first)
+    closed_on_the_exception = "1 / 0" in ending and ("node.close(" in ending or "with node" in ending)
+    assert len(streams) == 1 + (ending.startswith("node.close") or closed_on_the_exception)
     with switchback.connect("cache-01"):
         until(lambda: all(stream.close for stream in streams))
     assert {stream.close for stream in streams} == {Close()}
     assert (platform.values(), len(deaths(platform))) == ([1], is_death)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`close` cannot know that the process lives on")
 def test_a_process_that_closes_on_an_exception_and_then_ends_cleanly_is_no_death(platform):
     run(PATIENT + "try: 1 / 0\nexcept Exception: node.close(90)\nsys.exit()")
-    assert deaths(platform) == []
+    assert deaths(platform) == [] and {each.close for each in platform.streams.values()} == {Close()}
+
+
+def test_a_process_that_closes_on_an_exception_and_lingers_until_it_is_killed_is_a_death(platform):
+    run(PATIENT + "try: 1 / 0\nexcept Exception: node.close(90)\nsignal.raise_signal(9)", -signal.SIGKILL)
+    with switchback.connect("cache-01"):
+        until(lambda: sum(bool(each.close) for each in list(platform.streams.values())) == 2)
+    assert len(deaths(platform)) == 1
 
 
 @pytest.mark.parametrize("status", [0, 1])

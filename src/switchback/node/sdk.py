@@ -120,7 +120,6 @@ class Node(RequestSource):
         """Set in a child that has no stream yet, and whose parent answers for its settings: a cache's
         child, or one that was born on treatment."""
         self._death_told_pid = 0
-        self._closes_on_failure = False
         self._successor: Node | None = None
         """It stores what is recorded after the process's exit has closed this node. It hands out no arm."""
         letting_go.holders.add(self)
@@ -347,14 +346,29 @@ class Node(RequestSource):
         """False if nothing is open. A child that has not used the node needs a stream only to leave
         treatment, and a cache's child says by closing that it serves nobody."""
         process.notice_fork()
-        self._closes_on_failure = is_unwinding()
         if self._vouched_until_us and not self._serves_to_the_end:
             self._here(is_unused=True)
         elif self._vouched_until_us:
             with process.lock:
                 self._vouched_until_us = None
                 untie(self._ties)
-        return self in process.nodes and bool(self._running or (self._child and self._child.is_used))
+        is_open = self in process.nodes and bool(self._running or (self._child and self._child.is_used))
+        if is_open and is_unwinding():
+            self._leave_witness()
+        return is_open
+
+    def _leave_witness(self) -> None:
+        """A process that fails may end cleanly, or linger until it is killed. A stream stays to see which."""
+        with process.lock:
+            is_used = not self._running or (self._running.open and not self._running.stream.is_unused)
+            if is_used and self._is_last and not (process.is_ending or is_death()):
+                Node(self._options._replace(on_flip=None, role="app"))
+
+    @property
+    def _is_last(self) -> bool:
+        """Of this process's open nodes of its cluster."""
+        others = (each for each in list(process.nodes) if isinstance(each, Node) and each is not self)
+        return not any(each._is_open and each._cluster_key == self._cluster_key for each in others)
 
     def _sent_all(self) -> bool:
         return not (self._running and self._running.stream.spool.backlog.entries)
@@ -376,12 +390,11 @@ class Node(RequestSource):
 
     def _answer_for_death(self, running: RunningStream) -> None:
         """A process that is not dying yet may be, as when it closes on its way out of a crash."""
-        others = (each for each in list(process.nodes) if isinstance(each, Node) and each is not self)
-        if self._closes_on_failure or is_death():
+        if is_death():
             if self._death_told_pid != os.getpid():
                 self._death_told_pid = os.getpid()
                 running.stream.note_crash()
-        elif not any(each._is_open and each._cluster_key == self._cluster_key for each in others):
+        elif self._is_last:
             process.reopeners[self._cluster_key] = partial(Node, self._options._replace(on_flip=None))
 
     @property
