@@ -117,6 +117,13 @@ def test_a_silent_node_that_serves_no_others_excludes_nothing():
     assert (cluster.unconfirmed(), cluster.reach().driver_troubles) == ([], [])
 
 
+def test_a_report_from_before_fleet_time_was_known_is_shifted_as_its_rows_are():
+    (cluster := Cluster()).at(100).apply(Join("a", "a", "cache", us(70)))
+    own = DriverReport(0, False, True, us(10), us(20), finished=True)
+    cluster.send("a", None, cache=CacheReport(driver=own), shift_us=60 * S)
+    assert cluster.unconfirmed() == [(70, 80)]
+
+
 def test_a_cache_that_closes_in_order_costs_nothing():
     (cluster := Cluster()).report("a", (50, 80), (60, 80), finished=True)
     cluster.at(90).apply(Leave("a", None))

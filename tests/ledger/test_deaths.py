@@ -54,6 +54,12 @@ def test_rows_whose_deaths_nobody_reports_make_their_block_unwatched(driver):
     assert [seal.deaths.unwatched for seal in sealed(driver)] == [0, 1]
 
 
+def test_a_stream_that_has_stopped_counting_its_requests_has_not_counted_zero(driver):
+    driver.send("a", 50, rows([stamp(0)], [30]), unrecorded=())
+    driver.send("a", 125, rows([stamp(1)], [90]))
+    assert [seal.requests for seal in sealed(driver)] == [Requests(1, 0), None]
+
+
 def test_a_death_counts_though_no_row_was_lost(driver):
     driver.send("a", 65, deaths=())
     driver.send(

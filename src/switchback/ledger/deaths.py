@@ -20,7 +20,8 @@ def take(state: State, batch: Batch, shift_us: int) -> None:
     """
     stream = state.roster.streams[batch.stream]
     stream.reports_deaths |= batch.deaths is not None
-    stream.counts_requests |= batch.unrecorded is not None
+    if batch.unrecorded is not None or (batch.groups and state.format > 5):
+        stream.counts_requests = batch.unrecorded is not None
     if batch.cache and batch.cache.unwatched_us:
         from_us, to_us = batch.cache.unwatched_us
         for tally in state.tallies:

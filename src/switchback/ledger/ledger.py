@@ -362,6 +362,8 @@ class Ledger:
         calls.name_if_forgotten(state, batch, runs)
         calls.note(state, report, batch.stream)
         if own := report.driver:
+            if shift_us and state.format > 5:
+                own = msgspec.structs.replace(own, from_us=own.from_us + shift_us, to_us=own.to_us + shift_us)
             to_us = min(own.to_us, state.at_us, record.watermark_at_most_us or state.at_us)
             own = msgspec.structs.replace(
                 own, to_us=to_us, vouches=() if record.clock_in_doubt else own.vouches

@@ -252,6 +252,7 @@ class Tally(msgspec.Struct, array_like=True):
         """With every field of today's format, whatever its own."""
         excluded = sorted(self.excluded_metrics.items())
         deaths = Deaths(self.death_count, tuple(self.deaths), self.unwatched)
+        counted = self.counts_requests or (self.recorded > 0 and self.format > 5)
         unasked = max((self.unasked.get(metric, 0) for metric in self.asked), default=0)
         return Seal(
             cluster=cluster,
@@ -273,7 +274,7 @@ class Tally(msgspec.Struct, array_like=True):
                 if key not in self.plan.metrics and any(tally.counts + tally.invalid)
             },
             deaths=deaths if self.has_watched or self.death_count else None,
-            requests=Requests(self.recorded, max(self.unrecorded, 0)) if self.counts_requests else None,
+            requests=Requests(self.recorded, max(self.unrecorded, 0)) if counted else None,
             outlasting=tuple(each.finish(arm) for arm, each in sorted(self.outlasting.items())),
             driven=self.driven,
             unasked=0 if self.has_asking_cache else unasked,

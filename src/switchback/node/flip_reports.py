@@ -6,9 +6,12 @@ sends no tokens also vouches for its arms, since the nodes that it serves cannot
 
 from collections.abc import Callable, Mapping
 
+from msgspec.structs import replace
+
 from switchback.clock import SECOND_US, Fix
 from switchback.node.asks import Asks
 from switchback.node.flipper import Flipper
+from switchback.node.spool.records import Origin
 from switchback.node.stamper import Choice, GrantState, Settings, decide, is_over
 from switchback.node.vouching import Vouching
 from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS
@@ -23,7 +26,7 @@ LONGEST_EXIT_US = 12 * SECOND_US
 
 class FlipReports:
     def __init__(
-        self, flipper: Flipper, is_cache: bool, born_us: int, in_children: Callable[[], Mapping[str, Choice]]
+        self, flipper: Flipper, origin: Origin, in_children: Callable[[], Mapping[str, Choice]]
     ) -> None:
         """`in_children` gives the controls that are pending in forked children which cannot say so."""
         self._in_children = in_children
@@ -32,8 +35,8 @@ class FlipReports:
         """Once the process is ending, by when it and its settings will have. The ledger takes the report's
         arrival if that is sooner."""
         self._flipper = flipper
-        self._is_cache = is_cache
-        self._born_us = born_us
+        self.is_cache = origin.role == "cache"
+        self._origin = origin
         self._asks = Asks()
         self._vouching = Vouching()
         self._granted: tuple[ExperimentGrant, ...] = ()
@@ -51,7 +54,7 @@ class FlipReports:
         """Call this whenever what is applied or granted has changed."""
         low_us = grant_state.fix.at(now_us).low_us if grant_state.fix else 0
         self._over = {grant.name for grant in self._granted if grant.halted or is_over(grant, low_us)}
-        if self._is_cache and not self.exit_us:
+        if self.is_cache and not self.exit_us:
             stamps = (each.stamp for each in decide(grant_state, now_us)[0].values() if each.stamp)
             held = {stamp.experiment: stamp for stamp in stamps if stamp.status is Status.CONFIRMED}
             self._vouching.review(held, now_us)
@@ -67,35 +70,35 @@ class FlipReports:
         return self._reported != self._summary()
 
     def report(
-        self, grant_state: GrantState, now_us: int, halts: tuple[str, ...], *, gives_tokens: bool, last: bool
+        self, grant_state: GrantState, now_us: int, own: NodeReport, *, gives_tokens: bool, last: bool
     ) -> CacheReport | None:
-        """Call `on_cut` once it is in a batch."""
-        if (fix := grant_state.fix) is None:
+        """Call `on_cut` once it is in a batch. A cache may serve, and end, before it reaches a server."""
+        if (fix := grant_state.fix) is None and not self.is_cache:
             return None
         self.review(grant_state, now_us)
-        serves_others = self._is_cache and not gives_tokens
+        serves_others = self.is_cache and not gives_tokens
         duties = self._duties(last)
         driver = DriverReport(
             machine=0,
             shared=False,
             serves_others=serves_others,
-            from_us=self._from_us(fix),
-            to_us=fix.at(self.exit_us or now_us).low_us,
-            vouches=self._vouching.vouches(fix) if serves_others else (),
+            from_us=self._reported_us or self._dated_us(self._origin.born_us, fix),
+            to_us=self._dated_us(self.exit_us or now_us, fix),
+            vouches=self._vouching.vouches(fix) if serves_others and fix else (),
             duties=duties,
             failure=self._flipper.failure.encode(errors="replace").decode()[:MAX_DETAIL_CHARACTERS],
             finished=last and not duties,
         )
-        halts = tuple(name for name in halts if all(duty.experiment != name for duty in duties))
-        return CacheReport(node=NodeReport(self._applies(now_us), halts=halts), driver=driver)
+        halts = tuple(name for name in own.halts if all(duty.experiment != name for duty in duties))
+        return CacheReport(node=replace(own, halts=halts), driver=driver)
 
-    def on_cut(self, report: DriverReport, now_us: int) -> None:
-        self._reported_us, self._reported = report.to_us, self._summary()
+    def on_cut(self, report: DriverReport, now_us: int, *, in_fleet_time: bool) -> None:
+        self._reported_us, self._reported = report.to_us if in_fleet_time else None, self._summary()
         self._vouching.forget_before(now_us)
 
-    def _from_us(self, fix: Fix) -> int:
-        """A cache may serve before it has a grant."""
-        return self._reported_us or fix.at(self._born_us).low_us
+    def _dated_us(self, monotonic_us: int, fix: Fix | None) -> int:
+        """On the batch's clock."""
+        return fix.at(monotonic_us).low_us if fix else max(0, monotonic_us + self._origin.own_offset_us)
 
     def _summary(self) -> tuple[set[str], bool]:
         return set(self._controls(self._granted)), bool(self._flipper.failure)
@@ -114,7 +117,7 @@ class FlipReports:
             for name, keys in sorted(controls.items())[:MAX_GROUPS]
         )
 
-    def _applies(self, now_us: int) -> tuple[str, ...] | None:
+    def applies(self, now_us: int) -> tuple[str, ...] | None:
         """The callback applies every experiment, but for one whose treatment has always failed."""
         flipper, granted = self._flipper, [grant.name for grant in self._granted]
         self._asks.names.update(granted)

@@ -27,6 +27,10 @@ from switchback.wire.limits import new_stream_id
 _log = logging.getLogger("switchback")
 
 
+def change_nothing(*_: object) -> None:
+    """The `on_flip` of a cache that has none. It must vouch for its arms, and its forks too, all the same."""
+
+
 class NodeOptions(NamedTuple):
     cluster: str
     config: ClientConfig
@@ -61,6 +65,7 @@ class RunningStream:
         self._callbacks = CallbackThread(on_flip) if on_flip else None
         apply = self._callbacks.apply if self._callbacks else None
         self.stream = Stream(self._link_config, spool, source, self._call_soon, apply)
+        self.stream.applies_by_asking |= on_flip is change_nothing
 
     @property
     def is_in_callback(self) -> bool:

@@ -25,7 +25,7 @@ from switchback.node.parent_watch import LOOK_S, ParentWatch
 from switchback.node.pending_children import Tie, untie
 from switchback.node.process import is_forked_worker, process
 from switchback.node.request import RequestSource, StampSet
-from switchback.node.running import NodeOptions, RunningStream
+from switchback.node.running import NodeOptions, RunningStream, change_nothing
 from switchback.node.runtime import OnFlip
 from switchback.node.spool.orphans import spool_root
 from switchback.node.spool.recorder import RowSink
@@ -85,6 +85,8 @@ def connect(
             "all it does, pass shared=False. For a setting that outlives the process, such as a server's or "
             "a file's, run `switchback agent` instead: see docs/agent.md."
         )
+    if role == "cache" and on_flip is None:
+        on_flip = change_nothing
     read_token = None
     if not isinstance(config, ClientConfig):
         read_token, config = token_reader(config), load_config(config)

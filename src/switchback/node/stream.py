@@ -88,13 +88,15 @@ class Stream(GrantHolder):
         self._pacer = Pacer(self.link, clock, self._tick)
         self.is_unused = False
         """It began only to flip a child that was born on treatment. Its death would follow the schedule."""
+        self.applies_by_asking = apply is None
+        """False if a callback applies every experiment."""
         self._owes_heartbeat = False
         self._reported_seq: int | None = None
         """The first batch that has its callback's duties."""
         self._warnings = Warnings(self.link)
         self.flipper = apply and Flipper(apply, lambda: self.grant_state, self._on_applied, clock)
         self._flip_reports = self.flipper and FlipReports(
-            self.flipper, spool.origin.role == "cache", spool.origin.born_us, self.pending_children.controls
+            self.flipper, spool.origin, self.pending_children.controls
         )
         self._changed = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
@@ -110,6 +112,12 @@ class Stream(GrantHolder):
         if self.flipper:
             self._tasks.append(asyncio.create_task(self.flipper.run()))
         self._pacer.start()
+        if self._must_vouch:  # Whoever adopts its spool must find that there.
+            self.cut(heartbeat=True)
+
+    @property
+    def _must_vouch(self) -> bool:
+        return bool(self._flip_reports and self._flip_reports.is_cache)
 
     def expect_children(self) -> None:
         """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
@@ -220,18 +228,23 @@ class Stream(GrantHolder):
     def _note_asked(self) -> None:
         self._asks.names.update(self._pin.asked.copy().keys() & self._pin.settings.keys())
 
-    def _report(self, now_us: int, last: bool) -> CacheReport | None:
-        if self._flip_reports:
-            gives_tokens = self._source.gives_tokens and not self._source.has_middleware
-            return self._flip_reports.report(
-                self.grant_state, now_us, self.halts(), gives_tokens=gives_tokens, last=last
-            )
+    def _asked(self, now_us: int) -> tuple[str, ...] | None:
+        if self._flip_reports and not self.applies_by_asking:
+            return self._flip_reports.applies(now_us)
         self._note_asked()
         granted = [grant.name for grant in self.link.grant.experiments] if self.link.grant else []
         if self.children:
             self._asks.names.update(filter(self.children.board.was_asked, granted))
-        asked, halts = self._asks.so_far(granted, now_us), self.halts(REREAD_US if self.children else 0)
-        return CacheReport(node=NodeReport(asked, halts=halts)) if halts or asked is not None else None
+        return self._asks.so_far(granted, now_us)
+
+    def _report(self, now_us: int, last: bool) -> CacheReport | None:
+        own = NodeReport(self._asked(now_us), halts=self.halts(REREAD_US if self.children else 0))
+        if self._flip_reports:
+            gives_tokens = self._source.gives_tokens and not self._source.has_middleware
+            return self._flip_reports.report(
+                self.grant_state, now_us, own, gives_tokens=gives_tokens, last=last
+            )
+        return CacheReport(node=own) if own.halts or own.asked is not None else None
 
     def _tick(self) -> None:
         """While it cannot send, an idle node piles up no empty batches. It makes one when it can."""
@@ -272,7 +285,7 @@ class Stream(GrantHolder):
             report = self._report(now_us, last) if table or heartbeat or last else None
             spool.cut(table, low_us, even_if_empty=heartbeat, report=report)
             if self._flip_reports and report and report.driver and progress.next_seq > seq:
-                self._flip_reports.on_cut(report.driver, now_us)
+                self._flip_reports.on_cut(report.driver, now_us, in_fleet_time=fix is not None)
                 self._reported_seq = seq if self._reported_seq is None else self._reported_seq
         if self.children:
             self.children.logged()
@@ -424,7 +437,7 @@ class Stream(GrantHolder):
         self._warnings.review(self._pin.asked.copy(), self._clock.monotonic_us())
         self._learn(self.grant_state._replace(experiments=()))
         timeout_s = await self._restore_control(timeout_s)
-        self.cut(heartbeat=self.grant_state.fix is not None, last=True)
+        self.cut(heartbeat=self.grant_state.fix is not None or self._must_vouch, last=True)
         self._pacer.stop()
         finished = await self._deliver(self._tasks, timeout_s)
         self._warnings.review_losses(self.recorder)

@@ -3,7 +3,9 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from switchback.ledger.records import Deliver, Leave, Mark, Split
+from msgspec.structs import replace
+
+from switchback.ledger.records import RESTORE, Deliver, Join, Leave, Mark, Split
 from switchback.ledger.seal import Seal
 from switchback.schedule.plan import BlockPlan
 from switchback.spans import Span, Spans, minus, union
@@ -54,13 +56,28 @@ def _longest_request_us(log: Log, plan: BlockPlan) -> int:
 
 
 def _lives(log: Log) -> Lives:
+    """Silence ends no life that had an experiment to apply. An operator ends such a one by its name."""
     reports = {position: batch for position, batch, _ in log.batches if batch.cache and batch.cache.driver}
+    names = {each.record.stream: each.record.node for each in log.records if isinstance(each.record, Join)}
     lives: Lives = defaultdict(list)
+    silent = set[str]()
     for position, (record, at_us, _) in enumerate(log.records):
-        if (batch := reports.get(position)) and batch.cache:
-            lives[batch.stream].append((position, at_us, batch.cache.driver))
+        if (batch := reports.get(position)) and batch.cache and (own := batch.cache.driver):
+            assert isinstance(record, Deliver)
+            shift_us = record.shift_us * (batch.watermark_us is None)
+            own = replace(own, from_us=own.from_us + shift_us, to_us=own.to_us + shift_us)
+            lives[batch.stream].append((position, at_us, own))
+            silent.discard(batch.stream)
         elif isinstance(record, Leave) or (isinstance(record, Mark) and record.gone):
-            lives[record.stream].append((position, at_us, None))
+            ended, last = {record.stream}, lives[record.stream][-1][2] if lives[record.stream] else None
+            if isinstance(record, Mark) and record.by is None and last and last.duties:
+                silent.add(record.stream)
+                continue
+            if isinstance(record, Mark) and record.by not in (None, RESTORE):
+                ended |= {each for each in silent if names[each] == names.get(record.stream, record.stream)}
+            silent -= ended
+            for stream in ended:
+                lives[stream].append((position, at_us, None))
     return lives
 
 
