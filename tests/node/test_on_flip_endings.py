@@ -343,6 +343,26 @@ def test_an_idle_child_s_close_puts_it_on_control(platform):
     assert run(PRINT + CONNECT + program).stdout.split()[-1] == "control"
 
 
+def test_a_child_leaves_treatment_though_on_flip_hands_over_to_its_parent_s_loop(platform):
+    platform.block_us = 3600 * SECOND_US
+    program = """
+import asyncio
+async def main():
+    async def apply(arm):
+        await asyncio.sleep(0)
+        os.write(1, f"{arm} {asyncio.get_running_loop() is loop},".encode())
+    loop = asyncio.get_running_loop()
+    flip = lambda _, arm, __: asyncio.run_coroutine_threadsafe(apply(arm), loop)
+    node = switchback.connect("cache-01", on_flip=flip, shared=False)
+    assert await node.wait_ready_async(90)
+    if not os.fork():
+        os._exit(not node.close(60))
+    assert not os.wait()[1] and await node.close_async(90)
+asyncio.run(main())
+"""
+    assert run(program).stdout.endswith("control False,control True,")
+
+
 FROZEN_CHILD = """
 if not (child := os.fork()):
     signal.raise_signal(signal.SIGSTOP)

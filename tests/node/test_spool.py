@@ -15,8 +15,18 @@ from hypothesis import strategies as st
 from switchback.clock import SECOND_US
 from switchback.node.spool import recorder
 from switchback.node.spool.folder import MemoryFolder
-from switchback.node.spool.page import HEADER_BYTES, MAGIC, Page, Shape, Table, anonymous_memory, recover_page
+from switchback.node.spool.page import (
+    HEADER_BYTES,
+    MAGIC,
+    Page,
+    Shape,
+    Table,
+    anonymous_memory,
+    definition,
+    recover_page,
+)
 from switchback.node.spool.records import NewerFormatError, read_cuts
+from switchback.node.spool.slots import Slots, new_owner
 from switchback.wire import _columns
 from switchback.wire.limits import MAX_FRAME_BYTES, MAX_METRICS
 from switchback.wire.messages import Close, Send
@@ -356,9 +366,12 @@ async def test_a_close_that_timed_out_is_finished_without_loss_even_after_a_rebo
 async def test_a_row_that_the_kill_cut_short_is_not_sent():
     with World() as world:
         node = await world.ready_node()
-        node.record(3)
-        end = node.stream.recorder.page.written_bytes
+        node.record(2)
+        before = (page := node.stream.recorder.page).memory[: page.written_bytes]
+        node.record()
+        end = page.written_bytes
         node.crash()
+        node.folder.files["page-0000000000"][: len(before)] = before  # The check word is stored last.
         node.folder.files["page-0000000000"][end - 16 : end] = bytes(16)
         await node.adopt()
         assert world.platform.values() == [0, 1]
@@ -455,7 +468,6 @@ def test_fuzz_noise_holds_no_record_and_no_row(noise, read_bytes):
     assert not list(read_cuts(b"SWCUT\1\1" + noise))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rows have no checksum until they are cut")
 @simulated
 async def test_a_flipped_bit_in_a_row_is_noticed():
     with World() as world:
@@ -465,4 +477,30 @@ async def test_a_flipped_bit_in_a_row_is_noticed():
         (page,) = (file for name, file in node.folder.files.items() if name.startswith("page"))
         page[page.index(struct.pack("<d", 12.5)) + 7] ^= 1
         await node.adopt()
-    assert world.platform.values() in ([], [12.5])
+    assert world.platform.values() == [] and node.received.close.lost_until_us
+
+
+@pytest.mark.parametrize("holder", ["page", "slot"])
+def test_no_flipped_bit_changes_a_row_or_loses_one_in_silence(holder):
+    def recovered(data):
+        table = Table()
+        if holder == "page":
+            return recover_page(bytes(data), HEADER_BYTES, table), table
+        (copy := anonymous_memory(4096)).write(data)
+        return Slots(copy).take(table, 0, last=True)[1], table
+
+    memory, owner, shape = anonymous_memory(4096), new_owner(), Shape((), ("n",))
+    entry, tag = definition(1, shape)
+    first, second = (tag + struct.pack("<dq", value, 1000) for value in (12.5, 0))
+    if holder == "page":
+        Page(memory).writer(shape)[0].write(first + second)
+    else:
+        assert (slots := Slots(memory)).write(slots.claim(owner), owner, 0, entry + first)
+        assert slots.write(0, owner, len(entry + first), second)
+    assert recovered(memory[:]) == (True, {shape: first + second})
+    for bit in range(64, 8 * 256):
+        (data := bytearray(memory))[bit // 8] ^= 1 << bit % 8
+        whole, table = recovered(data)
+        assert table == {shape: first + second} or (not whole and table in ({}, {shape: first}))
+    (data := bytearray(memory))[memory.find(second, 0) + 8] ^= 1
+    assert (table := recovered(data)[1]).rows + table.damaged_rows == 2 and table.damaged_rows

@@ -31,6 +31,15 @@ static PyObject *appender_write(Appender *self, PyObject *words) {
     Py_RETURN_NONE;
 }
 
+static PyObject *appender_begin_check(Appender *self, PyObject *Py_UNUSED(nothing)) {
+    if (!append(self, &(uint64_t){0}, WORD_BYTES)) {
+        return PyErr_Format(PyExc_ValueError, "the page is full or sealed");
+    }
+    self->check = (uint64_t *)((char *)self->memory.buf + self->written_bytes) - 1;
+    self->checked = 0;
+    Py_RETURN_NONE;
+}
+
 static PyObject *appender_stop_at(Appender *self, PyObject *offset) {
     Py_ssize_t at = PyLong_AsSsize_t(offset);
     if (at == -1 && PyErr_Occurred()) {
@@ -52,12 +61,14 @@ static PyObject *appender_written(Appender *self, void *Py_UNUSED(closure)) {
 }
 
 LOCK_2(appender_write, Appender, PyObject)
+LOCK_2(appender_begin_check, Appender, PyObject)
 LOCK_2(appender_stop_at, Appender, PyObject)
 LOCK_2(appender_seal, Appender, PyObject)
 LOCK_2(appender_written, Appender, void)
 
 static PyMethodDef appender_methods[] = {
     {"write", (PyCFunction)LOCKED(appender_write), METH_O, NULL},
+    {"begin_check", (PyCFunction)LOCKED(appender_begin_check), METH_NOARGS, NULL},
     {"stop_at", (PyCFunction)LOCKED(appender_stop_at), METH_O, NULL},
     {"seal", (PyCFunction)LOCKED(appender_seal), METH_NOARGS, NULL},
     {0},
@@ -93,4 +104,19 @@ PyObject *compare_and_swap(PyObject *Py_UNUSED(module), PyObject *args) {
                                                          __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
     PyBuffer_Release(&memory);
     return inside ? PyBool_FromLong(swapped) : PyErr_Format(PyExc_ValueError, "no aligned word is at %zd", at);
+}
+
+PyObject *extend_check(PyObject *Py_UNUSED(module), PyObject *args) {
+    unsigned long long check;
+    Py_buffer words;
+    if (!PyArg_ParseTuple(args, "Ky*", &check, &words)) {
+        return NULL;
+    }
+    for (Py_ssize_t at = 0; at + WORD_BYTES <= words.len; at += WORD_BYTES) {
+        uint64_t word;
+        memcpy(&word, (const char *)words.buf + at, sizeof word);
+        check = extended(check, word);
+    }
+    PyBuffer_Release(&words);
+    return PyLong_FromUnsignedLongLong(check);
 }

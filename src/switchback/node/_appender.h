@@ -32,18 +32,32 @@ typedef struct {
     Py_buffer memory; /* Released once sealed, which sets `memory.obj` to NULL. */
     Py_ssize_t written_bytes;
     Py_ssize_t stop_bytes; /* Never beyond the memory. */
+    volatile uint64_t *check; /* In the memory, or NULL. */
+    uint64_t checked;         /* Its value. */
 } Appender;
 
-/* Copies word by word and in order, so that a row whose last word survived a kill is whole. */
+/* A check word has a length in bytes above a checksum of 32 bits. This extends it by one word.
+ * Both factors are odd, so any change within one half of one word changes every later checksum. */
+static inline uint64_t extended(uint64_t check, uint64_t word) {
+    uint32_t folded = (uint32_t)word + (uint32_t)(word >> 32) * 0x85EBCA77u + 1;
+    return ((check >> 32) + WORD_BYTES) << 32 | (uint32_t)(((uint32_t)check + folded) * 0x9E3779B1u);
+}
+
+/* The check word is stored last, so a row that it covers is whole, whenever a kill came. */
 static inline bool append(Appender *self, const void *data, Py_ssize_t size_bytes) {
     if (!self->memory.obj || size_bytes > self->stop_bytes - self->written_bytes) {
         return false;
     }
     volatile int64_t *to = (int64_t *)((char *)self->memory.buf + self->written_bytes);
+    uint64_t checked = self->checked;
     for (Py_ssize_t at = 0; at < size_bytes; at += WORD_BYTES) {
         int64_t word;
         memcpy(&word, (const char *)data + at, sizeof word);
         *to++ = word;
+        checked = extended(checked, (uint64_t)word);
+    }
+    if (self->check) {
+        *self->check = self->checked = checked;
     }
     self->written_bytes += size_bytes;
     return true;
@@ -58,3 +72,4 @@ static inline void free_object(PyObject *self) {
 
 extern PyType_Spec appender_spec;
 PyObject *compare_and_swap(PyObject *module, PyObject *args);
+PyObject *extend_check(PyObject *module, PyObject *args);

@@ -17,6 +17,9 @@ def compare_and_swap(memory: mmap.mmap, at_bytes: int, expected: int, new: int, 
 def long_requests_in(rows: bytes | bytearray, width: int, /) -> tuple[int, int] | None:
     """Of the long ones among rows of `width` words: the earliest start and longest duration, in µs."""
 
+def extend_check(check: int, words: bytes, /) -> int:
+    """The check word of some bytes and then these, given that of the first. That of no bytes is 0."""
+
 def take_word(word: array[int], /) -> int:
     """Read it and set it to zero, in one step."""
 
@@ -29,6 +32,9 @@ class Appender:
     def written_bytes(self) -> int: ...
     def write(self, words: bytes, /) -> None:
         """All or nothing. Raises ValueError if the memory is full or sealed."""
+
+    def begin_check(self) -> None:
+        """Append a word, and keep it the check word of all that follows."""
 
     def stop_at(self, offset_bytes: int, /) -> None:
         """Refuse whatever would reach beyond that offset, as if the memory ended there."""

@@ -24,7 +24,7 @@ from switchback.node.spool.page import Table
 from switchback.node.spool.slots import MAX_SLOTS, SLOT_BYTES, SLOTS_NAME, Slots, is_alive
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, GrantState
-from switchback.wire.batch import Death
+from switchback.wire.batch import Death, Dropped
 from switchback.wire.messages import ExperimentGrant
 
 BEAT_US = 200_000
@@ -162,6 +162,9 @@ class Children:
             self._spool.shares.add(child, self._spool.columns_of(rows))
         progress.child_cuts += bool(self._taken_rows)
         progress.lost |= not whole
+        if table.damaged_rows:
+            now_us = self._clock.monotonic_us()
+            self._spool.declare(Dropped(self._spool.origin.born_us, now_us + 1, table.damaged_rows))
         if last:
             self.stop()
 

@@ -4,8 +4,8 @@ Logged batches go out as they are, and the server drops those that it has. That 
 All else needs proof that the stream's process is dead: without it, the spool is only read, and not closed.
 
 Rows that are still in the pages have no number yet. They get one only if it is certain that they never had
-another: the machine has not rebooted (pages are not synced, and have no checksum), and the server has no
-batch that the log lacks. Otherwise they are given up, and Close says so.
+another: the machine has not rebooted (pages are not synced), and the server has no batch that the log
+lacks. Otherwise they are given up, and Close says so.
 
 A stream that had not ended is a death, whether or not any row was lost, unless its process called `exec`. A
 last batch tells of that if it can have a number, and otherwise Close does.

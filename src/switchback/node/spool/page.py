@@ -14,7 +14,7 @@ from typing import Annotated
 import msgspec
 
 from switchback.errors import FormatError
-from switchback.node._request import Appender
+from switchback.node._request import Appender, extend_check
 from switchback.wire._columns import gather
 from switchback.wire.batch import Unrecorded
 from switchback.wire.frames import decode
@@ -63,6 +63,8 @@ class Table(dict[Shape, bytearray]):
 
     notes: tuple[Note, ...] = ()
     """Those that `recover_page` has found."""
+    damaged_rows = 0
+    """That it has left out for failing their checksum, as far as they could be counted."""
 
     def add(self, shape: Shape, rows: bytearray) -> None:
         if (held := self.setdefault(shape, rows)) is not rows:
@@ -92,12 +94,20 @@ def _entry(number: int, content: Shape | Note) -> bytes:
     return _DEFINITION.pack(2 + len(padded) // WORD_BYTES, number, len(body)) + padded
 
 
+CHECK_WORDS = struct.Struct("<QQ")
+CHECK_HEAD = _DEFINITION.pack(5, _NOTE_NUMBER, 2) + msgspec.msgpack.encode([0]).ljust(WORD_BYTES, b"\0")
+"""With the two words, it is the first entry. To an earlier release that is a note which says nothing."""
+CHECK_BYTES = len(CHECK_HEAD) + CHECK_WORDS.size
+NO_CHECK = b"\xff" * WORD_BYTES
+
+
 class Page:
     def __init__(self, memory: mmap.mmap) -> None:
         self.memory = memory
         self._appender = Appender(memory)
-        self._appender.write(MAGIC + b"\0")
-        self.read_bytes = self._counted_bytes = HEADER_BYTES
+        self._appender.write(MAGIC + b"\0" + CHECK_HEAD + NO_CHECK)
+        self._appender.begin_check()
+        self.read_bytes = self._counted_bytes = HEADER_BYTES + CHECK_BYTES
         self._counted_rows = 0
         self._shapes: dict[int, Shape] = {}
         self._writers: dict[Shape, Writer] = {}
@@ -170,6 +180,28 @@ class Page:
 
 def recover_page(data: bytes, read_bytes: int, table: Table) -> bool:
     """Add a dead process's rows after `read_bytes`. False if it had rows that are not among them."""
+    before, end = table.rows, _intact_bytes(data)
+    whole = _read_page(data[:end], read_bytes, table)
+    if data.count(0, end) == len(data) - end:
+        return whole
+    _read_page(data, read_bytes, unchecked := Table())
+    table.damaged_rows += unchecked.rows - (table.rows - before)
+    return False
+
+
+def _intact_bytes(data: bytes) -> int:
+    """No page of an earlier release has the second or the third word of `CHECK_HEAD`."""
+    start = HEADER_BYTES + CHECK_BYTES
+    if not any(data.startswith(CHECK_HEAD[at : at + WORD_BYTES], HEADER_BYTES + at) for at in (8, 16)):
+        return len(data)
+    if len(data) < start or not data.startswith(CHECK_HEAD, HEADER_BYTES):
+        return 0
+    checks = CHECK_WORDS.unpack_from(data, start - CHECK_WORDS.size)
+    ends = {check: start + (check >> 32) for check in checks}
+    return max((end for check, end in ends.items() if extend_check(0, data[start:end]) == check), default=0)
+
+
+def _read_page(data: bytes, read_bytes: int, table: Table) -> bool:
     if not data.startswith(MAGIC) or not HEADER_BYTES <= read_bytes <= len(data):
         return False
     shapes: dict[int, Shape] = {}
@@ -182,7 +214,7 @@ def recover_page(data: bytes, read_bytes: int, table: Table) -> bool:
     except FormatError:
         return False
     finally:
-        table.notes += tuple(notes)
+        table.notes += tuple(note for note in notes if note != Note(0))
     return not data[len(MAGIC)]
 
 

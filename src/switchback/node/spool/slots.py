@@ -13,15 +13,25 @@ import mmap
 import os
 import struct
 
-from switchback.node._request import compare_and_swap
-from switchback.node.spool.page import HEADER_BYTES, MAGIC, Table, recover_page
+from switchback.node._request import compare_and_swap, extend_check
+from switchback.node.spool.page import (
+    CHECK_BYTES,
+    CHECK_HEAD,
+    CHECK_WORDS,
+    HEADER_BYTES,
+    MAGIC,
+    NO_CHECK,
+    WORD_BYTES,
+    Table,
+    recover_page,
+)
 
 SLOTS_NAME = "page-children"
 SLOT_BYTES = 4096
 MAX_SLOTS = 256
 
 _STATE = struct.Struct("q")
-ROOM_BYTES = SLOT_BYTES - _STATE.size
+ROOM_BYTES = SLOT_BYTES - _STATE.size - CHECK_BYTES
 _LENGTH = 0xFFF
 _BUSY, _SEALED, _ODD_CUT = 1 << 12, 1 << 13, 1 << 14
 _PID_SHIFT, _PID_BITS = 16, 22
@@ -51,20 +61,31 @@ class Slots:
 
     def write(self, start: int, owner: int, length_bytes: int, data: bytes) -> bool:
         """Add `data` after the `length_bytes` that `owner` has written. False if it has lost the slot."""
-        memory, state = self._memory, owner | length_bytes
+        memory, state = self._memory, owner | (length_bytes and CHECK_BYTES + length_bytes)
         if not compare_and_swap(memory, start, state, state | _BUSY):
             return False
         committed = False
         try:
-            at = start + _STATE.size + length_bytes
-            memory[at : at + len(data)] = data
-            committed = compare_and_swap(memory, start, state | _BUSY, state + len(data))
+            self._copy(start + _STATE.size + CHECK_BYTES, length_bytes, data)
+            longer = owner | CHECK_BYTES + length_bytes + len(data)
+            committed = compare_and_swap(memory, start, state | _BUSY, longer)
         finally:
             while not committed and not compare_and_swap(
                 memory, start, (now := self._state(start)), now & ~_BUSY
             ):
                 pass
         return committed
+
+    def _copy(self, first: int, length_bytes: int, data: bytes) -> None:
+        """The check word of the committed entries stays, since the slot may be sealed at any instant."""
+        memory, words_at = self._memory, first - CHECK_WORDS.size
+        if not length_bytes:
+            memory[first - CHECK_BYTES : first] = CHECK_HEAD + NO_CHECK + bytes(WORD_BYTES)
+        memory[first + length_bytes : first + length_bytes + len(data)] = data
+        checks = CHECK_WORDS.unpack_from(memory, words_at)
+        spare = int(checks[0] >> 32 == length_bytes)
+        at, check = words_at + spare * WORD_BYTES, extend_check(checks[1 - spare], data)
+        memory[at : at + WORD_BYTES] = check.to_bytes(WORD_BYTES, "little")
 
     @property
     def crowded(self) -> bool:
@@ -95,6 +116,7 @@ class Slots:
                 )
         for found in self.taken.values():
             table.notes += found.notes
+            table.damaged_rows += found.damaged_rows
             for shape, rows in found.items():
                 table.add(shape, rows.copy())
         return sum(found.rows + len(found.notes) for found in self.taken.values()), whole
