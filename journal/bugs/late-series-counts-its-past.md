@@ -16,9 +16,13 @@ named with its size. `pasts.py` uses the two bounds that an anonymous source's l
 | Name every such value | A healthy fleet would be named for each new route and pod. |
 | Wait one reading | Chosen. Traffic goes on, and errors take the place of other requests, so both count. |
 
+**What failed.** The first version judged numerators too. A model tester showed that each tenant's first spill of 5 MB was then dropped, and a limit went blind. Only counts of
+measurements have a pace to go by.
+
 **The cost.** A true burst that stands alone, in a series that was never exported as 0, is named and not counted. A block can wait for one more reading.
 
-**Still open.** A past of up to 1,000, or ten intervals' traffic, or one in a series that dates itself as new, has the bytes of real events. It counts on the word `added`.
+**Still open.** A past of up to 1,000, or ten intervals' traffic, or one in a series that dates itself as new or is only a numerator, has the bytes of real events. It counts on the word `added`
+(`test_a_past_in_a_numerator_alone_is_not_counted_in_silence`, an expected failure).
 
 **Test.** `test_a_late_series_of_an_added_counter_brings_no_past`, and the three after it. The random blocks of `test_increases.py` have their pasts of 50,000 again.
 Three tests that wanted a lone, undated value to count now give it traffic that goes on, or expect it named.

@@ -230,3 +230,19 @@ def test_a_block_waits_for_the_reading_that_judges_a_first_value():
     assert bench.watermark_us == us(80) and bench.meter.withheld
     bench.scrape(105, page({"200": 20_000}), -86_400)
     assert bench.included("error", 0) == (9000, 0) and not bench.meter.withheld
+
+
+def with_a_late_numerator():
+    bench = Bench(ratio("m", "top_total", "asked_total"), uncounted_from_s=0)
+    for at_s in range(0, 50, 10):
+        bench.scrape(at_s, f"asked_total {at_s}" + "\ntop_total 5000000" * (at_s > 10), started_s=-900)
+    return bench.settle()
+
+
+def test_one_large_amount_in_a_new_series_counts():
+    assert with_a_late_numerator().included("m") == (40, 5_000_000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has the same bytes as one large amount.")
+def test_a_past_in_a_numerator_alone_is_not_counted_in_silence():
+    assert with_a_late_numerator().named("m")

@@ -21,6 +21,11 @@ def begins_at_zero(counter: str, point: Point) -> bool:
     return bool(point.start_us) or counter != "observed"
 
 
+def measuring(rules: Rules, series: Series, increase: Point) -> set[str]:
+    """The metrics whose measurements it counts. A numerator is an amount, which may have any size."""
+    return {use.rule.metric for use in counting(rules, series, increase) if use.is_per or not use.rule.per}
+
+
 def counting(rules: Rules, series: Series, increase: Point) -> tuple[Use, ...]:
     """The uses that it counts for. For the others it is only a baseline."""
     uses = rules.uses(series)

@@ -7,7 +7,7 @@ that its metric's pace does not bear out waits for the next reading, and is a ba
 
 from collections import defaultdict
 
-from switchback.agent.series.counters import counting
+from switchback.agent.series.counters import measuring
 from switchback.agent.series.intervals import Doubt, Increase, Interval, earliest_us
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.spikes import FREAK, LEAST
@@ -22,13 +22,13 @@ def _standing_alone(firsts: list[Increase], beside: list[Increase], rules: Rules
     pace: dict[str, float] = defaultdict(float)
     for each in beside if firsts else ():
         if not each.is_undated:
-            for metric in {use.rule.metric for use in counting(rules, each.series, each.point)}:
+            for metric in measuring(rules, each.series, each.point):
                 pace[metric] += each.point.count
     return [
         each
         for each in firsts
-        if (uses := counting(rules, each.series, each.point))
-        and each.point.count > FREAK * max(LEAST, *(pace[use.rule.metric] for use in uses))
+        if (metrics := measuring(rules, each.series, each.point))
+        and each.point.count > FREAK * max(LEAST, *(pace[metric] for metric in metrics))
     ]
 
 

@@ -7,7 +7,7 @@ apart: traffic goes on, or at least never falls back. So a spike waits, and its 
 from collections import defaultdict, deque
 from typing import NamedTuple
 
-from switchback.agent.series.counters import counting
+from switchback.agent.series.counters import measuring
 from switchback.agent.series.increases import Increases, Standing
 from switchback.agent.series.intervals import Doubt, Interval, earliest_us
 from switchback.agent.series.points import MEMORY, Series
@@ -96,8 +96,7 @@ class Spikes:
         counts = {
             each.series: each.point.count
             for each in interval.increases
-            if any(use.is_per or not use.rule.per for use in counting(rules, each.series, each.point))
-            and each.point.count <= MAX_ROWS
+            if measuring(rules, each.series, each.point) and each.point.count <= MAX_ROWS
         }
         size = sum(counts.values()) * (usual_us / gap_us if was_unread else 1)
         by_name: dict[str, float] = defaultdict(float)
