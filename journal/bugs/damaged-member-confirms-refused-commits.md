@@ -22,7 +22,14 @@ of three down, nothing tells which of the two is right, so the keys on which the
 Two cheaper ways were dropped on paper. To let a compare pass on either the value or its checksum is unsound while an earlier release writes only values.
 To keep callers from a member until its launcher has compared it misses damage that comes while it runs.
 
-The cost is one more read of etcd after each transaction, and two or three if somebody writes those keys in between.
+The cost is one more read of etcd after each transaction, and two or three if somebody writes those keys in between. For a commit of 13 heads, in ms,
+as the mean of 600, in alternate runs on a very busy 32-core machine:
+
+| | Without | With |
+|---|---|---|
+| CPU of three members | 8.28, 7.93, 8.22 | 11.32, 10.32, 10.63 |
+| CPU of the caller | 1.52, 1.49, 1.55 | 2.87, 2.78, 2.81 |
+| Time to the answer | 16.6, 15.0, 15.1 | 22.4, 22.0, 18.5 |
 
 ## Test
 
