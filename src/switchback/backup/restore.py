@@ -74,11 +74,12 @@ def check(folder: BackupFolder) -> Backup:
 
 
 def _checked(folder: BackupFolder) -> tuple[Backup, dict[str, Spans]]:
-    """With the frames that it needs, by pack."""
+    """With its good frames, by pack."""
     if (backup := folder.load()) is None:
         raise InputError(f"{folder.path} holds no finished backup. Name a folder that `backup` has filled.")
     store = FolderSegments(folder, lost=backup.lost)
     try:
+        asyncio.run(store.note_good_frames(backup.packs))
         asyncio.run(store.complete(backup.snapshot, {}))
     except FormatError as error:
         raise FormatError(

@@ -1,8 +1,9 @@
 """Making sure that a folder has every segment of a snapshot: by checking, and fetching what it lacks."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import TypeVar
 
 from switchback.api.backup import MAX_REFS, Snapshot
@@ -13,7 +14,7 @@ from switchback.log.chain import Head
 from switchback.log.reach import LostLinkError, leaves
 from switchback.segments import pack as packs
 from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
-from switchback.spans import Span, Spans
+from switchback.spans import Span, Spans, union
 
 T = TypeVar("T")
 Fetch = Callable[[Sequence[Ref]], Awaitable[bytes]]
@@ -46,6 +47,8 @@ class FolderSegments:
         """By pack: how far the segments that were asked for reach."""
         self.frames: defaultdict[str, list[Span]] = defaultdict(list)
         """By pack: where the segments are that a check found, with their headers."""
+        self._joined = Counter[str]()
+        """By pack: how many of those were left when neighbours were last joined."""
         self.fetched_bytes = 0
         self.lost = set(lost)
         """Segments that the install cannot read. A restore can do without them."""
@@ -86,21 +89,30 @@ class FolderSegments:
         for some in _requests(await asyncio.to_thread(self._folder.lacking, refs)):
             await self._bring(some)
 
+    async def note_good_frames(self, sizes: Mapping[str, int]) -> None:
+        """Before a check. Logs interleave in a pack, so the frames of one alone could not be joined."""
+        for pack, size in sizes.items():
+            async for window in packs.walk(pack, (0, size), partial(self._read, pack)):
+                self.frames[pack] += window.good
+
     async def write_again(self, pack: str, where: Spans) -> None:
         """The good frames there, so that the next sync covers them."""
-
-        async def read(offset: int, size: int) -> bytes:
-            return self._folder.read(pack, offset, size)
-
         for span in where:
-            async for window in packs.walk(pack, span, read):
+            async for window in packs.walk(pack, span, partial(self._read, pack)):
                 self._folder.write(pack, [(good[0], window.part(good)) for good in window.good])
+
+    async def _read(self, pack: str, offset: int, size: int) -> bytes:
+        return self._folder.read(pack, offset, size)
 
     def _note(self, refs: Sequence[Ref]) -> None:
         for ref in refs:
             self.ends[ref.pack] = max(self.ends.get(ref.pack, 0), ref.offset + ref.size)
             if self._fetch is None and ref not in self.lost:
-                self.frames[ref.pack].append((ref.offset - packs.HEADER.size, ref.offset + ref.size))
+                frames = self.frames[ref.pack]
+                frames.append((ref.offset - packs.HEADER.size, ref.offset + ref.size))
+                if len(frames) > 2 * self._joined[ref.pack]:
+                    frames[:] = union(frames)
+                    self._joined[ref.pack] = len(frames)
 
     async def _bring(self, refs: Sequence[Ref]) -> bytes:
         if self._fetch is None:
