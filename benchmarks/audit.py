@@ -35,7 +35,8 @@ from switchback.schedule.grants import Schedule
 from switchback.schedule.versions import History
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
-from switchback.server.catalog.catalog import CATALOG, EXPERIMENTS
+from switchback.server.catalog.catalog import EXPERIMENTS
+from switchback.server.catalog.restore_state import CATALOG
 from switchback.wire.batch import Batch, Rows, decode_batch, encode_batch
 from switchback.wire.stamp import Stamp, Status
 

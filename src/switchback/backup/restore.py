@@ -44,8 +44,8 @@ from switchback.schedule.durations import format_instant
 from switchback.schedule.versions import History, decode_history
 from switchback.segments.bucket import Bucket
 from switchback.segments.store import PackGroup, Ref
-from switchback.server.catalog.catalog import CATALOG, CREDENTIALS, EXPERIMENTS, restoration_puts
-from switchback.server.catalog.restore_state import RESTORE, Restoration, restoration_in
+from switchback.server.catalog.catalog import CREDENTIALS, EXPERIMENTS, restoration_puts
+from switchback.server.catalog.restore_state import CATALOG, RESTORE, Restoration, restoration_in
 from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
 from switchback.spans import Spans, union
 

@@ -35,13 +35,12 @@ from switchback.server.catalog.credentials import (
     first_credentials,
 )
 from switchback.server.catalog.edition import Edit, Edition
-from switchback.server.catalog.restore_state import RESTORE, Restoration, restoration_in
+from switchback.server.catalog.restore_state import CATALOG, RESTORE, Restoration, restoration_in
 from switchback.server.placement.formats import holding_back
 from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.rounding import Rounding
 
-CATALOG = "catalog"
 EXPERIMENTS = "experiments/"
 CREDENTIALS = "credentials/"
 MAX_MOVES = MAX_OPERATIONS // 2 - 1

@@ -22,7 +22,8 @@ from switchback.ledger.seal import LATEST_FORMAT
 from switchback.ledger.shards import cluster_of
 from switchback.log.chain import SPLITS
 from switchback.metadata.store import REMOVED, Outcome, WatchedStore
-from switchback.server.catalog.catalog import CATALOG, Catalog, CatalogRead
+from switchback.server.catalog.catalog import Catalog, CatalogRead
+from switchback.server.catalog.restore_state import CATALOG
 from switchback.server.fleet_time import SET_BACK, TIME_KEYS, FleetTime
 from switchback.server.placement.assigner import Assigner, is_sealing
 from switchback.server.placement.assignment import ASSIGNMENT, MAX_SHARDS, Assignment, decode_assignment
