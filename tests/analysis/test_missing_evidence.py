@@ -202,6 +202,16 @@ def with_mix(control, treatment, better="lower", writes_none=False):
     return found.verdict
 
 
+def test_more_calls_excuse_no_fall_in_their_rate_of_success():
+    plan = experiment(1, 20, metrics={"latency_ms": Metric("lower"), "ok": Metric("higher")})
+    random, sealed = np.random.default_rng(1), []
+    for seal in seals(plan, range(24), requests=200):
+        calls, failing = (120, 0.25) if seal.plan.arm else (80, 0.1)
+        ok = summary(1.0 * (random.random((SLICES, calls)) > failing))
+        sealed.append(replace(seal, metrics=seal.metrics | {"ok": ok}))
+    assert halting_verdict(answer(sealed, History.begin(plan))).verdict == "harmful"
+
+
 def test_skipping_a_metric_that_control_nearly_always_records_excuses_no_harm():
     assert with_mix([30] * 20 + [10] * 176, [30] * 15 + [10] * 65) == "harmful"
 

@@ -193,6 +193,29 @@ def test_a_mean_that_is_nearly_always_zero_suspends_nothing():
     assert not any(suspension(Metric("higher"), revenue, seed=seed) for seed in range(30))
 
 
+@pytest.mark.parametrize("limit", [None, 0.99])
+@pytest.mark.parametrize("failing", [[2], [5, 6], [10]])
+def test_an_outage_on_control_does_not_make_a_success_rate_pass_for_lumps(limit, failing):
+    reports, metric, draw = itertools.count(), Metric("higher", halt_below=limit), share(0.999, 0.95)
+    found = suspension(metric, lambda *arguments: draw(*arguments) * (next(reports) not in failing))
+    assert found and found[0] <= suspension(metric, draw)[0]
+
+
+def lumps(random, _):
+    return random.normal(1500, 150, 1000) * (random.random(1000) < 1 / 1500)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bad lumps look like incidents")
+def test_a_cost_that_is_nearly_always_zero_suspends_nothing():
+    assert not any(suspension(Metric("lower"), lumps, seed=seed) for seed in range(30))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its first empty looks are those of real harm")
+def test_lumps_break_no_limit_in_a_run_that_begins_on_treatment():
+    metric = Metric("higher", halt_below=0.5)
+    assert not any(suspension(metric, lumps, seed=seed, before=()) for seed in range(30))
+
+
 def test_as_many_infinite_values_as_usual_suspend_nothing():
     assert not suspension(Metric("lower", halt_above=50), timeouts(0.3, 0.3))
 

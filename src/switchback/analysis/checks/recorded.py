@@ -82,7 +82,8 @@ def _clear_sign(measure: Measure, totals: Floats) -> float:
 def _are_among_the_others(measure: Measure, arm: Arm, times: float) -> bool:
     """Treatment has no more bad values than control, or control no more good ones than treatment.
 
-    The other arm has that many `times` this one's values, for each request.
+    The other arm has that many `times` this one's values, for each request. Treatment may add no failures,
+    which are values of 0 or less.
     """
     if not (histograms := measure.series.histograms):
         return False
@@ -93,6 +94,11 @@ def _are_among_the_others(measure: Measure, arm: Arm, times: float) -> bool:
     as_extreme = counts[..., :: -1 if from_the_top else 1].cumsum(axis=2)
     shares = as_extreme / as_extreme[..., -1:]
     more = shares[:, arm] - times * shares[:, 1 - arm]
+    if arm == Arm.CONTROL:
+        failed = counts[..., histograms.keys <= 0].sum(axis=2) / counts.sum(axis=2)
+        more_failed = times * failed[:, Arm.TREATMENT] - failed[:, Arm.CONTROL]
+        if more_failed.mean() > more_failed.std(ddof=1) / pairs**0.5:
+            return False
     reach = Estimate(0.0, pairs**-0.5, pairs - 1).half_width(BUCKET_ERROR)
     return bool((more.mean(axis=0) <= np.maximum(reach * more.std(axis=0, ddof=1), LARGE_SHIFT)).all())
 

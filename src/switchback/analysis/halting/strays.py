@@ -16,6 +16,8 @@ LEAST_ODD_SHARE = 0.02
 MOST = 0.6
 REMEMBERED_S = 3600
 FIRST_LOOKS = 12
+STEADY = 0.25
+"""Of a look's level. The one before is like it if it is within this."""
 
 
 def are_common(odd: Floats | int, among: Floats | int) -> Flags:
@@ -56,27 +58,30 @@ class Lumps:
     """A mean that is nearly always 0 rests on its few other values, however many requests there are.
 
     If a share p of its looks are empty, a look holds about -ln(p) such lumps. An outage also gives empty
-    looks, but in one run. So p is no more than the share of the other looks that such a run follows.
+    looks, but in one run. So p is no more than the share of the other looks that such a run follows. And a
+    few lumps are never steady, so a metric has none if most of its other looks are like the one before.
     """
 
     def __init__(self, shape: tuple[int, int]) -> None:
-        self._empty, self._runs = OddLooks(shape), OddLooks(shape)
+        self._empty, self._runs, self._steady = OddLooks(shape), OddLooks(shape), OddLooks(shape)
         self._divisor, self._looks = np.zeros((2, *shape))
-        self._was_empty, self._was_filled = np.zeros((2, *shape), bool)
+        self._level = np.full(shape, np.nan)
         self.apart = np.zeros(shape)
-        """How much of a reading's divisor there is to each lump. 0 if no look has been empty."""
+        """How much of a reading's divisor there is to each lump. 0 if it has none."""
 
     def add(self, reading: Floats, untreated: Flags, only_treated: Flags, passed_s: float) -> None:
         """Treatment's looks count only until control has run, and its runs only once they have ended."""
         heard = reading[1] > 0
         empty, filled = heard & (reading[0] == 0), heard & (reading[0] != 0)
         counts = heard & (untreated | only_treated)
-        runs = np.where(untreated, empty & self._was_filled, filled & self._was_empty)
+        before, self._level = self._level, np.where(heard, over(*reading[:2]), self._level)
+        runs = np.where(untreated, empty & (np.abs(before) > 0), filled & (before == 0))
+        steady = np.abs(self._level - before) < STEADY * np.abs(self._level)
+        self._steady.add(steady & counts, filled & counts & ~np.isnan(before), passed_s)
         self._empty.add(empty & counts, counts, passed_s)
         self._runs.add(runs & counts, filled & counts, passed_s)
         kept = np.where(counts, np.exp(-passed_s / REMEMBERED_S), 1)
         self._divisor, self._looks = self._divisor * kept + reading[1] * counts, self._looks * kept + counts
-        self._was_empty[heard], self._was_filled[heard] = empty[heard], filled[heard]
-        share = np.minimum(self._empty.share, self._runs.share)
+        share = np.minimum(self._empty.share, self._runs.share) * ~self._steady.most
         lumps = -np.log(share, out=np.zeros_like(share), where=share > 0)
         self.apart = np.fmax(over(self._divisor, self._looks * lumps), 0)
