@@ -1,14 +1,34 @@
-"""Harm that the counts of deaths and requests still miss."""
+"""Harm that the counts of deaths and requests could miss."""
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from tests.analysis.test_counts import LULL, dying, held, lulls_in_control, outcome
+from switchback.ledger.seal import Death, Deaths
+from tests.analysis.test_counts import LULL, SHIPPED, dying, held, lulls_in_control, outcome
 from tests.analysis.worlds import experiment, seals
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="deaths are compared only by whole blocks")
-def test_a_death_at_every_flip_does_not_ship_amid_churn():
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("after_s", "ships"), [(-3, False), (2, False), (50, False), (None, True)])
+def test_a_death_at_every_flip_does_not_ship_amid_churn(after_s, ships, seed):
+    plan, random = experiment(1, 100, hold_us=0), np.random.default_rng(seed)
+    sealed = seals(plan)
+    flips = np.diff([seal.plan.arm for seal in sealed], prepend=0) > 0
+    times_us = random.integers(plan.end_us, size=12 * len(sealed)).tolist()
+    if after_s is not None:
+        times_us += [plan.start_of(block) + after_s * 10**6 for block in np.flatnonzero(flips).tolist()]
+
+    def with_deaths(seal):
+        own = sorted(us for us in times_us if seal.plan.start_us <= us < seal.plan.end_us)
+        listed = tuple(Death("a" * 32, "app-1", us, us + 5 * 10**6) for us in own)
+        return replace(seal, deaths=Deaths(len(own), listed, 0))
+
+    assert outcome(map(with_deaths, sealed), plan) == (SHIPPED if ships else ("withheld", {"deaths"}))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a block's first minute is compared apart")
+def test_a_death_well_after_every_flip_does_not_ship_amid_churn():
     plan, random = experiment(1, 30, hold_us=0), np.random.default_rng(0)
     sealed = seals(plan)
     flips = np.diff([seal.plan.arm for seal in sealed], prepend=0) > 0

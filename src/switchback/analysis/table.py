@@ -256,6 +256,7 @@ class Table:
     """The share of the block's requests that were served and not reported in time."""
     deaths: tuple[Floats, ...] = ()
     """How many nodes crashed or fell silent in the whole block, for each way of dating that."""
+    deaths_at_flips: Floats | None = None
     unwatched: Flags | None = None
     """Some of the block's apps would not have reported a death."""
     begun: Begun | None = None
@@ -341,6 +342,7 @@ class Table:
             off_arm=cut(self.off_arm),
             missing=cut(self.missing),
             deaths=tuple(each[blocks] for each in self.deaths),
+            deaths_at_flips=cut(self.deaths_at_flips),
             unwatched=cut(self.unwatched),
             begun=self.begun and Begun(*(each[blocks] for each in self.begun)),
             late=cut(self.late),

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from switchback.analysis.checks.absent import harm_of
 from switchback.analysis.checks.blind_spots import unwatched_blocks
-from switchback.analysis.checks.by_arm import Lean, gap_by_arm
+from switchback.analysis.checks.by_arm import CLUSTERS_ERROR, Lean, gap_by_arm
 from switchback.analysis.checks.loss_under_load import Hidden, LossUnderLoad, Outages
 from switchback.analysis.checks.outlasting import CLEAR, check_outlasting
 from switchback.analysis.checks.recorded import (
@@ -246,8 +246,9 @@ class DataLoss:
             return None
         loses = self._ahead == Arm.CONTROL
         for arm in (Arm.CONTROL, Arm.TREATMENT) if loses else (Arm.TREATMENT,):
+            at_flips = self._deaths_at_flips(arm)
             for deaths in datings[::-1]:
-                if finding := self._one_sided_deaths(deaths, arm):
+                if finding := self._one_sided_deaths(deaths, arm) or at_flips:
                     step = (
                         "`switchback blocks` names them. Find out how that arm kills them or cuts them off. "
                         "Fix that, then run a new experiment."
@@ -258,6 +259,15 @@ class DataLoss:
                     return Check("deaths", measure.table.doubt, finding, step)
         counts = self._by_arm(datings[1])
         return Check("deaths", "passed", self._death_counts(datings[1]), bears=counts[0] > 0 == counts[1])
+
+    def _deaths_at_flips(self, arm: Arm) -> str:
+        """Churn drowns these in a whole block's count."""
+        schedule, deaths = self._schedule, self._measure.table.deaths_at_flips
+        if deaths is None or not deaths.any():
+            return ""
+        if Lean.of(schedule, deaths, arm).chance <= CLUSTERS_ERROR or Lean.in_clusters(schedule, deaths, arm):
+            return f"Nodes die just as blocks on {arm.label} begin. {self._death_counts(deaths)}"
+        return ""
 
     def _one_sided_deaths(self, deaths: Floats, arm: Arm) -> str:
         schedule, clusters = self._schedule, self._measure.table.clusters
