@@ -87,7 +87,8 @@ class BareEtcd:
     def start(self, *names: str, new: bool = False) -> None:
         for name in names:
             bundle, data = self._install.bundle(name), self._install.data(name)
-            command = [*find_etcd().command(bundle, data, "127.0.0.1", self._peers, new), *self._flags]
+            token = bundle.machine().install if new else ""
+            command = [*find_etcd().command(bundle, data, "127.0.0.1", self._peers, token), *self._flags]
             with bundle.log_file.open("ab") as log:
                 self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=self._env)
 

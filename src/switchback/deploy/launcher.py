@@ -5,6 +5,7 @@ Its port serves other launchers and the operator's commands, and needs a server'
 
 import asyncio
 import functools
+import itertools
 import logging
 import os
 import resource
@@ -24,6 +25,7 @@ from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.claims import claim
 from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.deploy.etcd.guard import POLL_S, SETTLED_S, Guard
+from switchback.deploy.etcd.history import note_history, why_foreign
 from switchback.deploy.etcd.leadership import keep_lead_fit
 from switchback.deploy.etcd.leaving import await_successors, give_up_seat, until_seated
 from switchback.deploy.etcd.lookout import Lookout
@@ -44,6 +46,7 @@ from switchback.service.sockets import bind
 
 MAX_LOG_BYTES = 16 << 20
 RENEWAL_POLL_S = 5.0
+HISTORY_POLL_S = 5.0
 log = logging.getLogger(__name__)
 
 
@@ -55,6 +58,7 @@ class Launcher:
         self._own_identity = tuple(file.read_bytes() for file in bundle.shown_files)
         self._fingerprint = bundle.fingerprint()
         self._server_failures = 0
+        self._foreign: str | None = None
         zone = os.environ.get(ZONE_VARIABLE, "")
         self._settings = bundle.settings(data / "server", bind, zone and checked_zone(zone))
         self._guard: Guard | None = None
@@ -89,8 +93,13 @@ class Launcher:
 
     async def _leave_etcd(self, admin: EtcdAdmin) -> None:
         """In case an earlier bundle gave this server a seat."""
+
+        async def succeeded() -> None:
+            await await_successors(admin, self._members)
+            await self._own_quorum(admin)
+
         if self._guard:
-            await first(self._guard.run(), await_successors(admin, self._members))
+            await first(self._guard.run(), succeeded())
             self._guard = None
         while True:
             await give_up_seat(admin, self._me, self._members, self._data)
@@ -127,6 +136,7 @@ class Launcher:
         if self._lookout and (caller := request.query.get("from")):
             self._lookout.called_by(caller)
         misfit, waiting = (self._guard.misfit, self._guard.waiting) if self._guard else (None, None)
+        misfit = misfit or self._foreign
         return json_response(
             State(
                 fingerprint=self._fingerprint,
@@ -161,19 +171,41 @@ class Launcher:
         if self._vacancies:
             await self._vacancies.before_stopping()
 
-    async def _check_not_removed(self, admin: EtcdAdmin, via: Server) -> None:
+    async def _own_quorum(self, admin: EtcdAdmin) -> int:
+        """Wait for one that this data folder may join, and return its history."""
+
+        async def quorum_at(member: Server) -> tuple[Server, int]:
+            while True:
+                with suppress(UnavailableError):
+                    return member, await admin.history(member)
+                await asyncio.sleep(POLL_S)
+
         while True:
-            with suppress(UnavailableError):
-                return await admin.check_not_removed(via, self._me.name)
-            await asyncio.sleep(POLL_S)
+            via, history = await first(*map(quorum_at, self._members))
+            with suppress(UnavailableError, OSError):  # The guard may move the log while it is read.
+                await admin.check_not_removed(via, self._me.name)
+                if (foreign := await why_foreign(admin, via, self._data)) and not self._foreign:
+                    log.error("%s", foreign)
+                self._foreign = foreign
+                if not foreign:
+                    note_history(self._data, history)
+                    return history
+            await asyncio.sleep(RESTART_PAUSE_S if self._foreign else POLL_S)
 
     async def _let_serve(self, server: asyncio.subprocess.Process, admin: EtcdAdmin) -> None:
-        """A server that finds itself removed ends. At its next start, this ends the launcher too."""
-        if self._members:
-            await first(*(self._check_not_removed(admin, member) for member in self._members))
+        """Return if etcd's members go over to another history.
+
+        A server that finds itself removed ends. At its next start, this ends the launcher too.
+        """
+        history = await self._own_quorum(admin) if self._members else 0
         assert server.stdin
         with suppress(ConnectionError):
             server.stdin.write(b"\n")
+        for member in itertools.cycle(self._members):
+            await asyncio.sleep(HISTORY_POLL_S)
+            with suppress(UnavailableError):
+                if await admin.history(member) != history:
+                    return
         await asyncio.Event().wait()
 
     async def _keep_server(self, admin: EtcdAdmin) -> None:

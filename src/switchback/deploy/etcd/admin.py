@@ -92,6 +92,10 @@ class EtcdAdmin:
         answer = await self.call(member, "kv/deleterange", TIMEOUT_S, **BARRIER)
         return int(answer["header"]["revision"])
 
+    async def history(self, member: Server) -> int:
+        """That of the quorum which `member` is in. See `history`."""
+        return int((await self.call(member, "kv/range", TIMEOUT_S, **BARRIER))["header"]["cluster_id"])
+
     async def mark_removed(self, via: Server, name: str) -> None:
         await self.call(via, "kv/put", key=_key(f"removed/{name}"))
 

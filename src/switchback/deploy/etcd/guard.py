@@ -10,28 +10,31 @@ and looks healthy from inside. So every start, a restart after a crash included,
 - No quorum is running. The launchers compare logs, and start in the order that `turn` allows.
 
 A member that is replaced sets its data aside until the new one has caught up, since the fault may not have
-been the disk's. An etcd of the wrong version is told apart beforehand, and replaces nothing.
+been the disk's. An etcd of the wrong version and a disk of another history are told apart beforehand, and
+replace nothing.
 """
 
 import asyncio
 import logging
 import random
+import secrets
 import shutil
 import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, NoReturn
 
 import msgspec
 
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.etcd.admin import EtcdAdmin, Seat
+from switchback.deploy.etcd.history import history_of, why_foreign
 from switchback.deploy.etcd.maintenance import differs, is_out_of_step
 from switchback.deploy.etcd.program import TIMER_SLACK_NS, environment, find_etcd
 from switchback.deploy.etcd.stalemate import goes_on_alone
-from switchback.deploy.etcd.start_order import Report, Testimony, is_new, obstacle
+from switchback.deploy.etcd.start_order import Report, Testimony, founding_token, is_new, obstacle
 from switchback.deploy.etcd.wal import Disk, commit_whole_log, read_disk
 from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
@@ -57,7 +60,8 @@ log = logging.getLogger(__name__)
 class Start(NamedTuple):
     seats: list[Seat] | None = None
     """With these, start from an empty disk. Otherwise from the disk as it is."""
-    found: bool = False
+    token: str = ""
+    """With this, found etcd, from an empty disk too."""
     alone: bool = False
     """As the only member. See `stalemate`."""
 
@@ -73,6 +77,7 @@ class Guard:
         self._etcd = find_etcd()
         self._admin = EtcdAdmin(http)
         self._running = False
+        self._token = secrets.token_hex()
         self._failures = 0
         self._damaged_until_s = 0.0
         self._failed_for_room = False
@@ -81,7 +86,7 @@ class Guard:
         self.waiting: str | None = "starting"
         """What keeps this member from voting in a quorum, or None."""
         self.misfit: str | None = None
-        """Why this machine's etcd program cannot join, for as long as it is the same program."""
+        """Why this machine's etcd program or disk cannot join, until an operator changes something."""
 
     async def run(self) -> None:
         while True:
@@ -92,7 +97,7 @@ class Guard:
             except (LookupError, TypeError, ValueError) as error:  # No reason to end the server too.
                 log.exception("an answer from etcd or a launcher was not as expected")
                 self._wait(f"cannot start etcd: {error!r}")
-            self._running = False
+            self._running, self._token = False, secrets.token_hex()
             await asyncio.sleep(RESTART_PAUSE_S * min(max(1, self._failures - 1), 10))
 
     async def report(self) -> Report:
@@ -103,6 +108,7 @@ class Guard:
                     return Report(running=True, led=True)
                 seats = await self._admin.seats(self._me)
         disk = await asyncio.to_thread(read_disk, self._data_dir)
+        history = await asyncio.to_thread(history_of, self._data_dir.parent, disk)
         damaged = self._failures >= 2 and time.monotonic() < self._damaged_until_s
         mended = self._failed_for_room and self._has_room()
         return Report(
@@ -112,6 +118,8 @@ class Guard:
             testimony=self._testimony(status, seats, disk) if seats and disk and not self.waiting else None,
             had_data=self._bundle.had_data_file.exists(),
             members=self._members,
+            history=history,
+            token=self._token,
         )
 
     def _testimony(self, status: Any, seats: list[Seat], disk: Disk) -> Testimony | None:
@@ -153,13 +161,16 @@ class Guard:
         if found != self._etcd:
             self._etcd, self.misfit, self._failures = found, None, 0
 
+    def _refuse(self, misfit: str) -> NoReturn:
+        if misfit != self.misfit:
+            log.error("%s", misfit)
+        self.misfit, self._failures = misfit, 0
+        raise UnavailableError(misfit)
+
     async def _check_program_and_room(self, via: Server) -> None:
         """The causes of failure that a new member would share."""
         if misfit := self._etcd.misfit(await self._admin.cluster_version(via)):
-            if misfit != self.misfit:
-                log.error("%s", misfit)
-            self.misfit, self._failures = misfit, 0
-            raise UnavailableError(misfit)
+            self._refuse(misfit)
         self.misfit = None
         if self._failures and not self._has_room():
             raise UnavailableError(f"it needs {ROOM_BYTES >> 20} MiB free in {self._data_dir}")
@@ -178,6 +189,8 @@ class Guard:
 
     async def _rejoin(self, via: Server) -> Start:
         """After the barrier."""
+        if foreign := await why_foreign(self._admin, via, self._data_dir.parent):
+            self._refuse(foreign)
         await self._admin.check_not_removed(via, self._me.name)
         await self._check_program_and_room(via)
         make_folder(self._data_dir)
@@ -245,8 +258,11 @@ class Guard:
             self._wait(reason)
             return None
         disk = reports[self._me.name].disk
-        if seats is None or is_new(reports):
-            return Start(found=is_new(reports))
+        if is_new(reports):
+            self._token = founding_token(reports)
+            return Start(token=self._token)
+        if seats is None:
+            return Start()
         seat = self._my_seat(seats)
         freshest = all(report.position <= disk.position for report in reports.values()) if disk else False
         mine = disk and (freshest or (seat and seat.id == disk.member_id))
@@ -274,12 +290,13 @@ class Guard:
         peers = {member.name: member.etcd_peer_url for member in self._members}
         if start.seats is not None:
             peers = {self._name(seat): seat.urls for seat in start.seats}
+        if start.seats is not None or start.token:
             self._set_data_aside()
         if start.alone:
             await asyncio.to_thread(commit_whole_log, self._data_dir)
         make_folder(self._data_dir / "member")
         self._wait("etcd is starting")
-        command = self._etcd.command(self._bundle, self._data_dir, self._bind, peers, start.found)
+        command = self._etcd.command(self._bundle, self._data_dir, self._bind, peers, start.token)
         command += ["--force-new-cluster"] if start.alone else []
         began_s = time.monotonic()
         async with child(command, grace_s=2.0, env=environment(), timer_slack_ns=TIMER_SLACK_NS) as process:

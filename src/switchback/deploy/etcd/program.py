@@ -45,10 +45,10 @@ class Etcd(NamedTuple):
         )
 
     def command(
-        self, bundle: Bundle, data_dir: Path, bind: str, peers: Mapping[str, str], new: bool
+        self, bundle: Bundle, data_dir: Path, bind: str, peers: Mapping[str, str], token: str
     ) -> list[str]:
-        """`peers` (comma-separated URLs by name) and `new` matter only to a member with no log."""
-        me = (machine := bundle.machine()).server
+        """Only a member with no log reads `peers` (comma-separated URLs by name). With a token, it founds."""
+        me = bundle.machine().server
         experimental = "experimental-" if self.version < (3, 6) else ""
         certificate = key = bundle.identity_file
         flags = {
@@ -59,8 +59,8 @@ class Etcd(NamedTuple):
             "advertise-client-urls": me.etcd_url,
             "initial-advertise-peer-urls": peers.get(me.name, me.etcd_peer_url),
             "initial-cluster": ",".join(f"{name}={url}" for name in peers for url in peers[name].split(",")),
-            "initial-cluster-state": "new" if new else "existing",
-            "initial-cluster-token": machine.install,
+            "initial-cluster-state": "new" if token else "existing",
+            "initial-cluster-token": token,
             "trusted-ca-file": bundle.admitted_file,  # It overrides the one in `etcd_mark`.
             "client-cert-auth": "true",
             "cert-file": certificate,

@@ -9,7 +9,7 @@ import msgspec
 
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.etcd.admin import BARRIER
-from switchback.deploy.etcd.start_order import Report, is_new
+from switchback.deploy.etcd.start_order import Report, is_new, mixed_histories
 from switchback.deploy.remote import fetch, launcher_state
 from switchback.errors import InputError, UnavailableError
 
@@ -32,6 +32,8 @@ def recover(bundle: Bundle) -> list[str] | None:
             f"{', '.join(absent)}. Start more of them. A new machine with an empty disk counts, if it has "
             "the old one's bundle and address."
         )
+    if mixed := mixed_histories(reports):
+        raise InputError(f"Recovery cannot choose: {mixed}.")
     if absent and is_new(reports):
         raise InputError(f"None of the servers that answer has etcd's data. Start {', '.join(absent)}.")
     _excuse(tls, present, absent)

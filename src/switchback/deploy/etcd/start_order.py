@@ -9,7 +9,8 @@ votes for it. So it is enough that every possible majority includes a freshest l
 2. A member with a freshest log may start. Any majority that it completes includes it.
 3. Others start only once such a member runs, and only up to a bare majority, which cannot elect without it.
 
-The rest wait for the quorum, and join it as they would at any other time.
+The rest wait for the quorum, and join it as they would at any other time. Logs of two histories cannot be
+compared (see `history`), so nobody starts among those.
 
 A witness is a member that caught up and has run unbroken since, so it has forgotten nothing. Nobody runs in
 a vacant seat (see `vacancy`). If the other seats are too few for a majority, every commit needed a witness.
@@ -50,6 +51,10 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Its bundle says that it has voted before."""
     members: tuple[Server, ...] = ()
     """Those that it waits for. While seats move, they are more than any one bundle names."""
+    history: int = 0
+    """That of its data folder, if it has one."""
+    token: str = ""
+    """With which it founds etcd, or would."""
 
     @property
     def position(self) -> tuple[int, int]:
@@ -59,6 +64,29 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
 def is_new(reports: Mapping[str, Report]) -> bool:
     """No log shows an election. Term 1 holds only the founding list of members."""
     return all(report.disk is None or report.position[0] == 1 for report in reports.values())
+
+
+def founding_token(reports: Mapping[str, Report]) -> str:
+    """Founders must agree on it, so all take the first member's, unless another has begun."""
+    return min((not report.running, name, report.token) for name, report in reports.items() if report.token)[
+        2
+    ]
+
+
+def mixed_histories(reports: Mapping[str, Report]) -> str | None:
+    """What an operator must decide, or None if the disks are of one history."""
+    holders: dict[int, list[str]] = {}
+    for name in sorted(reports):
+        if history := reports[name].history:
+            holders.setdefault(history, []).append(name)
+    if len(holders) < 2:
+        return None
+    groups = "; another on ".join(", ".join(names) for names in holders.values())
+    return (
+        f"the disks hold different histories (one on {groups}), as after a restore or a start without disks, "
+        "and are left untouched. Stop the servers whose history you do not want, and start each on its disk "
+        "of the one that you do, or on an empty data folder"
+    )
 
 
 def obstacle(
@@ -76,6 +104,8 @@ def obstacle(
     """
     if any(report.led for report in reports.values()):
         return "joining the running etcd quorum"
+    if mixed := mixed_histories(reports):
+        return mixed
     absent = sorted({*members, *(voters or ())} - {*reports, *(excused or ())})
     if absent and (doubt := _doubt(me, reports, ", ".join(absent))):
         return (
@@ -83,10 +113,10 @@ def obstacle(
             "Start every server, or run `switchback recover` if one is gone for good"
         )
     if is_new(reports):
-        if emptied := sorted(name for name, report in reports.items() if report.had_data):
+        if emptied := sorted(name for name, report in reports.items() if report.had_data or report.history):
             return (
                 f"no server has etcd's data, which {', '.join(emptied)} once had. Put it back, or to start "
-                f"empty, delete the file {HAD_DATA} from the bundle of each"
+                f"empty, empty the data folder of each and delete the file {HAD_DATA} from its bundle"
             )
         return None if not excused else "none of the servers that answer has etcd's data"
     damaged = sorted(name for name, report in reports.items() if report.damaged)

@@ -30,12 +30,19 @@ class Disk(msgspec.Struct, frozen=True):
     """The last entry's term and index. Raft prefers the greater."""
     members_changed_by: int = 0
     """No entry after this index changes the list of members."""
+    cluster_id: int = 0
+
+    @property
+    def history(self) -> int:
+        """See `history`. 0 if the log shows no election: term 1 holds only the founding list of members."""
+        return self.cluster_id if self.position[0] > 1 else 0
 
 
 class _Contents(NamedTuple):
     """Of one file."""
 
-    member_id: int | None
+    ids: tuple[int, int] | None
+    """The member's and the cluster's."""
     snapshot: tuple[int, int]
     last_entry: tuple[int, int] | None
     members_changed_by: int
@@ -56,13 +63,14 @@ _reading = threading.Lock()
 def read_disk(data_dir: Path) -> Disk | None:
     """None if the member has no log."""
     files = sorted((data_dir / "member" / "wal").glob("*.wal"))
-    member_id, snapshot = 0, (0, 0)
+    member_id, cluster_id, snapshot = 0, 0, (0, 0)
     for contents in map(_contents_of, reversed(files)):
-        member_id = member_id if contents.member_id is None else contents.member_id
+        member_id, cluster_id = contents.ids or (member_id, cluster_id)
         snapshot = max(snapshot, contents.snapshot)
         if contents.last_entry:
-            return Disk(member_id, max(snapshot, contents.last_entry), contents.members_changed_by)
-    return Disk(member_id, snapshot, snapshot[1]) if files else None
+            position = max(snapshot, contents.last_entry)
+            return Disk(member_id, position, contents.members_changed_by, cluster_id)
+    return Disk(member_id, snapshot, snapshot[1], cluster_id) if files else None
 
 
 def commit_whole_log(data_dir: Path) -> None:
@@ -105,10 +113,10 @@ def _digest(file: Path) -> bytes:
 
 
 def _parse(file: Path) -> _Contents:
-    member_id, entry, snapshot, changed_by = None, None, (0, 0), 0
+    ids, entry, snapshot, changed_by = None, None, (0, 0), 0
     for kind, data in _records(file):
         if kind == _METADATA:
-            member_id = _fields(data).get(1, 0)
+            ids = _fields(data).get(1, 0), _fields(data).get(2, 0)
         elif kind == _ENTRY:
             if not data.startswith(_PLAIN_ENTRY):
                 changed_by = _fields(data)[3]
@@ -119,7 +127,7 @@ def _parse(file: Path) -> _Contents:
             fields = _fields(data)
             snapshot = max(snapshot, (fields.get(2, 0), fields.get(1, 0)))
     last_entry = None if entry is None else (_fields(entry)[2], _fields(entry)[3])
-    return _Contents(member_id, snapshot, last_entry, changed_by)
+    return _Contents(ids, snapshot, last_entry, changed_by)
 
 
 def _records(file: Path) -> Iterator[tuple[int, bytes]]:
