@@ -3,29 +3,35 @@
 import asyncio
 import json
 import time
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from switchback.agent.targets.driver import Driver
 from switchback.agent.targets.handovers import Handovers
 from switchback.agent.targets.left_behind import LeftBehind
 from switchback.agent.targets.observer import Observer
 from switchback.agent.targets.pending import PendingRestore
-from switchback.agent.targets.rules import Returned, Wanted, choose
+from switchback.agent.targets.rules import Action, Returned, Wanted, choose
 from switchback.agent.targets.specs import CommandSpec
 from switchback.agent.targets.state import State
 from switchback.agent.targets.target import Reading, TargetDownError, TargetError, Usage
 from switchback.agent.targets.valkey.server import DEFAULT_PARAMETERS, Valkey
 from switchback.agent.targets.watchdog import Duty, Orders, _Restorer
-from switchback.clock import SystemClock
+from switchback.clock import Interval, SystemClock
 from switchback.ledger.targets import Targets
 from switchback.node.stamper import GrantState
 from switchback.schedule.plan import BlockPlan
+from switchback.schedule.versions import History
+from switchback.server.results.exposure import exposures
+from switchback.server.results.reach import Owing, Reach, _owed
 from switchback.wire.stamp import Arm
 from switchback.wire.vouch import CacheState
 from tests.agent.rig import LFU, LRU
-from tests.agent.test_rules import CONTROL, TREATMENT, Rollout, S, want
+from tests.agent.test_rules import CONTROL, TREATMENT, Rollout, S, World, want
+from tests.schedule.world import T0, experiment
 
 ON_TREATMENT = PendingRestore(instance="first", saves=0).adding({"pool": CONTROL}, [{"pool": TREATMENT}])
 PLAN = BlockPlan("e", 0, 1, Arm.TREATMENT, 100 * S, 200 * S, 0, 0, 100 * S, ("ms",))
@@ -147,10 +153,52 @@ def test_a_target_that_says_that_no_change_is_under_way_is_back_at_once():
     assert not world.state.pending
 
 
-@is_open
-def test_the_restore_of_the_last_agent_s_watchdog_is_no_rollback_by_hand():
-    (handovers := Handovers(5 * S)).explain((), False, 0)
-    assert handovers.explain({"e"}, False, S)
+@pytest.mark.parametrize("takes_s", [0, 20])
+@pytest.mark.parametrize("folder", ["another", "the same"])
+def test_the_restore_of_the_last_agent_s_watchdog_is_no_rollback_by_hand(monkeypatch, folder, takes_s):
+    """In the same folder, the watchdog sees the new agent's lock and leaves."""
+    monkeypatch.setattr("switchback.agent.targets.driver.wants_of", lambda *_: [want(TREATMENT)])
+    world, is_elsewhere = World(takes_s, tells=True), folder == "another"
+    world.asked = TREATMENT
+    driver = successor(Mock(settings=["pool"]), PendingRestore() if is_elsewhere else ON_TREATMENT)
+    driver._watch.orders.spec.converges_us, driver._membership.left = 60 * S, False
+    last = CacheState(0, pending_restore=ON_TREATMENT.encode(), agent=1)
+    driver._stream.configure_mock(ready=True, first_state=last, now=lambda: Interval(0, 0))
+    driver._stream.grant_state = Mock(experiments=[SimpleNamespace(name="pool")])
+    driver._inherit(None)
+
+    def apply(value):
+        if value != world.asked:
+            world.asked, world.serves_s = value, world.now_s + takes_s
+
+    is_watching, served = is_elsewhere, []
+    for world.now_s in range(60):
+        if is_watching:
+            apply(CONTROL)
+            is_watching = world.now_s < 1 or not world.read().holds({"pool": CONTROL})
+        reading, now_us = world.read(), driver._began_us + world.now_s * S
+        driver._outwait_last_watchdog(reading, now_us)
+        if driver._choose(reading, now_us, {}).action is Action.APPLY:
+            apply(driver._state.applying.values["pool"])
+            driver._choose(Returned(), now_us, {})
+            driver._choose(world.read(), now_us, {})
+        served.append(world.asked)
+    assert served[-1] == TREATMENT and not driver._state.rolled_back and (CONTROL in served) == is_elsewhere
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+def test_a_halt_is_not_blamed_for_a_change_that_its_successor_is_making(monkeypatch, has_served):
+    (world := World(takes_s=30, tells=True)).run(40, TREATMENT)
+    monkeypatch.setattr(
+        "tests.agent.test_rules.want", lambda value: want(value)._replace(experiment="second")
+    )
+    world.run(40 if has_served else 10, CONTROL)
+    world.run(10, TREATMENT)
+    stored = _owed(world.state.pending.encode().replace(b'"pool"', b'"policy"'))
+    converging = Owing("pool", list(stored.control), True, world.said.troubles[0][0], True, stored.served)
+    first = replace(History.begin(experiment()), horizon=4, halted_us=T0 + S)
+    reach = Reach("a", [converging], [], 0, [])
+    assert bool(list(exposures(first, [experiment(name="second")], [reach], (), T0 + 3600 * S))) != has_served
 
 
 @is_open

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
 from switchback.agent.targets import dry_run, left_behind
-from switchback.agent.targets.handovers import Handovers
+from switchback.agent.targets.handovers import Handovers, LastWatchdog
 from switchback.agent.targets.keeper import Keeper
 from switchback.agent.targets.membership import Membership
 from switchback.agent.targets.observer import SERVES_NOTHING, Look, Observer, digest_of, is_another_server
@@ -87,6 +87,8 @@ class Driver:
         self._handovers = Handovers(poll_us + watch.orders.spec.lands_within_us + SECOND_US)
         self._stopping = False
         self._began_us = self._read_us = clock.monotonic_us()
+        timeout_us = int(watch.orders.spec.timeout_s * SECOND_US)
+        self._last_watchdog: LastWatchdog | None = LastWatchdog(self._began_us + timeout_us)
         self._silence = Silence()
         self._read_took_us = 0
         self._answer: CacheAnswer | None = None
@@ -147,6 +149,7 @@ class Driver:
         self._inherit(observed if isinstance(observed, Reading) else None)
         self._follow_grant()
         self._observe(observed, began_us, ended_us, decisions)
+        self._outwait_last_watchdog(observed, ended_us)
         step = Step(self._state)
         if self._may_act(ended_us):
             step = self._choose(observed, began_us, decisions)
@@ -166,6 +169,20 @@ class Driver:
             until_us = ended_us
         await self._answer_question()
         return min(until_us, ended_us + self._poll_us)
+
+    def _outwait_last_watchdog(self, observed: Reading | TargetError, now_us: int) -> None:
+        if not (self._last_watchdog and self._keeper.inherited):
+            return
+        is_on_control = isinstance(observed, Reading) and not self._state.moved(observed)
+        if self._observer.name_is_shared or not self._keeper.is_from_elsewhere:
+            self._last_watchdog = None
+        elif not self._last_watchdog.may_be_at_work(is_on_control, now_us):
+            self._last_watchdog = None
+            self._distrust_ledger()
+
+    def _distrust_ledger(self) -> None:
+        self._keeper.distrust_ledger()
+        self._observer.state = None
 
     def _may_act(self, now_us: int) -> bool:
         return self._keeper.inherited or self._stopping or now_us - self._began_us >= _LEDGER_WAIT_US
@@ -192,7 +209,9 @@ class Driver:
 
     def _wanted(self, decisions: Mapping[str, Decision]) -> Wanted:
         member, now = self._membership, self._stream.now()
-        wanted = Wanted(frozenset(self._target.settings), recorded=self._keeper.recorded(self._state.pending))
+        wanted = Wanted(frozenset(self._target.settings))
+        if not self._last_watchdog:  # That would undo a treatment, and tell the ledger that none is pending.
+            wanted = wanted._replace(recorded=self._keeper.recorded(self._state.pending))
         if (
             now
             and self._keeper.inherited
@@ -255,8 +274,7 @@ class Driver:
     def _follow_grant(self) -> None:
         name_is_shared = bool((grant := self._stream.link.grant) and grant.name_is_shared)
         if self._observer.name_is_shared and not name_is_shared:
-            self._keeper.distrust_ledger()
-            self._observer.state = None
+            self._distrust_ledger()
         self._observer.name_is_shared = name_is_shared
         self._observer.follow(self._stream.grant_state, self._observer.hit_metric is not None)
 

@@ -10,6 +10,23 @@ from switchback.clock import SECOND_US
 
 HANDOVER_US = 10 * SECOND_US
 """The servers say within this time that such an agent has come or gone."""
+NOTICE_US = 2 * SECOND_US
+"""For a watchdog to see that it is done, and tell the servers."""
+
+
+class LastWatchdog:
+    """The last agent's. From another folder it cannot know of this one, and undoes any treatment.
+
+    It ends once it has watched for one call's time, and has read control.
+    """
+
+    def __init__(self, watches_until_us: int) -> None:
+        self._until_us = watches_until_us
+
+    def may_be_at_work(self, is_on_control: bool, now_us: int) -> bool:
+        if not is_on_control:
+            self._until_us = max(self._until_us, now_us)
+        return now_us < self._until_us + NOTICE_US
 
 
 class Handovers:

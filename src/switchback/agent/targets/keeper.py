@@ -21,6 +21,8 @@ class Keeper:
         """`found` is what the folder had."""
         self.inherited = False
         """It has heard what the ledger had."""
+        self.is_from_elsewhere = False
+        """That was a restore which an agent had left pending in another folder."""
         self.left_behind = LeftBehind()
         self._state_dir = state_dir
         self._stream = stream
@@ -36,6 +38,7 @@ class Keeper:
         stored = PendingRestore.decode(last.pending_restore)
         self.left_behind.inherit(last.pending_restore)
         is_later = last.at_us > now.high_us - self._state_dir.owed_age_us() + _CLOCK_ERROR_US
+        self.is_from_elsewhere = bool(last.agent and stored.with_treatment - state.pending.with_treatment)
         restarted = reading and reading.instance != self._found_on
         # No agent applies what the ledger lacks, so its later word on this server is the whole truth.
         if last.agent and is_later and (restarted or last.instance == digest_of(self._found_on)):

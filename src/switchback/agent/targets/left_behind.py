@@ -54,6 +54,6 @@ class LeftBehind(msgspec.Struct):
         if not self:
             return pending.encode()
         for each in self.left_behind.values():
-            pending = pending.merged(PendingRestore().adding(each.control, ()))
+            pending = pending.merged(PendingRestore(served=each.served).adding(each.control, ()))
         whole = msgspec.json.encode(msgspec.structs.asdict(pending) | msgspec.structs.asdict(self))
         return whole if len(whole) <= MAX_PENDING_BYTES else pending.encode()

@@ -33,6 +33,8 @@ class PendingRestore(msgspec.Struct, frozen=True):
     """Settings with a write that is not serving yet. Whatever they read as, that is an agent's doing."""
     lagging: tuple[str, ...] = ()
     """Those of them that have read as some value meanwhile, so that a value does not show a change's end."""
+    served: dict[str, str] = {}
+    """By setting, an experiment whose arm has served since any other last drove it."""
 
     def __bool__(self) -> bool:
         return bool(self.control)
@@ -53,7 +55,8 @@ class PendingRestore(msgspec.Struct, frozen=True):
         return replace(self, format=2, control=self.control | control, applied=self.applied | applied)
 
     def keeping(self, names: Collection[str]) -> "PendingRestore":
-        kept = replace(self, control=among(names, self.control), applied=among(names, self.applied))
+        control, applied, served = (among(names, each) for each in (self.control, self.applied, self.served))
+        kept = replace(self, control=control, applied=applied, served=served)
         return kept.with_unsettled(self.unsettled) if kept else PendingRestore()
 
     def with_unsettled(self, names: Iterable[str]) -> "PendingRestore":
@@ -72,7 +75,12 @@ class PendingRestore(msgspec.Struct, frozen=True):
             applied[name] = applied[name] + [
                 value for value in older.applied[name] if value not in applied[name]
             ]
-        both = replace(self, control=control, applied=applied, saved=self.saved or older.saved)
+        served = {
+            name: experiment
+            for name, experiment in (older.served | self.served).items()
+            if all(each.served.get(name) == experiment for each in (self, older) if name in each.control)
+        }
+        both = replace(self, control=control, applied=applied, saved=self.saved or older.saved, served=served)
         return both.with_lagging(older.lagging).with_unsettled(self.unsettled + older.unsettled)
 
     def covers(self, control: Settings, values: Settings) -> bool:

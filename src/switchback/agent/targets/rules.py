@@ -110,7 +110,7 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
     if reading:
         state, arms, troubles = _take_on(state, wanted, reading, now_us)
         restore = _restore(state, reading, taken={*chain(*arms)})
-        state = _let_go(state, wanted, reading, arms, restore)
+        state = _note_served(_let_go(state, wanted, reading, arms, restore), wanted)
     else:
         if not isinstance(observed, TargetDownError):  # Nothing serves there.
             state = _give_up_unseen(state, wanted, now_us, converges_us)
@@ -286,7 +286,7 @@ def _take_on(
             unlisted = among(pending.to_restore(reading).keys() - pending.applied.keys(), reading.values)
             more = pending or PendingRestore(instance=reading.instance, saves=reading.saves)
             more = more.adding(control, [unlisted, *treatments])
-            if len(more.encode()) > ROOM_BYTES:
+            if len(replace(more, served=more.served | dict.fromkeys(values, name)).encode()) > ROOM_BYTES:
                 troubles.append((f"{refusal}: its settings take over {ROOM_BYTES:,} bytes.", "unconfirmed"))
                 continue
             pending, allowed = more, wanted.recorded.covers(control, values) and name not in state.rolled_back
@@ -354,6 +354,20 @@ def _let_go(state: State, wanted: Wanted, reading: Reading, arms: list[Settings]
     return state._replace(pending=pending, writes=among(pending.control, found | state.writes))
 
 
+def _note_served(state: State, wanted: Wanted) -> State:
+    """Once a setting serves an experiment's arm, and no treatment is saved, no earlier one is left on it."""
+    served, serving = dict(state.pending.served), state.settings_in(Phase.SERVING)
+    for want in wanted.wants:
+        for name in want.values:
+            if served.get(name) == want.experiment:
+                continue
+            served.pop(name, None)
+            arms = want.values[name], want.control.get(name)
+            if name in serving and state.writes[name].values[name] in arms and not state.pending.saved:
+                served[name] = want.experiment
+    return state._replace(pending=replace(state.pending, served=served))
+
+
 def _needs_writing(state: State, values: Settings) -> bool:
     on_their_way = state.settings_in(Phase.CONVERGING, Phase.SERVING)
     return not all(name in on_their_way and _is(state.writes[name], name, v) for name, v in values.items())
@@ -409,7 +423,7 @@ def _why_not_back(state: State, reading: Reading | None) -> str:
         return (
             "Control is applied, and is on its way. It undoes a change that --read never showed, so it "
             'counts as serving after --converges-within. To spare that wait, print "converging": true '
-            "during a change."
+            "during a change, and false otherwise."
         )
     return ""
 

@@ -38,10 +38,12 @@ def exposures(
     for reach in sorted(reaches, key=lambda each: each.cluster):
         if (cluster := reach.cluster) not in clusters:
             continue
-        taken = _settings(each for each in running if cluster in each.weights)
+        taken = {
+            (name, each.name) for each in running if cluster in each.weights for name in each.driven_settings
+        }
         ours = _settings(version.experiment for version in history.versions)
         for owing in reach.owing:
-            handed_over = taken if owing.has_agent and not (owing.failure or owing.has_trouble) else set()
+            handed_over = {name for name, _ in taken & owing.served.items()}
             if (ours - handed_over).intersection(owing.settings):
                 yield _of_cache(cluster, owing)
         named = {each.cache for each in reach.owing if not each.has_agent and ours & {*each.settings}}

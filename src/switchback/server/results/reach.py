@@ -26,6 +26,7 @@ MAX_UNCONFIRMED = 100
 
 class _PendingRestore(msgspec.Struct):
     control: dict[str, msgspec.Raw] = {}
+    served: dict[str, str] = {}
 
 
 class Owing(msgspec.Struct, frozen=True, array_like=True):
@@ -36,6 +37,9 @@ class Owing(msgspec.Struct, frozen=True, array_like=True):
     has_agent: bool
     failure: str
     has_trouble: bool = False
+    """Only a server of the last release reads it."""
+    served: dict[str, str] = {}
+    """By setting, the experiment that has taken it over from all earlier ones, by its agent's word."""
 
 
 class Unconfirmed(msgspec.Struct, frozen=True, array_like=True):
@@ -89,10 +93,11 @@ def reach_of(shard: OwnedShard, halts: Iterable[History] = ()) -> Reach:
     owing = [
         Owing(
             name,
-            _owed(cache.state.pending_restore),
+            list(_owed(cache.state.pending_restore).control),
             name in agents,
             _why_not_back(cache.state),
             bool(cache.state.trouble),
+            _owed(cache.state.pending_restore).served,
         )
         for name, cache in sorted(state.targets.known.items())
         if cache.state
@@ -240,8 +245,8 @@ def _why_not_back(state: CacheState) -> str:
     )
 
 
-def _owed(stored: bytes) -> list[str]:
+def _owed(stored: bytes) -> _PendingRestore:
     try:
-        return list(msgspec.json.decode(stored, type=_PendingRestore).control)
+        return msgspec.json.decode(stored, type=_PendingRestore)
     except (msgspec.DecodeError, UnicodeDecodeError):
-        return []
+        return _PendingRestore()
