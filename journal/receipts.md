@@ -22,6 +22,9 @@ whose last arm a forked child may still have. It cuts no batch for the purpose, 
 Nodes that start after a halt would always have a receipt outstanding. So an owner notes the ledger's time when its grants begin to tell of the halt. A stream that is
 born later has had no other grant, and owes nothing. A new owner notes its own time, and so asks more of them.
 
+A target's receipt is its pending restore, which outlives its agents as a name in a stream's report would not. That holds [each server that was left](bugs/halt-forgets-a-target.md),
+lasts until [a change has finished](bugs/old-reading-taken-for-a-finished-change.md), and says [when a successor has taken a setting over](bugs/halt-blamed-for-its-successor.md).
+
 **The cost.** A node of 0.6.0 obeys and sends no receipt, so `halt` exits with 1 until its lease ends. So it does for a cluster whose owner is of 0.6.0. A dead
 node is named until it leaves the roster, and one with `on_flip` until its spool is delivered or it is marked. A `halt` that a server of 0.6.0 answers can still be wrong
 for the clusters that such servers own.
@@ -33,10 +36,7 @@ A field that changes no seal needs no format, since an older owner only drops it
 | Need | Shape |
 |---|---|
 | A target's receipt follows a finished change | Agents send `halts` already. The driver leaves out a name until a write of control has ended and every instance has been read since. `_owes_receipt` then covers every agent, and `Replaced` goes. |
-| An old primary, or a stopped replica | It stays in the pending restore under its run id, and holds back the receipt. |
-| A receipt outlasts a successor's use of the setting | `Targets` keeps each name that a receipt has had, and the guess at handovers goes. |
 | A callback that applied treatment, and was cut off before it reported its duty | The owner gives each stream in `Callbacks.live` a duty as it opens an experiment's first block. Only a report with `NodeReport.revision` at least that of the `Open` removes it. |
 | The webhook tells what is owed | It reads the same exposures. |
 | Experiments that are newer than a backup | The restore stores the longest lease that is allowed for, and `status` warns until it ends. |
-| A vouch is for an instance, and not an address | The agent stops vouching, with a `Cause`. The ledger needs nothing. |
 | A node that no seal knew | Nothing can change a seal. The late note already names it. |

@@ -14,7 +14,7 @@ It then failed 3 times in 20: a new reason for the same trouble waited for the n
 
 **What the first fix missed,** as a model tester showed. An `--apply` that is interrupted while it waits has had no reading, so the old value was believed at once. So it was
 after one that failed or timed out, and after one that returned just as the halt came. Any write that has not shown now counts, unless `--read` prints `"converging": false`
-after an `--apply` that did not finish. A target that prints no such word pays `--converges-within` for control after each of those. Retries of a failed treatment do not wait for that.
+after an `--apply` that did not finish. A target that prints no such word pays `--converges-within` for control after each of those, and also after its agent crashes in mid-change, which the first fix had spared it. Retries of a failed treatment do not wait for that.
 `test_control_is_pending_while_work_that_an_interrupted_apply_handed_on_may_be_spreading` has the three cases.
 
 Nothing can stop the work that was handed on, since only the user's command knows where it went. Control is applied after it, and is not called serving until it has had its time.

@@ -1,7 +1,6 @@
 """Where a pending restore is kept, so that whoever comes next can carry it out: the folder and the ledger."""
 
 import asyncio
-import math
 
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
@@ -48,13 +47,13 @@ class Keeper:
 
     def has_moved_from(self, instance: object, reading: Reading) -> bool:
         """Whether an earlier agent's server is still owed control, and lived beside the one that was read."""
-        ages_us = [self._state_dir.owed_age_us() or math.inf] if instance == self._found_on else []
         last, now = self._stream.first_state, self._stream.now()
         if self.inherited and not (last and last.pending_restore):  # As after `--retire`.
             return False
         if last and now and last.instance == digest_of(instance):
-            ages_us.append(now.high_us - last.at_us)
-        return is_another_server(instance, reading, min(ages_us, default=math.inf))
+            return is_another_server(instance, reading, now.high_us - last.at_us)
+        age_us = self._state_dir.owed_age_us()
+        return instance == self._found_on and age_us > 0 and is_another_server(instance, reading, age_us)
 
     def recorded(self, pending: PendingRestore) -> PendingRestore:
         """As much of it as the ledger is sure to have."""
