@@ -11,7 +11,6 @@
 | `restore` takes 130 to 150 bytes for every segment. | `FolderSegments._note` merges their spans only at the end. |
 | One credential's 4,200 cluster names took every shard. `status` was silent, and now says so. | The limit is the install's alone. |
 | With 80 ms to the servers, one experiment's short blocks exclude rows of another. | A batch in doubt is excluded from all experiments. |
-| A confirmed halt is named again while its successor changes the same setting. | `exposures` cancels a handover on any trouble. |
 | After its agent's upgrade from 0.5.0, a healthy OTLP app is named missing for a lease. | The new agent gives it another name. |
 | `plan --prometheus` calls a native histogram no histogram. | It is not checked for. |
 
