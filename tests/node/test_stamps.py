@@ -139,6 +139,21 @@ async def test_a_halt_is_not_undone_by_an_older_grant_or_by_another_stream_s():
         assert state(node) == ("control", Status.HALTED)
 
 
+@pytest.mark.parametrize(("opening", "is_taken"), [(0, True), (5, True), (1000, False), (None, False)])
+@simulated
+async def test_a_node_follows_the_install_back_from_a_restore_that_is_given_up(opening, is_taken):
+    with World() as world:
+        platform = world.platform
+        node = await world.ready_node()
+        before = msgspec.structs.replace(platform.grant(node.id), opening=opening)
+        platform.halted = True
+        restored = msgspec.structs.replace(platform.grant(node.id), revision=1001, opening=1000)
+        for grant in restored, before:
+            platform.sessions[-1].send(grant)
+            await asyncio.sleep(0.01)
+        assert state(node)[1] == (Status.CONFIRMED if is_taken else Status.HALTED)
+
+
 @simulated
 async def test_washout_a_straggler_keeps_its_stamp_and_is_stored_once_when_it_finished():
     with World() as world:

@@ -188,7 +188,7 @@ class OwedControl(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Grant(Message, frozen=True, tag=19):
-    """Replaces the node's last grant, unless that had a higher revision."""
+    """Replaces the node's last grant, unless that had a higher revision and was not of another opening."""
 
     stream: str
     revision: int
@@ -212,6 +212,8 @@ class Grant(Message, frozen=True, tag=19):
     """Another agent of its name is connected. A grant comes whenever that changes."""
     away_from_us: int | None = None
     """For a reader that comes after another of its name, when that one ended."""
+    opening: int | None = None
+    """Names the `init` or restore that opened the install. An operator can go back to an earlier one."""
 
 
 class Closed(Message, frozen=True, tag=20):

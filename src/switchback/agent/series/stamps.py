@@ -48,8 +48,9 @@ class Past:
                 (at_us - grant.start_us) // grant.block_us for at_us in (now_us - MAX_AGE_US, now_us)
             )
             earlier = _between(old.runs, first, runs[0].first_block if runs else now)
-            halted = grant.halted or old.halted
-            self.grants[name] = msgspec.structs.replace(grant, runs=_joined([*earlier, *runs]), halted=halted)
+            if old.halted and not grant.halted:  # A restore was given up, and its halts with it.
+                self._suspensions[name] = [(0, now_us)]
+            self.grants[name] = msgspec.structs.replace(grant, runs=_joined([*earlier, *runs]))
         self.grants = {name: grant for name, grant in self.grants.items() if grant.runs}
         self._suspensions = {
             name: _suspensions(self._suspensions.get(name, []), grant.suspended, now_us)

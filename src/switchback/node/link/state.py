@@ -86,7 +86,10 @@ class LinkState:
         return batch_interval_us(self.longest_interval_us, blocks_us)
 
     def take_grant(self, grant: Grant, now_us: int) -> bool:
-        """False if it is stale. A halt is final, so one that any server has told of outlasts every grant."""
+        """False if it is stale. A halt is final, so one that any server has told of outlasts every grant.
+
+        Neither holds across openings: what followed a restore is undone if that is given up.
+        """
         if len(grant.experiments) > MAX_EXPERIMENTS or any(
             experiment.block_us <= 0
             or any(
@@ -97,10 +100,11 @@ class LinkState:
             raise FormatError("a grant has an impossible schedule")
         if grant.stream != self.spool.origin.stream:
             return False
-        if self.grant and grant.revision < self.grant.revision:
+        held = self.grant if self.grant and len({grant.opening, self.grant.opening} - {None}) < 2 else None
+        if held and grant.revision < held.revision:
             self.take_halts(_halted(grant), now_us)
             return False
-        self._hold(self._with_halts(grant, _halted(self.grant), now_us) if self.grant else grant, now_us)
+        self._hold(self._with_halts(grant, _halted(held), now_us) if held else grant, now_us)
         return True
 
     def take_halts(self, names: Collection[str], now_us: int) -> None:

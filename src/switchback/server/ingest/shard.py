@@ -139,6 +139,7 @@ class Shard:
                 uncounted_from_us(state, hello.node, hello.stream),
                 redial_us=redial_us,
                 away_from_us=away_from_us(state, hello.stream),
+                opening=self._catalog.restoration.revisions_before,
             )
         return None
 
