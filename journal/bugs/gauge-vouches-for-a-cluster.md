@@ -6,6 +6,6 @@
 
 **Cause.** `unreported` took any row for a measurement of requests.
 
-**Fix.** Where an experiment has any metric of requests, only those say that a cluster was measured.
+**Fix.** A cluster is measured only where its primary metric has values, and, if that is a gauge, some metric of requests too. At first any metric but a gauge would do, and a model tester shipped the same loss with a histogram of pauses.
 
-**Test.** `test_a_gauge_does_not_vouch_for_a_cluster_whose_requests_nothing_measures`.
+**Test.** `test_a_guardrail_does_not_vouch_for_a_cluster_whose_requests_nothing_measures`.

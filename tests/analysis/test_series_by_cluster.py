@@ -38,9 +38,10 @@ def test_a_cluster_that_never_matched_a_ratio_s_selector_clears_no_guardrail(lac
 
 
 @pytest.mark.parametrize("lacks", [False, True])
-def test_a_gauge_does_not_vouch_for_a_cluster_whose_requests_nothing_measures(lacks):
+@pytest.mark.parametrize("guardrail", [MEMORY, ERRORS], ids=["gauge", "rare"])
+def test_a_guardrail_does_not_vouch_for_a_cluster_whose_requests_nothing_measures(guardrail, lacks):
     found, first = answer(
-        MEMORY, lambda is_first, _: {"guard": 1} | ({} if is_first and lacks else {"ms": 9000})
+        guardrail, lambda is_first, _: {"guard": 1} | ({} if is_first and lacks else {"ms": 9000})
     )
     assert (found.verdict, first in found.headline) == ("withheld" if lacks else "better", lacks)
 

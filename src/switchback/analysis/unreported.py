@@ -41,10 +41,11 @@ def despite_unreported(found: Results, table: Table, weights: Mapping[str, float
 
 
 def _measured(table: Table) -> Flags:
-    """By cluster and pair. A gauge ticks even where no request is measured, so it stands only for gauges."""
+    """By cluster and pair: the primary metric has values. A gauge does not show that requests have any."""
     assert table.confirmed is not None
     of_requests = [each.counts.any(axis=2) for each in table.series.values() if not each.metric.gauge]
-    measured = (table.confirmed > 0) & np.any(of_requests or [np.True_], axis=0)
+    measured = table.series[table.primary].counts.any(axis=2) & (table.confirmed > 0)
+    measured &= np.any(of_requests or [np.True_], axis=0)
     return np.asarray(measured[:, 0::2] & measured[:, 1::2])
 
 

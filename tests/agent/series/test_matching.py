@@ -190,10 +190,18 @@ def test_a_counter_is_no_gauge():
     ids=["gauges", "histograms"],
 )
 def test_a_term_of_a_sum_is_a_zero_only_once_some_source_has_shown_its_name(rule, first, second):
-    bench = twice(Bench(rule, peers=(peers := Peers())), first)
-    assert bench.stored["m"] and bench.included("m") == (0, 0) and "No series is named" in bench.said("m")
+    bench = twice(Bench(rule, peers=(peers := Peers()), opened_s=10), first)
+    assert bench.named("m") == [(10, 20)] and "No series is named" in bench.said("m")
+    assert bench.included("m") == (10, 10), "the harm watch still sees the other term"
     twice(Bench(rule, peers=peers), second)
-    assert twice(Bench(rule, peers=peers), first).included("m") == (10, 10)
+    bench = twice(Bench(rule, peers=peers, opened_s=10), first)
+    assert bench.included("m") == (10, 10) and not bench.named("m")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An agent knows only its own sources' names.")
+def test_a_sum_over_services_that_different_agents_read_is_not_named():
+    rule = gauge("m", "ready + delayed")
+    assert not any(twice(Bench(rule, opened_s=10), text).named("m") for text in ("ready 1", "delayed 1"))
 
 
 @pytest.mark.parametrize(

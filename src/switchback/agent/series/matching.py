@@ -35,7 +35,7 @@ class Grade(IntEnum):
 class Finding(NamedTuple):
     kind: Literal["blind", "absent"]
     text: str
-    effect: Literal["none", "invalid", "unmatched"] = "none"
+    effect: Literal["none", "invalid", "unmatched", "uncertain"] = "none"
     """On the measurements that the source still makes of the metric."""
 
 
@@ -110,7 +110,7 @@ class Matching:
         self._possible |= {term.selector for term, each in terms.items() if each.grade >= Grade.ZERO}
         if unseen := [each for term, each in terms.items() if term.selector not in self._possible]:
             fix = "If the name and labels are right, have the service export that series as 0"
-            return Finding("absent", f"{unseen[0].text}. {fix}", "unmatched" if rule.per else "invalid")
+            return Finding("absent", f"{unseen[0].text}. {fix}", "unmatched" if rule.per else "uncertain")
         return None
 
 

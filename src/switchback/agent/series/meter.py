@@ -204,6 +204,8 @@ class Meter:
         self._columns.problems.clear()
         self._settle_gauges(stamps, earliest_us, read_us, settled)
         self._name_gauges_before_first_export(stamps, read_us, settled)
+        lacking = sorted(metric for metric, each in self._findings.items() if each.effect == "uncertain")
+        settled.uncertain += (self._doubt(each, (read_us, self._now_us), "") for each in lacking if read_us)
         self.complete_us = min(complete_us, self._levels.complete_us)
         settled.watermark_us = min([self.complete_us, *self._held_from_us])
         return settled
