@@ -60,6 +60,8 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 ### The schedule, halts and time
 
 - [How far ahead to freeze, and how often](frozen-horizon.md)
+- [Format 6: seals say who lacked the arm, and who went unwatched](format-6.md)
+- [No clock makes fleet time jump on its own word](no-clock-on-its-own-word.md)
 - [A halt is confirmed by receipts](receipts.md)
 - [One key guards the catalog](catalog-key.md)
 - [A halt needs no quorum](halts-without-quorum.md)

@@ -2,6 +2,7 @@
 
 Each says who found the bug, how it showed, its cause, its fix and its test.
 
+- [An absurd `first_block` killed a scan](absurd-first-block-kills-a-scan.md)
 - [A call that got 202 could be lost](accepted-call-is-lost.md)
 - [An address that moved to another server left the first on treatment](address-moved-to-another-server.md)
 - [On a full disk the agent accepted calls that it did not keep, or crashed](agent-202-on-a-full-disk.md)
@@ -22,16 +23,21 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A bad bit in the only server's metadata had published blocks sealed again, empty](bad-bit-in-metadata-seals-again.md)
 - [One bad file could stop the only server's writes](bad-file-stops-writes.md)
 - [One pack that could not be written stopped the repair of all others](bad-pack-starves-repair.md)
+- [The baggage of a caller that has reached no server is ignored (open)](baggage-before-a-first-grant.md)
 - [One slow moment on control made an incident usual again](blip-made-an-incident-usual.md)
+- [A block that sealed before its agent had started passed for treatment](block-seals-before-its-agent.md)
 - [Blocks sealed without a source's counts, and named nothing](blocks-sealed-short-unnamed.md)
 - [A WSGI file response that broke off was no error](broken-file-response.md)
 - [A driver of other settings excused a named cache that was killed](bystander-excuses-a-killed-driver.md)
+- [Two kinds of cache served control, and their cluster's rows counted as treatment](caches-that-never-vouched.md)
 - [One canary vouches for its cluster (open)](canary-vouches-for-its-cluster.md)
+- [A change that is undone between two `--read`s goes unseen](change-undone-between-two-reads.md)
 - [Two faults of children that are forked on treatment](children-forked-on-treatment.md)
 - [`clock --accept` ran a finished experiment again](clock-accept-reruns-finished-experiment.md)
 - [Fleet time jumped while blocks still waited for a node that was cut off](clock-jump-excludes-backlog.md)
 - [After a clock was set back, new blocks counted as expired](clock-set-back-expires-new-blocks.md)
 - [A closed stream was taken for an ended process](closed-on-treatment.md)
+- [A cluster that lacked the error counter counted as having no errors](cluster-without-a-counter-reads-zero.md)
 - [A cold start hid requests that hung until the flip](cold-start-hid-hung-requests.md)
 - [A command on S3 could abort after its work](command-aborts-after-its-work.md)
 - [An export that came through two Collectors was counted twice](copies-through-two-collectors.md)
@@ -46,6 +52,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An old Sentinel primary serves the clients that are cut off with it](cut-off-primary-serves-on.md)
 - [A page that was cut at a line's end dropped gauges in silence](cut-page-drops-gauges.md)
 - [One bad byte in a lost block stopped the whole export](damaged-lost-block-stops-export.md)
+- [An etcd member with a damaged key served stale entries, and confirmed refused commits](damaged-member-confirms-refused-commits.md)
 - [`status` said that a node which died on treatment was kept on control](dead-node-is-said-to-be-on-control.md)
 - [A server that took no calls kept its shards, and healthy nodes were named](deaf-server-keeps-shards.md)
 - [A death went unnamed if a later span had been named first](death-behind-a-later-span.md)
@@ -53,6 +60,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`demo` could skip a block's line of progress](demo-skips-a-block.md)
 - [An overlapping deploy paid another cache's debt](deploy-pays-another-cache-s-debt.md)
 - [A deploy was taken for a rollback by hand](deploy-taken-for-a-rollback.md)
+- [One disk of another history erased the metadata on all three servers](disk-of-another-history-takes-over.md)
 - [A door that had lost etcd and one peer sent all its nodes away](doors-empty-without-etcd-and-a-peer.md)
 - [A drained cluster hid a broken limit in the others](drained-cluster-hides-limit.md)
 - [A cluster that was drained during a hold gave a quantile a false effect](drained-cluster-moved-a-quantile.md)
@@ -93,11 +101,13 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Workers that were forked together were taken for one process](forked-workers-taken-for-one.md)
 - [Tiny values broke results, and three edits gave false statements](four-small-faults-in-results.md)
 - [A full backup disk could not free itself](full-backup-disk-stays-full.md)
+- [A full Btrfs or ZFS disk beneath an overlay can kill the app (open)](full-disk-beneath-an-overlay.md)
 - [A gain that a launch takes back could ship in a fifth of runs](gain-taken-back-shipped.md)
 - [A new process was missing from a gauge until its first export, unnamed](gauge-before-a-first-export.md)
 - [Harm to a gauge in the washout, or in excluded time, was never looked at](gauge-harm-in-the-washout-ships.md)
 - [A gauge's sample from inside a cache's doubt filled included ticks](gauge-sample-in-a-doubt.md)
 - [A gauge that is exported only when set dropped out of the sum, and NaN read as 0](gauge-set-on-change.md)
+- [A gauge made an unmeasured cluster pass for measured](gauge-vouches-for-a-cluster.md)
 - [analyze read a German sheet a thousand times too large](german-sheet-misread.md)
 - [A good backup was replaced by a bad one](good-backup-replaced.md)
 - [Accepted experiments made grants that every node rejected](grants-that-no-node-accepts.md)
@@ -106,6 +116,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A guardrail was cleared without the blocks that treatment silenced](guardrail-ignored-silenced-blocks.md)
 - [A harmed or doubted guardrail did not stand in the way](guardrail-skipped.md)
 - [After a restore, `halt` exited with 0 while the fleet ran treatment](halt-after-a-restore.md)
+- [A confirmed halt was named again while its successor changed the same setting](halt-blamed-for-its-successor.md)
 - [`halt` forgets a server, or waits for a hung `--read`](halt-forgets-a-target.md)
 - [`halt` exited with 0 over a cache on treatment](halt-over-a-cache-on-treatment.md)
 - [`halt` through a server of 0.4.0 overlooked a killed driver](halt-through-an-old-server.md)
@@ -180,6 +191,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Credentials within the limits crashed the workers for good](many-credentials-kill-the-workers.md)
 - [`mark --gone` shut out a healthy node](mark-gone-shuts-out-a-healthy-node.md)
 - [A mark had a healthy agent named missing](mark-names-a-healthy-agent.md)
+- [A term of a sum that no process has read as 0](missing-term-of-a-sum-reads-zero.md)
 - [`total_errors` was counted as `errors`](namesake-counted-for-an-idle-metric.md)
 - [Another experiment's effect gave verdicts](neighbour-made-verdicts.md)
 - [A neighbour's exit undid a machine's setting under included requests](neighbour-s-exit-undoes-a-machine-s-setting.md)
@@ -188,6 +200,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [New S3 keys never reached servers whose old ones were withdrawn](new-keys-never-reach-servers.md)
 - [One large response on a new route cost a healthy service a whole interval](new-route-loses-an-interval.md)
 - [The Node.js example served nothing while its agent hung](node-example-hangs-with-its-agent.md)
+- [Running nodes ignored every grant after a restore was given up](nodes-ignore-grants-after-a-restore-is-given-up.md)
 - [Harm in the first block is missed if nothing usual is known](nothing-usual-in-the-first-block.md)
 - [A restart put an observed counter's whole past into one block](observed-counter-counts-its-past.md)
 - [An ended experiment's control was applied over its successor's treatment](old-control-over-next-treatment.md)
@@ -220,6 +233,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A paused worker held up its own replacement](paused-worker-holds-up-its-replacement.md)
 - [An edit that was pending at a halt was applied after it](pending-edit-applied-after-halt.md)
 - [Pins piled up until nothing could expire](pins-stop-expiry.md)
+- [`plan --prometheus` said that a native histogram is no histogram](plan-denies-a-native-histogram.md)
 - [plan misread its history](plan-misread-its-history.md)
 - [plan promised 80% power for a quantile, or from hourly history, and gave far less](plan-promised-too-much.md)
 - [plan ran for minutes on a pilot with blocks of a second](plan-ran-for-minutes.md)
@@ -231,6 +245,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A rare error was included where the successes beside it were washout](rare-delta-starts-late.md)
 - [A ratio's effect by cluster had the wrong sign](ratio-by-cluster-wrong-sign.md)
 - [A ratio was centred on blocks that its estimate left out](ratio-centred-on-other-blocks.md)
+- [A ratio of series ignored its `unit`](ratio-ignores-its-unit.md)
 - [A server that rebooted beside a paused keeper set the whole fleet's time back](reboot-beside-a-paused-keeper.md)
 - [`recover` claimed a quorum that never came](recover-claims-a-quorum.md)
 - [A refused connection was taken for a cache that serves nothing](refusal-taken-for-a-stopped-cache.md)
@@ -259,6 +274,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A restore after a jump back by 0.4.0 ends a finished experiment](restore-ends-a-finished-experiment.md)
 - [A restore forgot which servers were removed](restore-forgets-removals.md)
 - [A restore forgave every `on_flip` node](restore-forgives-drivers.md)
+- [A restore's memory grew with every commit](restore-memory-grows-with-commits.md)
 - [A restore onto servers of 0.4.0 succeeded, and no cluster could work](restore-onto-old-servers.md)
 - [A restore overwrote sound objects with its backup's holes](restore-overwrites-sound-objects.md)
 - [An install that had waited an hour refused its restore](restore-refuses-install-that-waited.md)
@@ -275,11 +291,13 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a token was rotated, agents refused each other's stamps](rotation-splits-agents-stamps.md)
 - [Rotating the certificates stranded every spool](rotation-strands-spools.md)
 - [analyze read a resaved 12,500 as 12.5](round-burst-read-as-a-decimal.md)
+- [A change that saves queries is said to lose requests](saved-queries-look-like-lost-requests.md)
 - [A scenario blamed its nodes for a jump of the wall clock](scenarios-judged-by-the-wall-clock.md)
 - [The SDK made an app lose what it had written to its own files](sdk-loses-the-apps-files.md)
 - [Seals lack a node that was born in a cut, or a cut-off clone, and name nobody](seals-lack-unknown-nodes.md)
 - [After fleet time went back a second time, sealed blocks could not be audited or exported](second-jump-back-hides-blocks.md)
 - [A series named in seconds was read as milliseconds](seconds-in-a-name-read-as-ms.md)
+- [An agent's token crossed networks in clear, a shared authority opened etcd, and backups held webhooks](secrets-were-exposed.md)
 - [A server that could not reach S3 was given shards, and kept them](server-without-s3-keeps-shards.md)
 - [After a clock was set back, caches and sources stayed in the future](set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](shared-driver-exits-in-a-cut.md)
@@ -291,6 +309,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Harm that heals slowly was never halted among ordinary incidents](slow-harm-among-incidents.md)
 - [Harm that creeps or heals slowly runs for hours](slow-harm.md)
 - [Over a slow link, rows from the washout were included](slow-link-misdates-rows.md)
+- [A cache's child that runs a slow `preexec_fn` counts as a death (open)](slow-preexec-is-a-death.md)
 - [Requests that outlasted their block took their harm to the other arm](slow-requests-charged-to-control.md)
 - [Slow disks or a slow store stopped writes and seals altogether](slow-stores-stop-everything.md)
 - [A node on a slow uplink never delivered its backlog, and held every seal](slow-uplink-holds-every-seal.md)
@@ -321,6 +340,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A run that ended with a node frozen on treatment gave no warning](treatment-after-a-planned-end.md)
 - [Two deployments under one name retired each other's servers](two-deployments-one-name.md)
 - [Two instruments with one name were counted as one](two-instruments-with-one-name.md)
+- [A node that had stopped counting its requests sealed zeros](uncounted-requests-sealed-as-zero.md)
 - [An edit that was undone before it took effect broke results for good](undone-edit-broke-results.md)
 - [One named client makes all unnamed ones pass for watched](unnamed-clients-pass-for-watched.md)
 - [Two caches' drivers with no names counted as one](unnamed-drivers-count-as-one.md)
@@ -336,6 +356,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A watch that keeps restarting lifts no suspension, and found no harm](watch-keeps-restarting.md)
 - [A killed agent's watchdog fought the agent that stayed](watchdog-fights-the-next-agent.md)
 - [A watchdog's restore is taken for a rollback by hand, and the reverse](watchdog-restore-taken-for-a-rollback.md)
+- [A webhook that was down could miss the latest verdict](webhook-drops-the-latest-verdict.md)
 - [A withdrawal over 64 MiB stopped its shard for good](withdrawal-too-large.md)
 - [A loss of 70% ran on while its verdict was withheld](withheld-loss-ran-on.md)
 - [Restarted servers took the time of one that had been paused, and sealed blocks ran again](woken-server-runs-sealed-blocks-again.md)

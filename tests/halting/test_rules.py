@@ -44,6 +44,14 @@ def test_harm_needs_repeats_in_time(clusters, blocks, metric, rule):
     assert found == (Trip(metric="x", rule=rule), blocks)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="By seals alone, a final halt needs 16 blocks.")
+@pytest.mark.parametrize(("clusters", "blocks"), [(1, 8), (2, 4), (12, 4)])
+@pytest.mark.parametrize(("metric", "rule"), [(PLAIN, "twice_as_bad"), (LIMITED, "halt_above")])
+def test_plain_harm_in_seals_halts_within_eight_blocks(clusters, blocks, metric, rule):
+    found = watch(metric, lambda arm, *_: 0.72 if arm else 0.01, clusters)
+    assert found == (Trip(metric="x", rule=rule), blocks)
+
+
 def test_a_lower_limit_and_a_limit_on_a_ratio():
     floor = Metric("higher", halt_below=0.8)
     assert watch(floor, lambda arm, *_: 0.7 if arm else 0.9)[0].rule == "halt_below"
