@@ -46,6 +46,7 @@ Paths are under tests/. None was removed or skipped.
 | deploy/test_folders | It copied SQLite during a commit. | It copies a stopped server. |
 | upgrade/test_old_nodes | s2 was killed while s1 might have no vote, which is two faults. | All vote first. |
 | analysis/test_served, test_served_labels | A garbage collection could outlast a block, which then looked silenced. | The collector is off. |
+| agent/test_example | Searches that had queued for over 3 s met a pod that the deploy had stopped. | The deploy first waits for that pod's answers. |
 | node/test_native | Other threads' objects counted as a leak. | A process of its own |
 | agent/test_app_servers | The client could leave before the app was called. | It waits for that call. |
 | agent/test_deployments, test_cut_off_primary | Sentinel drops a late failover, and tried again after six minutes. | After 20 s |

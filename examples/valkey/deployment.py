@@ -91,6 +91,7 @@ class Deployment:
         self._pods: dict[str, subprocess.Popen] = {}
         self._serving: list[str] = []
         self._retired = Counter()
+        self._unanswered = Counter()
         self._turn = 0
 
     async def start(self, cache_bytes: int) -> None:
@@ -109,13 +110,18 @@ class Deployment:
 
     async def search(self, session: aiohttp.ClientSession, query: dict[str, str]) -> None:
         self._turn += 1
-        async with session.get(f"http://{self._serving[self._turn % PODS]}/fares", params=query) as response:
+        pod = self._serving[self._turn % PODS]
+        self._unanswered[pod] += 1
+        async with session.get(f"http://{pod}/fares", params=query) as response:
             await response.read()
+        self._unanswered[pod] -= 1
 
     async def deploy(self, session: aiohttp.ClientSession) -> None:
         """Replace the pods one at a time, as Kubernetes would."""
         for index, old in enumerate(self._serving):
             self._serving[index] = await self._start_pod()
+            while self._unanswered[old]:  # On a busy machine, searches queue for a connection.
+                await asyncio.sleep(0.05)
             process = self._pods.pop(old)
             self._publish()
             await asyncio.sleep(GRACE_S)
