@@ -103,6 +103,16 @@ async def test_a_short_leap_moves_nothing_while_the_third_server_is_down(seed, l
     assert await worst_node_error_after_leaps_us(seed, leap_s, one_is_down=True) < 100_000
 
 
+@pytest.mark.parametrize("wall_error_s", [0, -600])
+def test_one_step_of_the_wall_clock_bears_out_only_one_jump(wall_error_s):
+    time = TimeState("s1", "boot", 1)
+    time.fix = Fix(0, Interval(NOW, NOW))
+    for at_s, step_s, word_s in (10, 0, 0), (11, 2, 2), (20, 2, 4):
+        time.start.witness("node", NOW + word_s * S, 0)
+        time.make_up_lost_time(Moment(at_s * S, NOW + (at_s + step_s + wall_error_s) * S, "s1", 1))
+        assert time.fix.offset_us == NOW + step_s * S
+
+
 def test_two_steps_of_a_wall_clock_do_not_pass_the_limit_on_one():
     time = TimeState("s1", "boot", 1)
     time.fix = Fix(0, Interval(NOW, NOW))

@@ -78,6 +78,8 @@ class TimeState:
         """From when this server last had the time."""
         self.set_back_us = 0
         """How far operators have set fleet time back in all."""
+        self._moved_us = 0
+        """When it last took another time. That answers for any step of the wall clocks until then."""
         self._stall = 0, 0
         """When the last one ended, and how long those that are unchecked took."""
         self.start = Start()
@@ -146,7 +148,9 @@ class TimeState:
     def make_up_lost_time(self, at: Moment) -> None:
         """A pause that most servers' clocks missed looks like a step of their wall clocks. Nodes can tell."""
         if jump := self.wanted_jump(at):
-            for by_us in jump.by_us, self._read_walls(at).step_us:
+            walls = self._read_walls(at)
+            is_made_up = at.now_us - walls.steady_us < self._moved_us + HEARD_LASTS_US
+            for by_us in jump.by_us, 0 if is_made_up else walls.step_us:
                 if by_us > JUMP_US and (now := self.start.borne_out(jump.from_us + by_us, at.now_us)):
                     return self._enter(State.SET, Fix(at.now_us, now))
 
@@ -186,7 +190,7 @@ class TimeState:
             mine = Vote(self.fix, state is State.BORROWED, state is State.SET, self.stall_us)
             if not overruling(mine, vote, votes.values(), at.servers, now_us):
                 return
-            self.fix = vote.fix
+            self.fix, self._moved_us = vote.fix, now_us
         elif name == at.keeper:
             self.fix = observe(self.fix if self._has_followed else None, sent_us, reading.fleet, now_us)
         elif at.keeper != self._name and at.keeper not in votes:
@@ -247,7 +251,7 @@ class TimeState:
 
     def _enter(self, state: State, fix: Fix) -> None:
         self.fix, self._state, self._since_us = fix, state, fix.monotonic_us
-        self._stall = 0, 0
+        self._stall, self._moved_us = (0, 0), fix.monotonic_us
         self.start.witnesses.clear()
 
     def _votes(self, now_us: int) -> dict[str, Vote]:
