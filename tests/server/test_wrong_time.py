@@ -103,6 +103,25 @@ async def test_a_short_leap_moves_nothing_while_the_third_server_is_down(seed, l
     assert await worst_node_error_after_leaps_us(seed, leap_s, one_is_down=True) < 100_000
 
 
+@pytest.mark.parametrize("seed", range(6))
+@simulated
+async def test_servers_that_only_stalled_take_no_time_from_one_whose_clocks_stood_still_meanwhile(
+    seed, caplog
+):
+    world = await after_a_pause_of_all(3, 0, seed)
+    machines = list(world.install.machines.values())
+    for machine in machines:
+        machine.server.process.pause()
+    await asyncio.sleep(3)
+    world.random.shuffle(machines)
+    machines[0].clock.hold_back(3 * S)
+    for machine in machines:
+        machine.server.process.resume()
+        await asyncio.sleep(0.2)
+    assert await worst_node_error_us(world, 10) < 100_000
+    assert "moves its time by -" not in caplog.text and "moves its time by +" in caplog.text
+
+
 @pytest.mark.parametrize("wall_error_s", [0, -600])
 def test_one_step_of_the_wall_clock_bears_out_only_one_jump(wall_error_s):
     time = TimeState("s1", "boot", 1)

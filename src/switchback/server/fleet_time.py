@@ -244,7 +244,8 @@ class FleetTime:
 
     def _moment(self) -> Moment:
         keeper, servers = self._membership.assignment.time_keeper, len(self._membership.servers)
-        return Moment(self._look(), self._clock.wall_us(), keeper, servers)
+        dead = sum(not peer.live for peer in self._membership.peers() if peer.name != self._membership.name)
+        return Moment(self._look(), self._clock.wall_us(), keeper, servers, dead)
 
     def _hear(self, name: str, sent_us: int, reading: Reading) -> None:
         at, before = self._moment(), self._time.fix

@@ -66,6 +66,7 @@ class Moment(NamedTuple):
     wall_us: int
     keeper: str
     servers: int
+    dead: int = 0
 
 
 class TimeState:
@@ -187,7 +188,8 @@ class TimeState:
             self._enter(State.BORROWED, vote.fix)
         elif not agree(vote.fix, self.fix, now_us):
             state = self.state(now_us)
-            mine = Vote(self.fix, state is State.BORROWED, state is State.SET, self.stall_us)
+            is_tie = len(votes) + 1 >= at.servers - at.dead  # Or else another may yet bear it out.
+            mine = Vote(self.fix, state is State.BORROWED, state is State.SET, self.stall_us * is_tie)
             if not overruling(mine, vote, votes.values(), at.servers, now_us):
                 return
             self.fix, self._moved_us = vote.fix, now_us
