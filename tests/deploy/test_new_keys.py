@@ -11,7 +11,9 @@ from switchback.deploy.machines import make_bundles, parse_server
 from switchback.segments.bucket import parse_bucket
 
 
-@pytest.mark.parametrize("looks_while_ready", [0, 1])
+@pytest.mark.parametrize(
+    "looks_while_ready", [0, 1, 100], ids=["withdrawn", "withdrawn meanwhile", "still good"]
+)
 def test_up_restarts_a_server_that_its_old_keys_make_unready(tmp_path, monkeypatch, looks_while_ready):
     old = parse_bucket("https://s3.invalid/data", {"AWS_ACCESS_KEY_ID": "old", "AWS_SECRET_ACCESS_KEY": "s"})
     manifest = make_bundles(
@@ -21,8 +23,17 @@ def test_up_restarts_a_server_that_its_old_keys_make_unready(tmp_path, monkeypat
     for bundle in map(install.bundle, "abc"):
         bundle.settings_file.write_bytes(msgspec.toml.encode(bundle.settings(tmp_path, "")))
         bundle.log_file.touch()
-    stopped, answers = [], iter([None] * 3 * looks_while_ready)
-    monkeypatch.setattr(install, "stop", stopped.append)
+    stopped, events, answers = [], [], iter([None] * 3 * looks_while_ready)
+
+    def stop(name):
+        stopped.append(name)
+        events.append(name.upper())
+
+    def not_ready(_, server):
+        events.append(server.name)
+        return None if server.name in stopped else next(answers, "403")
+
+    monkeypatch.setattr(install, "stop", stop)
     monkeypatch.setattr(install, "start", lambda *_: {})
     for name in "send", "_await_strays":
         monkeypatch.setattr(install, name, MagicMock())
@@ -37,8 +48,8 @@ def test_up_restarts_a_server_that_its_old_keys_make_unready(tmp_path, monkeypat
             fingerprint=server.name in stopped and install.bundle(server.name).fingerprint(),
         ),
     )
-    monkeypatch.setattr(
-        installs, "not_ready", lambda _, server: None if server.name in stopped else next(answers, "403")
-    )
+    monkeypatch.setattr(installs, "not_ready", not_ready)
     install.apply(replace(manifest, s3=replace(old, access_key_id="new")), timeout_s=-1)
     assert stopped == ["a", "b", "c"]
+    if looks_while_ready == 100:  # Servers that work restart in turn, each once all three are ready.
+        assert "".join(events) == "abcAabcBabcCabc"
