@@ -246,3 +246,9 @@ def test_one_large_amount_in_a_new_series_counts():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has the same bytes as one large amount.")
 def test_a_past_in_a_numerator_alone_is_not_counted_in_silence():
     assert with_a_late_numerator().named("m")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has the same bytes as a past.")
+def test_a_lone_burst_in_a_series_with_no_date_is_counted():
+    bench = undated("scraped", lambda at_s: {"200": 0} | ({"500": 5100} if at_s > 20 else {}))
+    assert bench.settle().included("error") == (5100, 5100)

@@ -35,6 +35,11 @@ def test_a_sum_that_its_buckets_rule_out_is_invalid_and_named(fault, values, rul
     assert "buckets rule out" in bench.said("ms")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A sum may be read before its buckets are.")
+def test_a_wrong_sum_is_named_though_each_reading_has_one_value():
+    assert observed(MS, [70], edit=times(1000)).named("ms")
+
+
 @pytest.mark.parametrize("values", [[100], [50.001], [0, 0], [-30, 2], [9000, 3]], ids=str)
 def test_a_true_sum_is_exact_at_the_edges_of_its_buckets_and_beyond_them(values):
     bench = observed(MS, values)
