@@ -10,6 +10,8 @@ A seal says only whether any node asked for the arm.
 
 A seal of [format 6](../format-6.md) counts the measurements of streams that never asked, and those count as lacking the setting.
 
+A model tester of the fix killed a node that only measured. Its salvaged rows came with no report, passed for having asked, and so got a sound run withheld. Such rows now count as neither.
+
 A stream is the unit. So an agent's clients, or the children that share a parent's stream, still ask for each other. So does one cache among several.
 
 ## Tests

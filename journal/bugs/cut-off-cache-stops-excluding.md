@@ -16,6 +16,8 @@ A stream that leaves the roster by silence is taken to have stopped serving.
 
 From [format 6](../format-6.md), its cluster stays unconfirmed until it reports again, its spool is delivered, or an operator marks it. `status` gives the command.
 
+The first version covered only a cache that had heard of an experiment. A model tester of the fix cut one off just before `create`.
+
 The cost is that a cache whose machine has vanished must be marked, as an agent's target must be retired. A restore's marks exclude nothing, since the lost history saw most of those streams close.
 
 ## Test

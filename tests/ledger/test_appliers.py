@@ -49,3 +49,10 @@ def test_a_seal_says_what_agents_drive_though_an_app_has_asked(report, driven):
     seal = sealed(shard("agent", CacheReport(node=report)), shard("app", None))
     assert (seal.applied, seal.driven) == (None, driven)
     assert sealed(shard("app", None)).driven == ()
+
+
+def test_rows_that_an_adopter_salvaged_are_neither_asked_nor_unasked():
+    for report in ASKS_ANOTHER, None:
+        driver = shard("app", report, rows([stamp(0)], [20]))
+        driver.send("app", 65, rows([stamp(0)], [30]))
+        assert sealed(driver).unasked == 0

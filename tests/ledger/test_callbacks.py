@@ -111,6 +111,12 @@ def test_a_cache_that_may_only_be_cut_off_stays_unconfirmed(answer):
     assert (cluster.unconfirmed(3), cluster.reach().driver_troubles) == ([(180, 200)], [])
 
 
+def test_a_cache_that_was_cut_off_before_it_heard_of_the_experiment_stays_unconfirmed():
+    (cluster := Cluster()).report("a", (50, 60), owed=False)
+    cluster.at(90).apply(Mark("a", True, None))
+    assert (cluster.unconfirmed(), cluster.holds_up_a_halt()) == ([(60, 120)], [])
+
+
 def test_a_silent_node_that_serves_no_others_excludes_nothing():
     (cluster := Cluster()).report("a", (50, 80), serves_others=False)
     cluster.at(90).apply(Mark("a", True, None))

@@ -98,7 +98,8 @@ class Callbacks(msgspec.Struct, array_like=True):
 
     def note_silent(self, stream: str, *, may_serve: bool) -> None:
         """Call it before `end`, if nobody knows that the process has ended."""
-        if (own := self.live.get(stream)) and own.duties and not own.is_shared:
+        own = self.live.get(stream)
+        if own and not own.is_shared and (own.duties or (may_serve and own.serves_others)):
             key, node = (stream, own.node) if len(self.silent) < MAX_STREAMS else (OTHERS, SHARED)
             silent = self.silent.setdefault(key, Silent(node, []))
             names = dict.fromkeys([*silent.experiments, *(duty.experiment for duty in own.duties)])

@@ -11,6 +11,9 @@ from numpy.typing import NDArray
 from switchback.wire.batch import TIME_BYTES, WIDTH_BYTES, Batch, Group
 from switchback.wire.stamp import Stamp, Status
 
+Asked = tuple[str, ...] | bool
+"""The experiments that some rows' node had asked for. True for all, and False if nobody knows."""
+
 
 class Run(msgspec.Struct, frozen=True, gc=False):
     """A group, its bytes, and its place in fleet time."""
@@ -24,8 +27,7 @@ class Run(msgspec.Struct, frozen=True, gc=False):
     clock_in_doubt: bool = False
     is_counted: bool = False
     """Its stream counts requests as they begin."""
-    asked: tuple[str, ...] | None = None
-    """As in its batch's `NodeReport`."""
+    asked: Asked = True
 
     @property
     def stamps(self) -> tuple[Stamp, ...]:
@@ -43,11 +45,17 @@ def shift_of(batch: Batch, shift_us: int) -> int:
 
 
 def runs_of(
-    batch: Batch, planes: bytes, shift_us: int, arrived_us: int, clock_in_doubt: bool = False
+    batch: Batch,
+    planes: bytes,
+    shift_us: int,
+    arrived_us: int,
+    clock_in_doubt: bool = False,
+    watermark_us: int = 0,
 ) -> list[Run]:
+    """`watermark_us` is the stream's, before this batch."""
     runs: list[Run] = []
     is_counted = batch.unrecorded is not None
-    asked = batch.cache.node.asked if batch.cache and batch.cache.node else None
+    asked = _asked(batch, watermark_us)
     for group in batch.groups:
         offset = runs[-1].offset + runs[-1].group.size_bytes if runs else 0
         last_us = group.last_us + shift_us
@@ -57,6 +65,13 @@ def runs_of(
             Run(group, planes, offset, group.first_us + shift_us, last_us, clock_in_doubt, is_counted, asked)
         )
     return runs
+
+
+def _asked(batch: Batch, watermark_us: int) -> Asked:
+    """A node that has asked for all says nothing. Nor does an adopter, but that never moves a watermark."""
+    if batch.cache and (own := batch.cache.node):
+        return True if own.asked is None else own.asked
+    return (batch.watermark_us or 0) > watermark_us
 
 
 def _doubted(stamp: Stamp) -> Stamp:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from switchback.clock import SECOND_US
 from switchback.ledger._fold import Sums
-from switchback.ledger.columns import Run
+from switchback.ledger.columns import Asked, Run
 from switchback.ledger.tally import ExcludedTally, MetricTally, OutlastingMetric, Tally, outlasted_its_block
 from switchback.ledger.values import MAX_MAGNITUDE, Summary, add_parts
 from switchback.schedule.plan import KEPT
@@ -28,7 +28,7 @@ _MOST_ROWS = 1 << 25
 """Half of what can be summed exactly."""
 _SHAPE_BYTES = 1024
 _NAME_BYTES = 200
-_Shape = tuple[tuple[Stamp, ...], tuple[str, ...], tuple[str, ...], bool, tuple[str, ...] | None]
+_Shape = tuple[tuple[Stamp, ...], tuple[str, ...], tuple[str, ...], bool, Asked]
 
 RunningTotals = dict[str, tuple[int, list[float]]]
 """By metric: a count of valid values, and floats that add up to their sum exactly. See `infinities_of`."""
@@ -61,7 +61,7 @@ class Piece(NamedTuple):
     sums: Sums
     number: int
     is_counted: bool
-    asked: tuple[str, ...] | None
+    asked: Asked
 
     def summary(self, metric: str) -> Summary:
         return Summary(*self.sums.summary(self.number, self.metrics.index(metric)))
@@ -119,7 +119,11 @@ class Fold:
             summed = group.metrics if self._metrics is None else self._metrics
             widths = [WIDTH_BYTES[letter] * (1 if name in summed else -1) for name, letter in columns]
             sums = self._sums[shape] = Sums(array("b", widths).tobytes(), self._packed_cuts, MAX_MAGNITUDE)
-            names = len(group.stamps) + len(group.metrics) + len(run.asked or ())
+            names = (
+                len(group.stamps)
+                + len(group.metrics)
+                + (len(run.asked) if isinstance(run.asked, tuple) else 0)
+            )
             self._size_bytes += _SHAPE_BYTES + names * _NAME_BYTES + len(self._packed_cuts)
         self._size_bytes += sums.add(
             run.planes, run.offset, group.count, run.origin_us, run.last_us, group.columns, group.tick_us

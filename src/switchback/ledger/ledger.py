@@ -171,7 +171,7 @@ class Ledger:
         stream = state.roster.streams[batch.stream]
         progress = state.progress[batch.stream]
         shift_us = shift_of(batch, record.shift_us)
-        runs = runs_of(batch, planes, shift_us, state.at_us, record.clock_in_doubt)
+        runs = runs_of(batch, planes, shift_us, state.at_us, record.clock_in_doubt, stream.watermark_us)
         self.work_bytes += len(state.tallies) * _TALLY_BYTES
         if not record.courier:
             self._hear(stream)

@@ -210,9 +210,11 @@ class Tally(msgspec.Struct, array_like=True):
         counts[slice_index] += measurements
         return reason is None
 
-    def count_asks(self, metrics: Sequence[str], asked: Sequence[str] | None, measurements: int) -> None:
-        """`asked` is as in `NodeReport`."""
-        counts = self.asked if asked is None or self.plan.experiment in asked else self.unasked
+    def count_asks(self, metrics: Sequence[str], asked: Sequence[str] | bool, measurements: int) -> None:
+        """`asked` is as in `Run`."""
+        if asked is False:
+            return
+        counts = self.asked if asked is True or self.plan.experiment in asked else self.unasked
         for metric in metrics:
             counts[metric] = counts.get(metric, 0) + measurements
 

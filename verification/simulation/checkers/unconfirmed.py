@@ -56,7 +56,7 @@ def _longest_request_us(log: Log, plan: BlockPlan) -> int:
 
 
 def _lives(log: Log) -> Lives:
-    """Silence ends no life that had an experiment to apply. An operator ends such a one by its name."""
+    """Silence ends no life. An operator ends a silent one by its name."""
     reports = {position: batch for position, batch, _ in log.batches if batch.cache and batch.cache.driver}
     names = {each.record.stream: each.record.node for each in log.records if isinstance(each.record, Join)}
     lives: Lives = defaultdict(list)
@@ -70,7 +70,7 @@ def _lives(log: Log) -> Lives:
             silent.discard(batch.stream)
         elif isinstance(record, Leave) or (isinstance(record, Mark) and record.gone):
             ended, last = {record.stream}, lives[record.stream][-1][2] if lives[record.stream] else None
-            if isinstance(record, Mark) and record.by is None and last and last.duties:
+            if isinstance(record, Mark) and record.by is None and last:
                 silent.add(record.stream)
                 continue
             if isinstance(record, Mark) and record.by not in (None, RESTORE):
