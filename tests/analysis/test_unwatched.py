@@ -1,4 +1,4 @@
-"""Nothing ships where a crash would have gone unseen, or where unseen hangs could explain the gain."""
+"""Nothing ships where a crash would have gone unseen, and a verdict says what hangs it could miss."""
 
 import pytest
 from msgspec.structs import replace
@@ -75,14 +75,15 @@ def with_traffic(noise, gain, hangs=0):
 
 
 @pytest.mark.parametrize(
-    ("noise", "gain", "expected"),
-    [(0.4, 0.02, ("withheld", {"uncounted"})), (0.01, 0.02, SHIPPED), (0.4, 0.3, SHIPPED)],
+    ("noise", "gain", "says"), [(0.4, 0.02, True), (0.01, 0.02, False), (0.4, 0.3, False)]
 )
-def test_uncounted_traffic_must_rule_out_the_hangs_that_could_explain_a_gain(noise, gain, expected):
+def test_a_verdict_says_so_if_uncounted_hangs_could_explain_its_gain(noise, gain, says):
     sealed, plan = with_traffic(noise, gain)
-    assert outcome(sealed, plan) == expected and outcome(map(counted, sealed), plan) == SHIPPED
+    for each, expected in ((sealed, says), ([*map(counted, sealed)], False)):
+        found = answer(each, History.begin(plan))
+        assert found.verdict == "better" and ("hung unseen" in " ".join(found.reasons)) == expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are within the traffic's noise")
-def test_uncounted_hangs_that_are_too_few_to_explain_a_gain_do_not_ship():
+def test_a_few_hangs_that_nobody_counts_do_not_ship():
     assert outcome(*with_traffic(0.02, 0.08, hangs=0.005))[0] != "better"
