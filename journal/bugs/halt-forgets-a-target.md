@@ -11,7 +11,7 @@
 A server that has stopped on this machine counts as having saved if its file's time has changed since the last reading. Presuming a save for every server was rejected: each cache that scaled in on treatment would have failed the next halt.
 Where the agent cannot see the file, it presumes one for a deployment's server, and for one that had saved before.
 
-A `--read` is interrupted once control is due, and it has taken 3 s longer than the last good one. That is the default `--timeout`, so only longer ones change. Interrupting at once would have applied control unread at many flips, which can overwrite an edit. The watchdog waits 3 s.
+A `--read` is interrupted once control is due, and it has taken 3 s longer than the last good one. That is the default `--timeout`, so only longer ones change. Interrupting at once would have applied control unread at many flips, which can overwrite an edit. The watchdog waits 3 s. So control can wait that long for a reading that has just begun, where the expected failure had asked for 2 s.
 
 **Test.** `tests/agent/test_lost_track.py`.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import threading
 import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -14,7 +15,7 @@ from switchback.agent.targets.handovers import Handovers
 from switchback.agent.targets.left_behind import LeftBehind
 from switchback.agent.targets.observer import Observer
 from switchback.agent.targets.pending import PendingRestore
-from switchback.agent.targets.rules import Action, Returned, Wanted, choose
+from switchback.agent.targets.rules import READ_PATIENCE_US, Action, Returned, Wanted, choose
 from switchback.agent.targets.specs import CommandSpec
 from switchback.agent.targets.state import State
 from switchback.agent.targets.target import Reading, TargetDownError, TargetError, Usage
@@ -116,8 +117,26 @@ def test_a_replica_that_stops_on_treatment_may_have_saved_it_since_its_last_read
     assert choose(state, wanted, down.value, 0, 0).state.pending.saved == (saves and arm == LFU)
 
 
+async def test_control_does_not_wait_for_a_reading_that_hangs():
+    applied = threading.Event()
+
+    def read(interrupted):
+        interrupted.wait()
+        raise TargetError("interrupted")
+
+    driver = successor(Mock(settings=["pool"], read=read, apply=lambda *_: applied.set()))
+    driver._began_us += 3600 * S  # It waits for the ledger until it is stopped.
+    running = asyncio.create_task(driver.run())
+    await asyncio.sleep(READ_PATIENCE_US / S + 0.5)
+    assert not applied.is_set()
+    driver.stop()
+    was_applied = await asyncio.to_thread(applied.wait, 2)
+    running.cancel()
+    assert was_applied
+
+
 @pytest.mark.parametrize("who", ["agent", "watchdog"])
-async def test_control_does_not_wait_for_a_reading_that_hangs(tmp_path, who):
+async def test_a_command_that_hangs_in_reading_is_ended_for_control(tmp_path, who):
     """Its `--read` answers only once control has been applied."""
     served, timeout_s = tmp_path / "served", 60
     spec = CommandSpec(
@@ -129,7 +148,7 @@ async def test_control_does_not_wait_for_a_reading_that_hangs(tmp_path, who):
         await driver._step()
     else:
         assert _Restorer(Orders(0, str(tmp_path), spec, 1), Duty(ON_TREATMENT, unseen={"pool"})).step()
-    assert json.loads(served.read_text()) == {"pool": CONTROL} and time.monotonic() - began_s < timeout_s
+    assert json.loads(served.read_text()) == {"pool": CONTROL} and time.monotonic() - began_s < 8
 
 
 @pytest.mark.parametrize("returned", [Returned("interrupted", True), Returned("took too long"), Returned()])
