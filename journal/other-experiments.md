@@ -27,7 +27,15 @@ A run with no neighbour gets the same answer as before. Neighbours that act take
 Taking their arms out of those differences would win some back, and was not tried. Each statistic needs up to three models of its holds in place of one, and a search.
 That time was not measured.
 
-## Left open
+## On other clusters
 
-Only experiments that share a cluster count. One on other clusters can still act through a shared backend. Counting every experiment of an install would leave
-the last fit with no answer, so it needs the user's word on what is shared.
+An experiment on other clusters can act through a shared backend, and nothing says what is shared. To count every experiment of an install would leave the last fit with no answer.
+Only holds can pass for ours, so the 16 with holds that started nearest count. These runs are beside one that acts and starts with ours, on seeds from 5,300,000:
+
+| Option | False verdicts | A 3% gain is found |
+|---|---|---|
+| It counts only if it acts or is the rival | 8.3% of 60 | Not run |
+| It is a neighbour like any other (chosen) | 3.3% of 120 | 62% of 120, against 82% of 60 alone |
+
+Unrelated experiments pay for that. Among 12 with one start, a model tester had 3 of 16 true gains withheld, against 0 of 8 on 0.6.0. A loss of 5% was `worse` after a median of 75 pairs, against 44.
+The user's word on what is shared would win that back. The test is `test_an_experiment_on_other_clusters_makes_no_verdict_through_a_shared_backend`.

@@ -6,6 +6,6 @@
 
 **Cause.** Deaths are compared by whole blocks, and a lull by its length. A node counts only once it has recorded, and only as of its last batch.
 
-**Fix.** None yet. The first needs the time of every death in its seal.
+**Fix.** Deaths in a block's first minute are now [compared by themselves](../blind-spots.md#deaths-at-a-flip), which finds them in 100 pairs amid 12 others a block. A short run with more churn, a later death and all the rest stay open.
 
-**Test.** Both tests in `tests/analysis/test_unseen_harm.py` are expected to fail, as are both in `tests/node/test_uncounted_hangs.py`.
+**Test.** `test_a_death_at_every_flip_does_not_ship_amid_churn` passes. The other tests in `tests/analysis/test_unseen_harm.py` are expected to fail, as are both in `tests/node/test_uncounted_hangs.py`.

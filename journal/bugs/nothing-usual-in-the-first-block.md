@@ -10,5 +10,4 @@
 
 **Test.** `test_harm_in_the_first_block_is_suspended_though_nothing_usual_is_known` and `test_harm_that_outlasts_six_suspended_hours_does_not_get_its_treatment_back` are expected to fail.
 
-Two more faults of the watch are open, from model testers. A metric whose values all turn to `None` suspends nothing (`test_a_metric_whose_values_all_turn_to_none_suspends`).
-A mean that is nearly always 0, such as revenue, can suspend a sound run (`test_a_mean_that_is_nearly_always_zero_suspends_nothing`).
+One more fault of the watch is open, from a model tester. A metric whose values all turn to `None` suspends nothing (`test_a_metric_whose_values_all_turn_to_none_suspends`).

@@ -10,5 +10,7 @@
 
 **Test.** `test_dearer_misses_are_harm_only_if_control_had_fewer_as_dear`, `test_controls_stuck_requests_explain_a_loss_only_if_they_outweigh_it`, `test_sealed_blocks_halt_only_past_a_point_and_the_margin` and `test_an_edit_of_auto_halt_counts_only_once_it_is_in_effect`.
 
-**Still open.** A tester of the fix found that the same cache is `harmful` if it writes `None` on a hit, as is a treatment that adds small orders.
-`test_a_sound_change_of_mix_is_not_harmful` is expected to fail.
+**Two more.** A tester of the fix found that the same cache was `harmful` if it wrote `None` on a hit, as was a treatment that added small orders.
+The mix is now judged on valid values, and in both directions. Added values must be a gain: higher is better, the total for each request clearly rises, no good value is lost, and none of 0 or less is added.
+Our first version lacked that last condition, and another model tester showed that more calls then excused a falling success rate. Such runs stay `withheld` until the metric is a ratio.
+See `test_a_sound_change_of_mix_is_not_harmful`, `test_a_change_of_mix_excuses_no_harm` and `test_more_calls_excuse_no_fall_in_their_rate_of_success`.

@@ -9,13 +9,11 @@ from tests.analysis.test_counts import LULL, SHIPPED, dying, held, lulls_in_cont
 from tests.analysis.worlds import experiment, seals
 
 
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize(("after_s", "ships"), [(-3, False), (2, False), (50, False), (None, True)])
-def test_a_death_at_every_flip_does_not_ship_amid_churn(after_s, ships, seed):
-    plan, random = experiment(1, 100, hold_us=0), np.random.default_rng(seed)
+def amid_churn(after_s, seed, pairs, others):
+    plan, random = experiment(1, pairs, hold_us=0), np.random.default_rng(seed)
     sealed = seals(plan)
     flips = np.diff([seal.plan.arm for seal in sealed], prepend=0) > 0
-    times_us = random.integers(plan.end_us, size=12 * len(sealed)).tolist()
+    times_us = random.integers(plan.end_us, size=others * len(sealed)).tolist()
     if after_s is not None:
         times_us += [plan.start_of(block) + after_s * 10**6 for block in np.flatnonzero(flips).tolist()]
 
@@ -24,7 +22,18 @@ def test_a_death_at_every_flip_does_not_ship_amid_churn(after_s, ships, seed):
         listed = tuple(Death("a" * 32, "app-1", us, us + 5 * 10**6) for us in own)
         return replace(seal, deaths=Deaths(len(own), listed, 0))
 
-    assert outcome(map(with_deaths, sealed), plan) == (SHIPPED if ships else ("withheld", {"deaths"}))
+    return outcome(map(with_deaths, sealed), plan)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("after_s", "ships"), [(-3, False), (2, False), (50, False), (None, True)])
+def test_a_death_at_every_flip_does_not_ship_amid_churn(after_s, ships, seed):
+    assert amid_churn(after_s, seed, 100, 12) == (SHIPPED if ships else ("withheld", {"deaths"}))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has too few flips for a strict sign test")
+def test_a_death_at_every_flip_of_a_short_run_does_not_ship_amid_dozens():
+    assert all(amid_churn(2, seed, 30, 30)[0] != "better" for seed in range(5))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a block's first minute is compared apart")
