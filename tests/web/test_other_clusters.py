@@ -17,7 +17,7 @@ def test_a_failing_on_flip_concerns_only_the_experiments_on_its_cluster():
     catalog = Mock(histories={PLAN.name: HISTORY, "elsewhere": elsewhere}, broken={}, clusters=set)
     catalog.now.return_value = SimpleNamespace(middle_us=PLAN.start_of(3))
     reaches = [SimpleNamespace(cluster=name, driver_troubles=["on_flip fails"]) for name in ("db", "unused")]
-    report = Mock(reaches=reaches, faults=[], server=Mock(storage=None))
+    report = Mock(reaches=reaches, faults=[], server=Mock(storage=None, shards=[]))
     found = [each for each in _problems(catalog, [report], set()) if each.kind == "cache"]
     assert [(each.experiments, each.holds_up_all) for each in found] == [(["elsewhere"], False), ([], False)]
 
