@@ -6,10 +6,12 @@
 
 **Cause.** `Stream.note_use` takes away an idle child's excuse on the SDK's thread, which a quick crash outruns. And the app's loop does not run in a child.
 
-**Fix.** The first use takes the excuse away itself, which costs that one request an `unlink`. And in a child, a coroutine that `on_flip` hands to a loop which was running at the fork
-runs on a new loop (`node/inherited_loops.py`).
+**Fix.** The first use takes the excuse away itself, which costs that one request an `unlink`.
+
+**Still open.** Running the coroutine on a new loop in the child was tried, and undone. A model tester showed that it then wrote on a connection that it shared with its parent,
+whose next `GET` got the wrong reply.
 
 Excusing such a child would let `halt` succeed over a pool that reads the setting. Running its copy of the loop would run the parent's requests twice. A callback that waits
-for one of the parent's threads in any other way still cannot finish in a child. That child really is on treatment, so `halt` names it.
+for one of the parent's threads cannot finish in a child either. That child really is on treatment, so `halt` names it.
 
-**Tests.** `test_an_idle_child_s_excuse_ends_before_its_first_request_can_crash_it` and `test_a_child_leaves_treatment_though_on_flip_hands_over_to_its_parent_s_loop`.
+**Tests.** `test_an_idle_child_s_excuse_ends_before_its_first_request_can_crash_it` and `test_a_child_leaves_treatment_though_on_flip_hands_over_to_its_parent_s_loop`, an expected failure.

@@ -343,6 +343,7 @@ def test_an_idle_child_s_close_puts_it_on_control(platform):
     assert run(PRINT + CONNECT + program).stdout.split()[-1] == "control"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That loop does not run in the child.")
 def test_a_child_leaves_treatment_though_on_flip_hands_over_to_its_parent_s_loop(platform):
     platform.block_us = 3600 * SECOND_US
     program = """
@@ -356,7 +357,7 @@ async def main():
     node = switchback.connect("cache-01", on_flip=flip, shared=False)
     assert await node.wait_ready_async(90)
     if not os.fork():
-        os._exit(not node.close(60))
+        os._exit(not node.close(5))
     assert not os.wait()[1] and await node.close_async(90)
 asyncio.run(main())
 """

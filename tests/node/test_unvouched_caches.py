@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 import switchback
+from tests.node.processes import run
 from tests.node.test_deaths import batches
 from tests.node.world import World
 from verification.simulation.loop import simulated
@@ -33,3 +34,29 @@ def test_a_cache_with_no_on_flip_vouches_and_applies_only_what_it_asks_for(platf
     assert node.close(90)
     last = batches(platform)[-1].cache
     assert last and last.driver and (last.driver.serves_others, last.node.asked) == (True, asked)
+
+
+@simulated
+async def test_an_exiting_cache_with_no_on_flip_stops_vouching():
+    with World() as world:
+        node = world.node(apply=lambda *_: asyncio.sleep(0), role="cache")
+        node.stream.applies_by_asking = True
+        await asyncio.sleep(3)
+        exit_us = world.platform.now_us()
+        await node.stream.close(1, at_exit=True)
+    vouches = [each.cache.driver for each in batches(world.platform) if each.cache][-1].vouches
+    assert max(each.to_us for each in vouches) <= exit_us
+
+
+def test_the_fork_of_a_cache_with_no_on_flip_has_its_arm_at_once(platform):
+    platform.block_us = 3_600_000_000
+    program = """
+import os, switchback
+node = switchback.connect("cache-01", role="cache")
+assert node.wait_ready(90)
+if not os.fork():
+    os.write(1, node.peek().arm("eviction").encode())
+    os._exit(0)
+os.wait()
+"""
+    assert run(program).stdout == "treatment"

@@ -59,8 +59,11 @@ class FlipReports:
             held = {stamp.experiment: stamp for stamp in stamps if stamp.status is Status.CONFIRMED}
             self._vouching.review(held, now_us)
 
-    def note_exit(self, grant_state: GrantState, now_us: int) -> None:
+    def note_exit(self, grant_state: GrantState, now_us: int, *, keeps_arms: bool = True) -> None:
+        """A callback's settings outlast the stream, but a request that asks for its arm gets control."""
         self.review(grant_state, now_us)
+        if not keeps_arms:
+            self._vouching.review({}, now_us)
         self.exit_us = self.exit_us or now_us + LONGEST_EXIT_US
         self._vouching.hold_until(self.exit_us)
 

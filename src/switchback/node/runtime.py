@@ -28,7 +28,6 @@ from switchback.config import ClientConfig
 from switchback.node import _forks, letting_go, unpatched
 from switchback.node.green_log import GreenLog
 from switchback.node.halt_file import POLL_S, HaltFile
-from switchback.node.inherited_loops import FlipThread, watch_loops
 from switchback.node.link import tls
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Call
@@ -187,8 +186,7 @@ class CallbackThread:
 
     def start(self) -> None:
         if not self._thread:
-            watch_loops()
-            thread = FlipThread(target=self._run, name="switchback-flip", daemon=True)
+            thread = threading.Thread(target=self._run, name="switchback-flip", daemon=True)
             thread.start()
             self._thread = thread
 

@@ -125,7 +125,7 @@ class Stream(GrantHolder):
             with contextlib.suppress(OSError):
                 self.parent_watch = self.parent_watch or ParentWatch()
                 self.pending_children.expect(self.flipper.pending_controls())
-        if self.flipper or self.children or self._closing:
+        if not self.applies_by_asking or self.children or self._closing:
             return
         with contextlib.suppress(OSError):  # Then each child starts a stream of its own.
             children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry))
@@ -396,7 +396,9 @@ class Stream(GrantHolder):
         Any other stays on the roster until its callback has put them back, even after this has returned.
         """
         if at_exit and self._flip_reports:
-            self._flip_reports.note_exit(self.grant_state, self._clock.monotonic_us())
+            self._flip_reports.note_exit(
+                self.grant_state, self._clock.monotonic_us(), keeps_arms=not self.applies_by_asking
+            )
             self._tasks[1].cancel()
             self._changed.set()
         if not self._closing:
