@@ -44,3 +44,18 @@ subprocess.run("true", preexec_fn=outlast_the_block)
     with switchback.connect("cache-01"):
         until(lambda: sum(bool(each.close) for each in list(platform.streams.values())) == 2)
     assert deaths(platform) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The witness stays open beside the next node")
+def test_a_process_that_connects_again_after_an_exception_has_one_stream_to_die_with(platform):
+    program = """
+import contextlib, switchback
+from switchback.node.process import process
+with contextlib.suppress(KeyError), switchback.connect("cache-01") as first:
+    assert first.wait_ready(90)
+    raise KeyError
+node = switchback.connect("cache-01")
+assert node.wait_ready(90)
+print(sum(bool(each._running and each._running.open) for each in process.nodes))
+"""
+    assert run(program).stdout.split() == ["1"]

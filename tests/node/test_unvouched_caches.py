@@ -60,3 +60,17 @@ if not os.fork():
 os.wait()
 """
     assert run(program).stdout == "treatment"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A parent does not hear of its forks' tokens.")
+def test_a_cache_whose_forks_send_tokens_need_not_vouch(platform):
+    run("""
+import os, switchback
+node = switchback.connect("cache-01", role="cache", name="parent")
+assert node.wait_ready(90)
+if not os.fork():
+    os._exit(not node.begin().token)
+os.wait()
+assert node.close(90)
+""")
+    assert not [each.cache.driver for each in batches(platform) if each.cache][-1].serves_others

@@ -1,0 +1,11 @@
+# A death counts twice after a close on an exception
+
+**Found by** a model tester of the fixes to the SDK.
+
+**How it showed.** A process closed its node on an exception that it handled, connected again, and was killed. Its block had two deaths. And with no server, a crash inside `with node:` took 17 s to end, where 0.6.0 takes 10.
+
+**Cause.** `Node._leave_witness` opens a stream to see how the process ends. It stays beside the next node, and has its own wait at exit.
+
+**Fix.** None yet. The next node of its cluster could close it.
+
+**Test.** `test_a_process_that_connects_again_after_an_exception_has_one_stream_to_die_with`, an expected failure. The slow ending has none.
