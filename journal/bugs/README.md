@@ -44,6 +44,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Lost summaries, damage inside etcd, and other corners](corners-of-the-servers.md)
 - [A counter named X_count had the counter X added to it](count-selector-adds-a-counter.md)
 - [A client's crash was no death if its agent was restarted with it](crash-that-stops-its-agent.md)
+- [Crashes shipped where nobody would report them](crashes-shipped-where-nobody-watched.md)
 - [A treatment that crashed in every block shipped, depending on how the app ended](crashes-that-were-no-deaths.md)
 - [Another cluster's new nodes held up every seal](crowded-door-holds-every-seal.md)
 - [One cut link between servers kept a dead node from being named](cut-link-excuses-every-silence.md)
@@ -187,6 +188,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An observed counter's past was included if its first export was lost](lost-first-export-counts-a-past.md)
 - [A lost segment stops its shard (open)](lost-segment-stops-its-shard.md)
 - [Reads failed until a restore if every copy of a summary was lost](lost-summaries.md)
+- [A lost cache excludes its cluster, though its forks sent tokens](lost-token-cache-excludes.md)
+- [A mean that is nearly always 0 suspended sound runs](lumps-suspended-sound-runs.md)
 - [Many long cluster names crashed every server for good](many-clusters-crash-the-assigner.md)
 - [Credentials within the limits crashed the workers for good](many-credentials-kill-the-workers.md)
 - [`mark --gone` shut out a healthy node](mark-gone-shuts-out-a-healthy-node.md)
@@ -228,6 +231,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A partial halt was dated by one server's wall clock](partial-halt-dated-by-wall-clock.md)
 - [A driver that stood alone for a moment used up another cache's place](passing-driver-takes-a-place.md)
 - [Returning harm was waited out for longer than a block](patience-outlasted-short-blocks.md)
+- [A server's pause was made up twice](pause-is-made-up-twice.md)
 - [A paused or starved door kept a halt from its nodes](paused-door-delays-a-halt.md)
 - [A time keeper whose clock stood still set the whole fleet back](paused-keeper-sets-time-back.md)
 - [A paused worker held up its own replacement](paused-worker-holds-up-its-replacement.md)
@@ -323,6 +327,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A healthy process with a split export was named dead at every export](split-export-taken-for-deaths.md)
 - [A node that stalled as it connected gave up on a server that had answered](stall-before-a-wait-times-out.md)
 - [A stalled client's backlog was late, and nobody was named](stalled-client-s-backlog.md)
+- [A server that had only stalled took a paused one's time](stalled-server-takes-a-paused-time.md)
 - [A p99 that rose by 37% shipped as a gain](stalls-shipped-a-worse-p99.md)
 - [A standby exporter never took over from a dead one](standby-exporter-never-takes-over.md)
 - [A start deleted an operator's `etcd-backup` folder](start-deletes-etcd-folders.md)
@@ -348,6 +353,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An upgrade changed the plans of stored experiments](upgrade-changes-plans.md)
 - [The upgrade from 0.3.0 locked stored experiments for good](upgrade-locks-stored-experiments.md)
 - [An upgraded agent counted a local target twice, and named it missing](upgraded-agent-counts-twice.md)
+- [Infinite values that both arms had suspended a run](usual-infinities-suspended.md)
 - [An agent vouched while a dropped setting was still on treatment](vouched-over-a-dropped-setting.md)
 - [`wait` and the chart's hook called it safe to lose a server when it was not](wait-calls-a-frail-install-whole.md)
 - [`wait` and `remove` hung when a pack expired before its repair](wait-hangs-when-packs-expire.md)
@@ -359,6 +365,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A webhook that was down could miss the latest verdict](webhook-drops-the-latest-verdict.md)
 - [A withdrawal over 64 MiB stopped its shard for good](withdrawal-too-large.md)
 - [A loss of 70% ran on while its verdict was withheld](withheld-loss-ran-on.md)
+- [A death counts twice after a close on an exception](witness-doubles-a-death.md)
 - [Restarted servers took the time of one that had been paused, and sealed blocks ran again](woken-server-runs-sealed-blocks-again.md)
 - [A server with `--work-dir` forgot that it had had data](work-dir-forgets-data.md)
 - [The check of doors and owners lost 3,147 connections to a paused owner](workers-check-lost-connections.md)
