@@ -24,3 +24,12 @@ acknowledged all 240 million measurements.
 | With the fixes (60089739) | 0.204 | 0.200 | 0.197 |
 
 The median is 2% higher. The release's first run was short of CPU, so a rise of about that size may be real. A single server's extra sync was not timed.
+
+A later comparison, by the same method on a busier machine, includes format 6 and the confirmation by a second etcd member.
+
+| Commit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 0.6.0 (4a91c99c) | 0.349 | 0.345 | 0.249 |
+| With more fixes (61a0b785) | 0.386 | 0.359 | 0.297 |
+
+The fixes cost more in every pair, by 4% to 19%. Their first run was the shortest of CPU, and shed 20,569 measurements. No other run shed any.

@@ -61,6 +61,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`demo` could skip a block's line of progress](demo-skips-a-block.md)
 - [An overlapping deploy paid another cache's debt](deploy-pays-another-cache-s-debt.md)
 - [A deploy was taken for a rollback by hand](deploy-taken-for-a-rollback.md)
+- [A disk that `recover` left out leads at the next restart](disk-left-out-by-recover-leads.md)
 - [One disk of another history erased the metadata on all three servers](disk-of-another-history-takes-over.md)
 - [A door that had lost etcd and one peer sent all its nodes away](doors-empty-without-etcd-and-a-peer.md)
 - [A drained cluster hid a broken limit in the others](drained-cluster-hides-limit.md)
@@ -251,6 +252,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A ratio was centred on blocks that its estimate left out](ratio-centred-on-other-blocks.md)
 - [A ratio of series ignored its `unit`](ratio-ignores-its-unit.md)
 - [A server that rebooted beside a paused keeper set the whole fleet's time back](reboot-beside-a-paused-keeper.md)
+- [Rows that are evaluated at one agent and recorded at another count as lacking the arm](record-at-another-agent-is-unasked.md)
 - [`recover` claimed a quorum that never came](recover-claims-a-quorum.md)
 - [A refused connection was taken for a cache that serves nothing](refusal-taken-for-a-stopped-cache.md)
 - [A refused halt ended an experiment that was made later](refused-halt-ends-a-later-experiment.md)
