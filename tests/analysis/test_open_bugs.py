@@ -14,15 +14,9 @@ from switchback.analysis.table import Schedule, Series, Table
 from switchback.ledger.seal import Member
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History
-from switchback.web.overview import Cell
-from switchback.wording.states import tell
 from tests.analysis.test_launch import adding, plan
 from tests.analysis.test_rule import hours_on
 from tests.analysis.worlds import HOUR_US, World, experiment, recorded
-from tests.halting.test_verdicts import suspended
-from tests.web.test_harm import HALTED, NOW, SEALED, cells_in
-from tests.web.test_report import story_of
-from tests.web.worlds import SEALS, view_of
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 TWO_WEEKS = experiment(1, pairs=168, seed=2, coin="staged", settles_within_us=None)
@@ -78,9 +72,3 @@ def test_a_plan_from_one_day_of_history_has_about_the_power_that_it_says():
 
 def test_a_plan_allows_for_the_checks_that_gaps_like_its_historys_will_fail():
     assert power(history_days=14, wander=0, idle=0.1) > 0.6
-
-
-def test_the_block_of_a_halt_has_one_label():
-    cluster, block = max(cells_in(view_of(SEALED, HALTED), Cell.SUSPENDED), key=lambda cell: cell[1])
-    (seal,) = (each for each in SEALS if (each.cluster, each.plan.block) == (cluster, block))
-    assert tell(replace(story_of(suspended(seal)), after_halt=block == NOW)).label == "Suspended"

@@ -68,6 +68,12 @@ def test_a_suspended_block_s_story_agrees_with_its_cell():
     assert labels == {(Arm.CONTROL, "Sealed"), (Arm.TREATMENT, "Suspended")}
 
 
+def test_the_block_of_a_halt_has_one_label():
+    cluster, block = max(cells_in(view_of(SEALED, HALTED), Cell.SUSPENDED), key=lambda cell: cell[1])
+    (seal,) = (each for each in SEALS if (each.cluster, each.plan.block) == (cluster, block))
+    assert tell(replace(story_of(suspended(seal)), after_halt=block == NOW)).label == "Suspended"
+
+
 @pytest.mark.parametrize("size", [LAPTOP, PHONE], ids=["laptop", "phone"])
 def test_after_a_halt_in_a_suspension_the_first_screen_shows_the_harm(page, tmp_path, size):
     opened(page, view := view_of(SEALED, HALTED), tmp_path, size)

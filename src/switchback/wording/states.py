@@ -116,8 +116,18 @@ def tell(story: Story) -> Told:
         text = "This block is lost: the install was restored from a backup that had not sealed it."
         return Told("Lost", True, text)
     if story.after_halt and not story.waiting_for:
-        return Told("After the halt", False, "The halt came before this block's end, so no estimate uses it.")
+        unused = "The halt came before this block's end, so no estimate uses it."
+        return _suspended(story, unused) or Told("After the halt", False, unused)
     return _sealed(story) if story.seal else _unsealed(story)
+
+
+def _suspended(story: Story, more: str) -> Told | None:
+    if not (story.seal and story.detail and story.seal.arm == Arm.TREATMENT.label):
+        return None
+    if not (suspended := sum(story.detail.slice_excluded.get(Status.SUSPENDED.label, ()))):
+        return None
+    why = f"Treatment was suspended because of harm, so {count(suspended, 'measurement')} ran control."
+    return Told("Suspended", True, f"{why} {more}")
 
 
 def _unsealed(story: Story) -> Told:
@@ -147,10 +157,8 @@ def _sealed(story: Story) -> Told:
         return Told("Lost", True, f"This block counts as lost: {why}. {sealed}")
     if story.lost_to == "no_nodes":
         return Told("Lost", True, f"This block counts as lost: its cluster's last nodes vanished. {sealed}")
-    suspended = sum(detail.slice_excluded.get(Status.SUSPENDED.label, ()))
-    if suspended and seal.arm == Arm.TREATMENT.label:
-        why = f"Treatment was suspended because of harm, so {count(suspended, 'measurement')} ran control."
-        return Told("Suspended", True, f"{why} {sealed}")
+    if suspended := _suspended(story, sealed):
+        return suspended
     if missing or seal.late:
         label = " and ".join(["missing"] * bool(missing) + ["late"] * bool(seal.late))
         return Told(label.capitalize(), True, sealed)
